@@ -6,14 +6,14 @@
 import argparse
 import resource
 import time
+from dataclasses import replace
 
 import numpy as np
 
 from benchmarks.merge.updates import create_benchmark_spec, create_member_update
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.api import create_merge_result
-from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.builder import build_task_graph
 from fedmerge.merge.compilation import compile_kernels
 from fedmerge.merge.graph import InputSummary, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
@@ -35,8 +35,8 @@ def merge_copies(members, importance, width, layer_count, thread_count):
     spec = create_benchmark_spec(width, layer_count).model_copy(update={"classifier": None})
     keys = {key.replace("layers.0", layer.name): key for layer in spec.layers for key in members[0]}
     inputs = tuple(InputSummary(str(index), 100, frozenset(keys)) for index in range(len(members)))
-    plan = MergePlan(spec, MergeSettings(importance=importance), inputs, has_base=True)
-    graph = build_task_graph(plan, AveragingParameters(align=False))
+    plan = MergePlan(spec, MergeSettings(importance=importance), inputs, True, NEWEST_ALGORITHM_VERSION)
+    graph = build_task_graph(plan, replace(get_algorithm(plan.algorithm_version).parameters, align=False))
     return create_merge_result(
         graph, run_task_graph(graph, lambda index, key: members[index][keys[key]], thread_count)
     )

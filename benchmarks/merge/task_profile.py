@@ -7,8 +7,8 @@ from collections import Counter, defaultdict
 from dataclasses import replace
 from functools import partial
 
+from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.api import create_merge_result, prepare_merge
-from fedmerge.merge.builder import build_task_graph
 from fedmerge.merge.graph import TaskGraph
 from fedmerge.merge.local_executor import compute_priorities, run_task_graph
 

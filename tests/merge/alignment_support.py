@@ -93,9 +93,11 @@ def create_permuted_updates(spec, model, importance, count, generator, noise=0.1
     return updates, planted
 
 
-def run_alignment(spec, updates, base_model=None, realignment_count=None, thread_count=1):
+def run_alignment(spec, updates, base_model=None, realignment_count=None, thread_count=1, **arguments):
     """Return the permutations as (inputs, units) by group, and the keys of the tasks that ran."""
-    plan, read_tensor = prepare_merge(spec, updates, base_model, realignment_count=realignment_count)
+    plan, read_tensor = prepare_merge(
+        spec, updates, base_model, realignment_count=realignment_count, **arguments
+    )
     alignment = build_alignment(plan)
     executed_keys = []
 

@@ -16,7 +16,7 @@ from tests.merge.alignment_support import create_general_spec, create_model, cre
 SPECS = {"general": create_general_spec(), "wide": create_mlp_spec([700, 530, 6])}
 CASES = [f"{spec_name}-{importance}" for spec_name in SPECS for importance in ("diagonal", "kronecker")]
 
-# A change in these digests needs a new ALGORITHM_VERSION.
+# These digests pin algorithm version 1. They never change.
 PERMUTATION_DIGESTS = {
     "general-diagonal": "452deb9e80841f85",
     "general-kronecker": "0b09a6bcb1557d81",
@@ -37,7 +37,7 @@ def create_case(case):
 
 
 def compute_permutation_digest(case):
-    permutations, _ = run_alignment(*create_case(case), thread_count=2)
+    permutations, _ = run_alignment(*create_case(case), thread_count=2, algorithm_version=1)
     return hashlib.sha256(b"".join(stack.tobytes() for stack in permutations.values())).hexdigest()[:16]
 
 

@@ -46,6 +46,7 @@ def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> st
             base_model=export.load_base_model(manifest),
             thread_count=thread_count,
             settings=manifest.settings,
+            algorithm_version=manifest.algorithm_version,
             on_progress=on_progress,
         )
         return compute_model_digest(result.tensors)

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Any
 
@@ -17,10 +17,11 @@ from fedmerge.formats.tensor_file import compute_model_digest, describe_array, r
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX, validate_model_entries
 from fedmerge.formats.values import validate_values
-from fedmerge.merge.builder import build_task_graph
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.graph import (
     BASE_INDEX,
     Arrays,
+    InputReport,
     InputSummary,
     MergePlan,
     TaskGraph,
@@ -37,14 +38,29 @@ UpdateSource = Update | str | os.PathLike[str]
 ModelSource = Mapping[str, Array] | str | os.PathLike[str]
 
 
+@dataclass(frozen=True)
+class OldBase:
+    """A version that an update was trained from, ``age`` merged versions before the merge's base.
+
+    ``model`` is None if that version has no model, as before the first round from independent starts.
+    """
+
+    age: int
+    model: ModelSource | None
+
+
 @dataclass(frozen=True, eq=False)
 class MergeResult:
-    """The merged model. ``aligned`` says whether the aligned candidate had the lower objective."""
+    """The merged model. ``aligned`` says whether the aligned candidate had the lower objective.
+
+    ``input_reports`` has an entry for the digest of each update.
+    """
 
     tensors: dict[str, Array]
     objective: float
     unaligned_objective: float
     aligned: bool
+    input_reports: dict[str, InputReport]
 
     @cached_property
     def model_digest(self) -> str:
@@ -60,6 +76,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         objective=float(summary["objective"]),
         unaligned_objective=float(summary["unaligned_objective"]),
         aligned=bool(summary["aligned"]),
+        input_reports=graph.read_reports(summary),
     )
 
 
@@ -72,6 +89,9 @@ def merge_updates(
     realignment_count: int | None = None,
     settings: MergeSettings | None = None,
     on_progress: ProgressCallback | None = None,
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION,
+    carried_updates: Iterable[UpdateSource] = (),
+    old_bases: Mapping[int, OldBase] | None = None,
 ) -> MergeResult:
     """Align and merge ``updates``, which are ``Update`` objects or paths, in any order.
 
@@ -80,13 +100,26 @@ def merge_updates(
     of a manifest, for a replay; by default the importance kind is that of the updates.
     ``realignment_count`` overrides that setting. ``on_progress(done, total)`` counts tasks.
 
+    ``carried_updates`` are earlier updates of absent members. An update whose ``base_version`` is a key of
+    ``old_bases`` was trained from that entry, and every other update from ``base_model``.
+
     Raise ``InvalidInputError`` if an update or the base does not fit ``spec``.
     """
     if thread_count is None:
         thread_count = get_core_count()
     if thread_count < 1:
         raise InvalidInputError("invalid_argument", f"thread_count is {thread_count}; expected at least 1.")
-    plan, read_tensor = prepare_merge(spec, updates, base_model, thread_count, realignment_count, settings)
+    plan, read_tensor = prepare_merge(
+        spec,
+        updates,
+        base_model,
+        thread_count,
+        realignment_count,
+        settings,
+        algorithm_version=algorithm_version,
+        carried_updates=carried_updates,
+        old_bases=old_bases,
+    )
     graph = build_task_graph(plan)
     return create_merge_result(graph, run_task_graph(graph, read_tensor, thread_count, on_progress))
 
@@ -98,43 +131,79 @@ def prepare_merge(
     thread_count: int = 1,
     realignment_count: int | None = None,
     settings: MergeSettings | None = None,
+    *,
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION,
+    carried_updates: Iterable[UpdateSource] = (),
+    old_bases: Mapping[int, OldBase] | None = None,
 ) -> tuple[MergePlan, TensorReader]:
     """Validate, hash and sort the arguments of ``merge_updates``; return the plan and its tensor reader."""
-    named_updates = _load_updates(updates)
+    named_updates = _load_updates("updates", updates)
+    if not named_updates:
+        raise InvalidInputError("invalid_argument", "updates is empty; expected at least one update.")
+    carried = _load_updates("carried_updates", carried_updates)
+    old_bases = old_bases or {}
+    _check_algorithm(algorithm_version, bool(carried), old_bases)
+    first_carried_index = len(named_updates)
+    named_updates += carried
     document: dict[str, Any] = (
         settings.model_dump() if settings else {"importance": named_updates[0][1].importance}
     )
     if realignment_count is not None:
         document["realignment_count"] = realignment_count
     settings = MergeSettings.parse_document(document, "invalid_argument", "A merge setting")
-    base_arrays = {} if base_model is None else _load_base_model(spec, base_model)
+    arrays = {BASE_INDEX: {} if base_model is None else _load_base_model(spec, "base_model", base_model)}
+    base_indices = {}
+    for version, old_base in old_bases.items():
+        if old_base.model is not None:
+            base_indices[version] = min(arrays) - 1
+            arrays[base_indices[version]] = _load_base_model(spec, f"old_bases[{version}]", old_base.model)
 
     with ThreadPoolExecutor(thread_count, thread_name_prefix="validate") as pool:
         summaries = list(pool.map(partial(_summarize_update, spec, settings.importance), named_updates))
+    for index, (_, update) in enumerate(named_updates):
+        summary = replace(summaries[index], is_carried=index >= first_carried_index)
+        if (version := update.base_version) in old_bases:
+            summary = replace(summary, age=old_bases[version].age, base_index=base_indices.get(version))
+        summaries[index] = summary
     order = sorted(range(len(summaries)), key=lambda index: get_canonical_sort_key(summaries[index]))
-    arrays = {input_index: named_updates[index][1].arrays for input_index, index in enumerate(order)}
-    arrays[BASE_INDEX] = base_arrays
-    plan = MergePlan(spec, settings, tuple(summaries[index] for index in order), base_model is not None)
+    arrays |= {input_index: named_updates[index][1].arrays for input_index, index in enumerate(order)}
+    inputs = tuple(summaries[index] for index in order)
+    plan = MergePlan(spec, settings, inputs, base_model is not None, algorithm_version)
     return plan, lambda input_index, key: arrays[input_index][key]
 
 
-def _load_updates(updates: Iterable[UpdateSource]) -> list[tuple[str, Update]]:
+def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping[int, OldBase]) -> None:
+    algorithm = get_algorithm(version)
+    for parameter, is_unsupported in (
+        ("carried_updates", has_carried_updates and not algorithm.accepts_carried_inputs),
+        ("old_bases", old_bases and not algorithm.accepts_old_bases),
+    ):
+        if is_unsupported:
+            raise InvalidInputError("invalid_argument", f"algorithm_version {version} takes no {parameter}.")
+    for base_version, old_base in old_bases.items():
+        if old_base.age < 0:
+            raise InvalidInputError(
+                "invalid_argument", f"old_bases[{base_version}].age is {old_base.age}; expected at least 0."
+            )
+
+
+def _load_updates(parameter: str, updates: Iterable[UpdateSource]) -> list[tuple[str, Update]]:
     """Return each update with the name by which error messages call it."""
     if isinstance(updates, Update | str | os.PathLike):
-        raise InvalidInputError("invalid_argument", "updates is a single value; expected a list of updates.")
+        raise InvalidInputError(
+            "invalid_argument", f"{parameter} is a single value; expected a list of updates."
+        )
     named_updates = []
     for index, source in enumerate(updates):
         if isinstance(source, Update):
-            named_updates.append((f"updates[{index}]", source))
+            named_updates.append((f"{parameter}[{index}]", source))
         elif isinstance(source, str | os.PathLike):
             named_updates.append((os.fspath(source), Update.load(source)))
         else:
             raise InvalidInputError(
                 "not_an_update",
-                f"updates[{index}] is a {type(source).__name__}; expected an Update or a path.",
+                f"{parameter}[{index}] is a {type(source).__name__}; expected an Update or a path.",
             )
-    if not named_updates:
-        raise InvalidInputError("invalid_argument", "updates is empty; expected at least one update.")
     return named_updates
 
 
@@ -149,7 +218,7 @@ def _summarize_update(
     return InputSummary(update.digest, update.sample_count, frozenset(update.arrays))
 
 
-def _load_base_model(spec: ModelSpec, source: ModelSource) -> Arrays:
+def _load_base_model(spec: ModelSpec, parameter: str, source: ModelSource) -> Arrays:
     tensors = source if isinstance(source, Mapping) else read_tensor_file(source)[1]
     arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
     try:
@@ -157,5 +226,5 @@ def _load_base_model(spec: ModelSpec, source: ModelSource) -> Arrays:
         for name, array in arrays.items():
             validate_values(spec, WEIGHT_PREFIX + name, array)
     except InvalidInputError as error:
-        raise InvalidInputError(error.code, f"base_model: {error.message}") from None
+        raise InvalidInputError(error.code, f"{parameter}: {error.message}") from None
     return {WEIGHT_PREFIX + name: array for name, array in arrays.items()}

@@ -23,8 +23,8 @@ from fedmerge.merge.averaging.components import (
     merge_component,
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.parameters import DEFAULT_PARAMETERS, AveragingParameters
-from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext, TaskGraph
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TaskGraph
 from fedmerge.merge.importance import compute_sample_shares, has_kronecker_factors
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
 
@@ -35,8 +35,7 @@ DIAGONAL_COST = 1e-9
 KRONECKER_COST = 3e-8
 
 
-def build_task_graph(plan: MergePlan, parameters: AveragingParameters = DEFAULT_PARAMETERS) -> TaskGraph:
-    """Return the graph of ``plan``. Benchmarks pass ``parameters`` for ablations."""
+def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> TaskGraph:
     alignment = build_alignment(plan) if parameters.align else None
     parameters = parameters if plan.has_base else parameters.adapt_to_missing_base()
     shares = compute_sample_shares(plan)
@@ -80,6 +79,7 @@ def build_task_graph(plan: MergePlan, parameters: AveragingParameters = DEFAULT_
         {task.key: task for task in tasks},
         GUARD_KEY,
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
+        lambda summary: {item.digest: InputReport() for item in plan.inputs},
     )
 
 

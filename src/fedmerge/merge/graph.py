@@ -15,16 +15,40 @@ from fedmerge.formats.spec import ModelSpec
 Arrays = dict[str, Array]
 
 BASE_INDEX = -1
-"""The input index of the base model, whose tensor keys are ``weight/<name>`` as in an update."""
+"""The input index of the base model, whose tensor keys are ``weight/<name>`` as in an update.
+
+Older base models have the indices -2, -3 and so on. Their numbering does not affect the result.
+"""
 
 
 @dataclass(frozen=True)
 class InputSummary:
-    """What the graph's shape may depend on. ``keys`` are the tensor keys that the update holds."""
+    """What the graph's shape may depend on. ``keys`` are the tensor keys that the update holds.
+
+    ``is_carried`` marks an absent member's update from an earlier round. ``age`` counts the merged versions
+    between the update's base and the plan's base. ``base_index`` is the input index of the model that the
+    update was trained from, or None if there is none; read it through ``MergePlan.get_base_index``.
+    """
 
     digest: str
     sample_count: int
     keys: frozenset[str]
+    is_carried: bool = False
+    age: int = 0
+    base_index: int | None = BASE_INDEX
+
+
+@dataclass(frozen=True)
+class InputReport:
+    """What the merge did with one input. Only that input's member and the operator may read it.
+
+    ``weight_factor``, in [0, 1], multiplied the input's share; a value below 1 means that the input looked
+    faulty. A rejected input has the factor 0, a ``rejection_code`` and a ``message``.
+    """
+
+    weight_factor: float = 1.0
+    rejection_code: str | None = None
+    message: str | None = None
 
 
 @dataclass(frozen=True)
@@ -35,6 +59,12 @@ class MergePlan:
     settings: MergeSettings
     inputs: tuple[InputSummary, ...]
     has_base: bool
+    algorithm_version: int
+
+    def get_base_index(self, input_index: int) -> int | None:
+        """Return the index of the model that an input was trained from, or None if the plan lacks it."""
+        base_index = self.inputs[input_index].base_index
+        return None if base_index == BASE_INDEX and not self.has_base else base_index
 
 
 def get_canonical_sort_key(summary: InputSummary) -> tuple[int, str]:
@@ -81,8 +111,10 @@ class TaskGraph:
 
     The result of ``summary_key`` has the 0-dimensional arrays ``objective``, ``unaligned_objective`` and
     ``aligned``. The published tensor ``name`` is entry ``name`` of the result of ``output_keys[name]``.
+    ``read_reports`` turns the result of ``summary_key`` into a report for each input digest.
     """
 
     tasks: Mapping[str, Task]
     summary_key: str
     output_keys: Mapping[str, str]
+    read_reports: Callable[[Arrays], dict[str, InputReport]] = lambda summary: {}

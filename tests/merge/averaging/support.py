@@ -1,14 +1,15 @@
 """Small specs and seeded updates for the averaging tests."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from fedmerge import Update
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.spec import LayerSpec, ModelSpec, TensorSpec
 from fedmerge.formats.update_schema import list_expected_tensors
+from fedmerge.merge.algorithms import build_task_graph, get_algorithm
 from fedmerge.merge.api import create_merge_result, prepare_merge
-from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.builder import build_task_graph
 from fedmerge.merge.local_executor import run_task_graph
 
 SAMPLE_COUNTS = (500, 300, 200)
@@ -72,8 +73,10 @@ def stack_arrays(members, key):
     return np.array([member[key] for member in members], np.float64)
 
 
-def merge_members(spec, members, sample_counts=SAMPLE_COUNTS, base_model=None, **parameters):
+def merge_members(
+    spec, members, sample_counts=SAMPLE_COUNTS, base_model=None, algorithm_version=1, **parameters
+):
     updates = [Update(arrays, count) for arrays, count in zip(members, sample_counts, strict=True)]
-    plan, read_tensor = prepare_merge(spec, updates, base_model)
-    graph = build_task_graph(plan, AveragingParameters(**parameters))
+    plan, read_tensor = prepare_merge(spec, updates, base_model, algorithm_version=algorithm_version)
+    graph = build_task_graph(plan, replace(get_algorithm(algorithm_version).parameters, **parameters))
     return create_merge_result(graph, run_task_graph(graph, read_tensor, 1))

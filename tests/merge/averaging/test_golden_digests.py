@@ -1,4 +1,4 @@
-"""A change in these digests needs a new ALGORITHM_VERSION."""
+"""These digests pin algorithm version 1, with which stored versions replay. They never change."""
 
 import json
 import os

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedmerge.merge.averaging.parameters import DEFAULT_PARAMETERS
+from fedmerge.merge.algorithms import get_algorithm
 from tests.merge.averaging.support import (
     SHARES,
     create_batch_norm_spec,
@@ -10,6 +10,8 @@ from tests.merge.averaging.support import (
     merge_members,
     stack_arrays,
 )
+
+PARAMETERS = get_algorithm(1).parameters
 
 PLAIN = {"activation_scale": False, "classifier_weight": 0}
 CONVERGED = {"solver_tolerance": 0, "max_solver_step_count": 60}
@@ -42,7 +44,7 @@ class DenseLayer:
     """The Kronecker objective of the layer named ``layer``, with dense float64 matrices."""
 
     def __init__(self, members, shares=SHARES, has_base=False):
-        parameters = DEFAULT_PARAMETERS if has_base else DEFAULT_PARAMETERS.adapt_to_missing_base()
+        parameters = PARAMETERS if has_base else PARAMETERS.adapt_to_missing_base()
         self.shares = shares
         self.weights = np.array([fold_tensors(member, "weight/") for member in members])
         means = stack_arrays(members, "kronecker/layer/input_mean")
@@ -55,9 +57,7 @@ class DenseLayer:
         self.hessians = [
             share
             * np.kron(
-                normalize_factor(
-                    expand_factor(member, "kronecker/layer/output"), DEFAULT_PARAMETERS.output_damping
-                ),
+                normalize_factor(expand_factor(member, "kronecker/layer/output"), PARAMETERS.output_damping),
                 normalize_factor(moment, parameters.input_damping),
             )
             for share, member, moment in zip(shares, members, self.second_moments, strict=True)
@@ -182,7 +182,7 @@ def test_classifier_moves_toward_the_pooled_discriminant_and_beats_the_plain_mer
     scale = np.linalg.norm((plain[is_present] - mean_row)[:, :-1]) / np.linalg.norm(discriminant[:, :-1])
     target = plain.copy()
     target[is_present] = mean_row + scale * discriminant
-    weight = DEFAULT_PARAMETERS.classifier_weight
+    weight = PARAMETERS.classifier_weight
     expected = (plain + weight * target) / (1 + weight)
     logits = expected[is_present, :-1] @ means.T
     midpoint_margins = (logits.diagonal()[:, None] + logits - logits.T - logits.diagonal()) / 2
@@ -216,12 +216,12 @@ def test_gradient_step_descends_along_the_preconditioned_pooled_gradient():
     rows = stack_arrays(members, "kronecker/layer/base_gradient")
     gradient = np.einsum("k,kro,krd->od", SHARES, rows[:, :, :5], rows[:, :, 5:])
     output_factor, input_factor = (
-        np.tensordot(SHARES, [normalize_factor(m, DEFAULT_PARAMETERS.gradient_damping) for m in matrices], 1)
+        np.tensordot(SHARES, [normalize_factor(m, PARAMETERS.gradient_damping) for m in matrices], 1)
         for matrices in ([expand_factor(m, "kronecker/layer/output") for m in members], dense.second_moments)
     )
     direction = -np.linalg.inv(output_factor) @ gradient @ np.linalg.inv(input_factor)
     squared_norm = dense.evaluate(direction, np.zeros_like(dense.weights))
-    step = DEFAULT_PARAMETERS.gradient_step * np.sqrt(dense.evaluate(plain) / squared_norm) * direction
+    step = PARAMETERS.gradient_step * np.sqrt(dense.evaluate(plain) / squared_norm) * direction
     merged = fold_tensors(result.tensors)
     np.testing.assert_allclose(merged, plain + step, atol=2e-4)
     assert result.objective == pytest.approx(dense.evaluate(merged - step), rel=1e-5)

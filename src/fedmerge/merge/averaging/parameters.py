@@ -7,7 +7,7 @@ LARGE_LAYER_ELEMENT_COUNT = 1 << 20
 
 @dataclass(frozen=True)
 class AveragingParameters:
-    """The defaults are part of ``ALGORITHM_VERSION``. Only benchmarks pass other values, for ablations.
+    """The defaults are algorithm version 1 and never change. ``algorithms.py`` has each version's values.
 
     ``activation_scale=False``, ``gradient_step=0`` and ``classifier_weight=0`` each remove one correction.
     journal/merge-accuracy.md has the measurements behind the Kronecker constants.
@@ -46,6 +46,3 @@ class AveragingParameters:
         """Accuracy stops changing after about 6 steps, and the steps of large layers dominate a merge."""
         is_large = element_count >= LARGE_LAYER_ELEMENT_COUNT
         return self.max_large_layer_step_count if is_large else self.max_solver_step_count
-
-
-DEFAULT_PARAMETERS = AveragingParameters()

@@ -108,7 +108,11 @@ class InputCatalog:
             key=lambda pair: get_canonical_sort_key(pair[0]),
         )
         self.plan = MergePlan(
-            job.spec, job.settings, tuple(summary for summary, _ in inputs), job.base is not None
+            job.spec,
+            job.settings,
+            tuple(summary for summary, _ in inputs),
+            job.base is not None,
+            job.algorithm_version,
         )
         self.objects = {index: item.stored_object for index, (_, item) in enumerate(inputs)}
         self.locations = {index: tables[item.table_index] for index, (_, item) in enumerate(inputs)}

@@ -19,7 +19,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import ALGORITHM_VERSION
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
-from fedmerge.merge.builder import build_task_graph
+from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.parallel import TaskPool
 from fedmerge.node.executor import channel

@@ -1,0 +1,59 @@
+"""The registry of merge algorithms. A released entry never changes, because stored versions replay with it.
+
+To add a version, add an entry. New behaviour goes behind a new field of ``AveragingParameters``, whose
+default keeps the bits of the earlier versions, or into another ``build_graph``.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedmerge.errors import ConflictError
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.builder import build_guarded_graph
+from fedmerge.merge.graph import MergePlan, TaskGraph
+
+
+@dataclass(frozen=True)
+class Algorithm:
+    """``accepts_carried_inputs`` permits ``InputSummary.is_carried``, and ``accepts_old_bases`` permits an
+    ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults."""
+
+    version: int
+    build_graph: Callable[[MergePlan, AveragingParameters], TaskGraph]
+    parameters: AveragingParameters
+    accepts_carried_inputs: bool = False
+    accepts_old_bases: bool = False
+
+
+ALGORITHMS = {
+    algorithm.version: algorithm
+    for algorithm in (
+        Algorithm(1, build_guarded_graph, AveragingParameters()),
+        Algorithm(
+            2,
+            build_guarded_graph,
+            AveragingParameters(),
+            accepts_carried_inputs=True,
+            accepts_old_bases=True,
+        ),
+    )
+}
+
+NEWEST_ALGORITHM_VERSION = max(ALGORITHMS)
+
+
+def get_algorithm(version: int) -> Algorithm:
+    """Raise ``ConflictError`` if this release does not implement ``version``."""
+    if version not in ALGORITHMS:
+        raise ConflictError(
+            "unsupported_algorithm_version",
+            f"algorithm_version is {version}; this release of fedmerge implements 1 to "
+            f"{NEWEST_ALGORITHM_VERSION}. Upgrade fedmerge to run a newer algorithm.",
+        )
+    return ALGORITHMS[version]
+
+
+def build_task_graph(plan: MergePlan, parameters: AveragingParameters | None = None) -> TaskGraph:
+    """Return the graph of ``plan``. Benchmarks replace the algorithm's ``parameters``, for ablations."""
+    algorithm = get_algorithm(plan.algorithm_version)
+    return algorithm.build_graph(plan, parameters or algorithm.parameters)
