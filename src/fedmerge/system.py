@@ -1,13 +1,31 @@
-"""The cores and file descriptors that this process may use, on Linux and macOS."""
+"""The cores, memory and file descriptors that this process may use, on Linux and macOS."""
 
+import math
 import os
 import resource
+from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
+
+_PROCESS_DIRECTORY = Path("/proc/self")
 
 
-def get_core_count() -> int:
-    """Return the number of cores on which this process may run."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
+    """Return the number of cores in the affinity mask, or the smallest cgroup CPU quota, rounded up."""
+    counts = [len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1]
+    for directory in _list_cgroup_directories(process_directory, "cpu"):
+        if values := _read_limits(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
+            quota, period = values
+            counts.append(math.ceil(quota / period))
+    return min(counts)
+
+
+def get_memory_limit(process_directory: Path = _PROCESS_DIRECTORY) -> int:
+    """Return the physical memory in bytes, or the smallest cgroup memory limit."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for directory in _list_cgroup_directories(process_directory, "memory"):
+        limits += _read_limits(directory, "memory.max", "memory.limit_in_bytes")
+    return min(limits)
 
 
 def raise_open_file_limit() -> None:
@@ -15,3 +33,32 @@ def raise_open_file_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):  # macOS reports an unlimited hard limit and refuses it as the soft one.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _list_cgroup_directories(process_directory: Path, controller: str) -> Iterator[Path]:
+    """Yield the process's cgroup for ``controller`` and its visible ancestors, in versions 1 and 2."""
+    cgroup_paths = {}  # Version 2 has the empty controller name.
+    for line in _read_lines(process_directory / "cgroup"):
+        _, names, path = line.split(":", 2)
+        cgroup_paths |= dict.fromkeys(names.split(","), Path(path))
+    for line in _read_lines(process_directory / "mountinfo"):
+        _, _, _, root, mount_point, *_, filesystem, _, options = line.split(" ")
+        if filesystem == "cgroup2" or (filesystem == "cgroup" and controller in options.split(",")):
+            cgroup_path = cgroup_paths.get("" if filesystem == "cgroup2" else controller)
+            if cgroup_path is not None and cgroup_path.is_relative_to(root):
+                relative_path = cgroup_path.relative_to(root)
+                yield from (mount_point / ancestor for ancestor in (relative_path, *relative_path.parents))
+
+
+def _read_limits(directory: Path, *file_names: str) -> list[int]:
+    """Return the integers in the files that exist, or none if one is ``max`` or -1, which mean unlimited."""
+    words = [word for name in file_names for line in _read_lines(directory / name) for word in line.split()]
+    return list(map(int, words)) if all(map(str.isdecimal, words)) else []
+
+
+def _read_lines(path: Path) -> list[str]:
+    """Return no lines if the platform or the cgroup version lacks ``path``."""
+    try:
+        return os.fsdecode(path.read_bytes()).splitlines()
+    except OSError:
+        return []
