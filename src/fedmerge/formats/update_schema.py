@@ -1,4 +1,4 @@
-"""The tensors that an update must hold for a spec and an importance kind."""
+"""The keys of an update's tensors, and which of them a spec and an importance kind require."""
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
@@ -14,6 +14,11 @@ WEIGHT_PREFIX = "weight/"
 FISHER_PREFIX = "fisher/"
 KRONECKER_PREFIX = "kronecker/"
 CLASSIFIER_PREFIX = "classifier/"
+CLASS_COUNTS_KEY = CLASSIFIER_PREFIX + "class_counts"
+CLASS_MEANS_KEY = CLASSIFIER_PREFIX + "class_means"
+COVARIANCE_BASIS_KEY = CLASSIFIER_PREFIX + "covariance_basis"
+COVARIANCE_DIAGONAL_KEY = CLASSIFIER_PREFIX + "covariance_diagonal"
+CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVARIANCE_DIAGONAL_KEY)
 MAX_RANK = 128
 _RANK = -1
 
@@ -27,6 +32,23 @@ class ExpectedTensor(NamedTuple):
 
     def resolve_shape(self, rank: int) -> tuple[int, ...]:
         return tuple(rank if length == _RANK else length for length in self.shape)
+
+
+class KroneckerKeys(NamedTuple):
+    input_mean: str
+    input_basis: str
+    input_diagonal: str
+    output_basis: str
+    output_diagonal: str
+
+
+def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
+    return KroneckerKeys(*(f"{KRONECKER_PREFIX}{layer_name}/{field}" for field in KroneckerKeys._fields))
+
+
+def is_nonnegative_statistic(key: str) -> bool:
+    """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
+    return key.startswith(FISHER_PREFIX) or key.endswith("_diagonal") or key == CLASS_COUNTS_KEY
 
 
 def detect_importance(keys: Iterable[str]) -> ImportanceKind:
@@ -62,22 +84,22 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
             continue
         shape = spec.tensors_by_name[layer.weight].shape
         output_count, input_count = shape[0], math.prod(shape[1:])
-        prefix = f"{KRONECKER_PREFIX}{layer.name}/"
-        yield prefix + "input_mean", ExpectedTensor((input_count,))
-        yield prefix + "input_basis", ExpectedTensor((_RANK, input_count))
-        yield prefix + "input_diagonal", ExpectedTensor((input_count,))
-        yield prefix + "output_basis", ExpectedTensor((_RANK, output_count))
-        yield prefix + "output_diagonal", ExpectedTensor((output_count,))
+        keys = get_kronecker_keys(layer.name)
+        yield keys.input_mean, ExpectedTensor((input_count,))
+        yield keys.input_basis, ExpectedTensor((_RANK, input_count))
+        yield keys.input_diagonal, ExpectedTensor((input_count,))
+        yield keys.output_basis, ExpectedTensor((_RANK, output_count))
+        yield keys.output_diagonal, ExpectedTensor((output_count,))
         gradient = ExpectedTensor((_RANK, output_count + input_count + 1), ("BF16", "F32"), is_required=False)
         yield get_base_gradient_key(layer.name), gradient
         if layer.name == spec.classifier:
-            for name, statistic_shape in (
-                ("class_counts", (output_count,)),
-                ("class_means", (output_count, input_count)),
-                ("covariance_basis", (_RANK, input_count)),
-                ("covariance_diagonal", (input_count,)),
+            for key, statistic_shape in (
+                (CLASS_COUNTS_KEY, (output_count,)),
+                (CLASS_MEANS_KEY, (output_count, input_count)),
+                (COVARIANCE_BASIS_KEY, (_RANK, input_count)),
+                (COVARIANCE_DIAGONAL_KEY, (input_count,)),
             ):
-                yield CLASSIFIER_PREFIX + name, ExpectedTensor(statistic_shape, is_required=False)
+                yield key, ExpectedTensor(statistic_shape, is_required=False)
 
 
 def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Sequence[TensorEntry]) -> None:

@@ -10,7 +10,12 @@ from fedmerge.formats.dtypes import DTYPE_NAMES, Array
 from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import describe_array
-from fedmerge.formats.update_schema import FISHER_PREFIX, WEIGHT_PREFIX, validate_model_entries
+from fedmerge.formats.update_schema import (
+    CLASS_MEANS_KEY,
+    WEIGHT_PREFIX,
+    is_nonnegative_statistic,
+    validate_model_entries,
+)
 
 # Bounds temporary arrays. With shorter slices, parallel validation spends its time waiting for the GIL.
 _SLICE_LENGTH = 2**22
@@ -30,7 +35,7 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     if is_weight:
         is_nonnegative = spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)].role == "running_var"
     else:
-        is_nonnegative = key.startswith(FISHER_PREFIX) or key.endswith(("_diagonal", "class_counts"))
+        is_nonnegative = is_nonnegative_statistic(key)
     flat = array.reshape(-1)
     if dtype == "BF16" and not is_weight and flat.view(np.uint16).max(initial=0) < _BFLOAT16_INFINITY_BITS:
         return 0.0  # Every bit pattern below that of infinity is finite and not negative.
@@ -44,7 +49,7 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
             raise InvalidInputError("non_finite_value", f"Tensor {key!r} holds NaN or infinity.")
         if is_nonnegative and minimum < 0:
             raise InvalidInputError("negative_value", f"Tensor {key!r} holds the negative value {minimum:g}.")
-        if is_weight or key == "classifier/class_means":
+        if is_weight or key == CLASS_MEANS_KEY:
             if max(maximum, -minimum) > 1e15:  # The sum of a slice's squares could overflow float32.
                 values = values.astype(np.float64)
             square_sum += float(np.einsum("i,i", values, values))

@@ -4,6 +4,12 @@ import numpy as np
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import (
+    CLASS_COUNTS_KEY,
+    CLASS_MEANS_KEY,
+    COVARIANCE_BASIS_KEY,
+    COVARIANCE_DIAGONAL_KEY,
+)
 from fedmerge.importance.factors import MomentSketch
 
 BASE_FEATURE_WEIGHT = 0.75
@@ -66,8 +72,8 @@ def compute_class_statistics(
     sketch.add_rows((features - means[labels])[counts[labels] > 0].astype(np.float32))
     _, basis, diagonal = sketch.compute_factor(COVARIANCE_RANK)
     return {
-        "classifier/class_counts": (counts * (sample_count / len(labels))).astype(np.float32),
-        "classifier/class_means": means,
-        "classifier/covariance_basis": basis,
-        "classifier/covariance_diagonal": diagonal,
+        CLASS_COUNTS_KEY: (counts * (sample_count / len(labels))).astype(np.float32),
+        CLASS_MEANS_KEY: means,
+        COVARIANCE_BASIS_KEY: basis,
+        COVARIANCE_DIAGONAL_KEY: diagonal,
     }

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import get_kronecker_keys
 
 SKETCH_COLUMN_COUNT = 64
 INPUT_RANK = 31
@@ -121,10 +122,11 @@ class KroneckerFactors:
         """Return the five ``kronecker/<layer_name>/...`` arrays of an update."""
         input_mean, input_basis, input_diagonal = self.inputs.compute_factor(INPUT_RANK)
         _, output_basis, output_diagonal = self.output_gradients.compute_factor(OUTPUT_RANK)
+        keys = get_kronecker_keys(layer_name)
         return {
-            f"kronecker/{layer_name}/input_mean": input_mean,
-            f"kronecker/{layer_name}/input_basis": input_basis,
-            f"kronecker/{layer_name}/input_diagonal": input_diagonal,
-            f"kronecker/{layer_name}/output_basis": output_basis,
-            f"kronecker/{layer_name}/output_diagonal": output_diagonal,
+            keys.input_mean: input_mean,
+            keys.input_basis: input_basis,
+            keys.input_diagonal: input_diagonal,
+            keys.output_basis: output_basis,
+            keys.output_diagonal: output_diagonal,
         }

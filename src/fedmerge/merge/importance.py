@@ -8,13 +8,12 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import FISHER_PREFIX, get_kronecker_keys
 from fedmerge.merge.graph import MergePlan, TaskContext, TensorReference
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 
 SAMPLE_COUNT_CAP = 3
 """A sample count is capped at this multiple of the median, which bounds the effect of a false one."""
-
-KRONECKER_FACTORS = ("input_mean", "input_basis", "input_diagonal", "output_basis", "output_diagonal")
 
 
 def compute_sample_shares(plan: MergePlan) -> tuple[float, ...]:
@@ -59,9 +58,9 @@ def list_parameter_names(plan: MergePlan, layer: LayerSpec) -> list[str]:
 def list_importance_reads(plan: MergePlan, input_index: int, layer: LayerSpec) -> list[TensorReference]:
     """Return the tensors that ``read_layer_importance`` reads."""
     if has_kronecker_factors(plan, layer):
-        keys = [f"kronecker/{layer.name}/{factor}" for factor in KRONECKER_FACTORS]
+        keys = list(get_kronecker_keys(layer.name))
     else:
-        keys = [f"fisher/{name}" for name in list_parameter_names(plan, layer)]
+        keys = [FISHER_PREFIX + name for name in list_parameter_names(plan, layer)]
     return [TensorReference(input_index, key) for key in keys]
 
 

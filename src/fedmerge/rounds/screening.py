@@ -13,7 +13,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import CLASS_MEANS_KEY, WEIGHT_PREFIX
 from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.rounds.records import UpdateStatistics, Upload
 
@@ -67,7 +67,7 @@ def compute_statistics(
     return UpdateStatistics(
         parameter_norm=compute_norm("weight", "bias"),
         buffer_norm=compute_norm("running_mean", "running_var"),
-        class_mean_norm=math.sqrt(sums_of_squares.get("classifier/class_means", 0.0)) or None,
+        class_mean_norm=math.sqrt(sums_of_squares.get(CLASS_MEANS_KEY, 0.0)) or None,
         signature=signature,
     )
 

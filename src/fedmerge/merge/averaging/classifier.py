@@ -7,6 +7,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import CLASSIFIER_KEYS
 from fedmerge.merge.averaging.factors import Factor, InverseFactor, take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import compute_discounts
@@ -15,11 +16,6 @@ from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
 from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, map_in_parallel
 from fedmerge.merge.permutation import compute_column_index
-
-CLASSIFIER_KEYS = tuple(
-    f"classifier/{name}"
-    for name in ("class_counts", "class_means", "covariance_basis", "covariance_diagonal")
-)
 
 
 def list_classifier_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
