@@ -39,11 +39,15 @@ class TensorDescriptor(TensorEntry):
 
 
 class UpdateDescriptor(Schema):
-    """Everything about an update except its tensors' values."""
+    """Everything about an update except its tensors' values.
+
+    ``base_digest`` is the model digest of ``base_version``. If it is None, it is not serialised or hashed.
+    """
 
     format_version: Literal[1] = 1
     sample_count: int = Field(strict=True, gt=0, le=MAX_SAMPLE_COUNT)
     base_version: int = Field(strict=True, ge=0, lt=2**31)
+    base_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     tensors: tuple[TensorDescriptor, ...] = Field(max_length=6 * MAX_TENSOR_COUNT, fail_fast=True)
 
     @cached_property

@@ -47,15 +47,23 @@ class Update:
 
     ``arrays`` holds every tensor under its key in the file. The update takes ownership of the arrays: they
     must not change afterwards, because the digest is computed once. A ``base_version`` of None counts as 0.
+    ``base_digest`` is the model digest of the base; it defaults to that of a ``Version`` in ``base_version``.
     """
 
     def __init__(
-        self, arrays: Mapping[str, Array], sample_count: int, base_version: SupportsIndex | None = None
+        self,
+        arrays: Mapping[str, Array],
+        sample_count: int,
+        base_version: SupportsIndex | None = None,
+        base_digest: str | None = None,
     ) -> None:
         self.arrays = {key: np.asarray(array, order="C") for key, array in arrays.items()}
         self.sample_count = _parse_integer("sample_count", sample_count, 1, MAX_SAMPLE_COUNT)
         self.base_version = _parse_integer(
             "base_version", 0 if base_version is None else base_version, 0, 2**31 - 1
+        )
+        self.base_digest = _parse_base_digest(
+            getattr(base_version, "model_digest", None) if base_digest is None else base_digest
         )
         self._descriptor: UpdateDescriptor | None = None
 
@@ -102,10 +110,11 @@ class Update:
             arrays,
             _parse_integer("sample_count", metadata["sample_count"], 1, MAX_SAMPLE_COUNT),
             _parse_integer("base_version", metadata.get("base_version", "0"), 0, 2**31 - 1),
+            metadata.get("base_digest"),
         )
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        write_tensor_file(path, self.arrays, build_update_metadata(self.sample_count, self.base_version))
+        write_tensor_file(path, self.arrays, build_update_metadata(self))
 
     @property
     def tensors(self) -> dict[str, Array]:
@@ -130,6 +139,7 @@ class Update:
             document = {
                 "sample_count": self.sample_count,
                 "base_version": self.base_version,
+                "base_digest": self.base_digest,
                 "tensors": _describe_tensors(self.arrays),
             }
             self._descriptor = UpdateDescriptor.parse_document(document, "invalid_file", "The update")
@@ -142,12 +152,22 @@ class Update:
             validate_values(spec, key, array)
 
 
-def build_update_metadata(sample_count: int, base_version: int) -> dict[str, str]:
-    return {
+def build_update_metadata(update: Update | UpdateDescriptor) -> dict[str, str]:
+    metadata = {
         "format_version": FORMAT_VERSION,
-        "sample_count": str(sample_count),
-        "base_version": str(base_version),
+        "sample_count": update.sample_count,
+        "base_version": update.base_version,
+        "base_digest": update.base_digest,
     }
+    return {key: str(value) for key, value in metadata.items() if value is not None}
+
+
+def _parse_base_digest(value: object) -> str | None:
+    if value is None or (isinstance(value, str) and re.fullmatch(r"[0-9a-f]{64}", value)):
+        return value
+    raise InvalidInputError(
+        "invalid_base_version", f"base_digest is {value!r:.80}; expected 64 lowercase hexadecimal digits."
+    )
 
 
 def _parse_integer(field: str, value: Any, minimum: int, maximum: int) -> int:

@@ -98,6 +98,7 @@ async def start_upload(
             upload = await read_upload(transaction, federation_name, reference.upload_id)
             return await resolve_upload(transaction, federation, upload), False
     lifecycle.check_base_version(federation, descriptor.base_version)
+    await _check_base_digest(transaction, federation, descriptor)
     if participation.upload_count >= MAX_UPLOAD_COUNT:
         raise ConflictError(
             "too_many_uploads",
@@ -221,6 +222,24 @@ def write_rejection(
     rejected = upload.model_copy(update={"state": "rejected", "reason": reason})
     transaction.put_record(FederationKeys(federation_name).get_upload_key(upload.upload_id), rejected)
     delete_upload_data(transaction, federation_name, upload.upload_id)
+
+
+async def _check_base_digest(reader: Reader, federation: Federation, descriptor: UpdateDescriptor) -> None:
+    number, latest = descriptor.base_version, federation.latest_version
+    if descriptor.base_digest is None or latest is None:
+        return
+    expected_digest = latest.model_digest
+    if number != latest.number:
+        version = await reader.read_record(FederationKeys(federation.name).get_version_key(number))
+        if version is None:  # Base 0 of a federation without an initial model is the member's own start.
+            return
+        expected_digest = version.manifest.model_digest
+    if descriptor.base_digest != expected_digest:
+        raise UploadRejectedError(
+            "wrong_base_digest",
+            f"base_digest is {descriptor.base_digest}, but version {number} has the model digest "
+            f"{expected_digest}. Download version {latest.number} and train from it.",
+        )
 
 
 def _reject_upload(

@@ -14,6 +14,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.formats.values import validate_values
@@ -128,7 +129,18 @@ def create_update(
         if base is not None:
             importance_arrays.update(base.compute_arrays())
     _validate_arrays(spec, importance_arrays)
-    return Update(arrays | importance_arrays, sample_count, version_number)
+    base_digest = getattr(base_version, "model_digest", None)
+    if base_digest is None and base_version is not None and base_arrays is not None:
+        base_digest = _compute_base_digest(base_arrays, arrays)
+    return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
+
+
+def _compute_base_digest(base_arrays: Mapping[str, Array], arrays: Mapping[str, Array]) -> str | None:
+    """Return None if ``base_arrays`` were converted to other dtypes, which changes the digest."""
+    is_converted = any(
+        array.dtype != arrays[WEIGHT_PREFIX + name].dtype for name, array in base_arrays.items()
+    )
+    return None if is_converted else compute_model_digest(base_arrays)
 
 
 def _validate_arrays(spec: ModelSpec, arrays: Mapping[str, Array]) -> None:

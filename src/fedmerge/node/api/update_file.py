@@ -33,7 +33,7 @@ class UpdateFile:
         self._stored_object = stored_object
         self._storage = storage
         descriptor = plan.descriptor
-        metadata = build_update_metadata(descriptor.sample_count, descriptor.base_version)
+        metadata = build_update_metadata(descriptor)
         placeholders = {
             entry.key: np.broadcast_to(np.zeros((), NUMPY_DTYPES[entry.dtype]), entry.shape)
             for entry in descriptor.entries
