@@ -83,8 +83,8 @@ def train_federation(operator, scenario, directory):
         list(pool.map(upload_update, indices[1:]))
     with suppress(FedmergeError):
         upload_update(indices[0], np.nan)
-    operator.reject_input(names[indices[1]], "Trained on mislabelled images.")
-    operator.change_round(deadline_seconds=0.001)
+    operator.reject_input(names[indices[1]], "Trained on mislabelled images.", round_number=len(history) + 1)
+    operator.change_round(deadline_seconds=0.001, round_number=len(history) + 1)
 
 
 def time_routes(operator):

@@ -118,7 +118,15 @@ def main() -> None:
         write_model_file(directory / "model", update.tensors)
         names = [str(index) for index in range(options.members + 1)]  # The last one keeps the round open.
         paths = OperatorClient(cluster.operator_config_path).create_federation(
-            "transfer", spec, names, len(names), 86400, directory, directory / "model", "diagonal"
+            "transfer",
+            spec,
+            names,
+            len(names),
+            86400,
+            directory,
+            directory / "model",
+            "diagonal",
+            allow_small_quorum=True,
         )
         list(pool.map(time.sleep, [1] * options.members))  # Starts all member processes.
         os.sync()

@@ -2,7 +2,7 @@
 
     python examples/pytorch_member.py prepare --output-dir shared
     fedmerge federation create shelves --spec shared/spec.json --initial-model shared/initial.safetensors \\
-        --members a,b --quorum 2 --deadline 1h --output-dir credentials
+        --members a,b,c --quorum 3 --deadline 1h --output-dir credentials
     python examples/pytorch_member.py train --config credentials/a.toml --seed 1 &
     python examples/pytorch_member.py train --config credentials/b.toml --seed 2
 

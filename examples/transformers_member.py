@@ -5,7 +5,7 @@ A member keeps its images in one directory per class, and may lack most classes.
 
     python examples/transformers_member.py prepare --classes classes.txt --output-dir shared
     fedmerge federation create shelves --spec shared/spec.json --initial-model shared/initial.safetensors \\
-        --members a,b --quorum 2 --deadline 36h --output-dir credentials
+        --members a,b,c --quorum 3 --deadline 36h --output-dir credentials
     python examples/transformers_member.py train --classes classes.txt --config credentials/a.toml --images a/
 """
 

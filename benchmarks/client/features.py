@@ -103,12 +103,12 @@ class Scenario:
     def _time_creation(self) -> None:
         def create_with_sdk(name: str, members: list[str], initial_path: Path | None) -> int:
             arguments = (name, self._spec, members, 1, 3600, self._directory / name, initial_path)
-            OperatorClient(self._operator_path).create_federation(*arguments)
+            OperatorClient(self._operator_path).create_federation(*arguments, allow_small_quorum=True)
             return len(list((self._directory / name).glob("*.toml")))
 
         def create_with_cli(name: str, members: list[str], *options: object) -> int:
             options += ("--spec", self._spec_path, "--members", ",".join(members), "--quorum=1")
-            options += ("--deadline=1h", "--output-dir", self._directory / name)
+            options += ("--allow-small-quorum", "--deadline=1h", "--output-dir", self._directory / name)
             run_command(self._operator_path, "federation", "create", name, *options)
             return len(list((self._directory / name).glob("*.toml")))
 

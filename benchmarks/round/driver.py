@@ -50,7 +50,13 @@ class Barrier:
         if machine_count > 1 and machine_index == 0:
             spec = create_mlp_spec([1, 1])
             self._operator.create_federation(
-                self._operator.federation, spec, ["unused"], 1, DEADLINE_SECONDS, self._directory
+                self._operator.federation,
+                spec,
+                ["unused"],
+                1,
+                DEADLINE_SECONDS,
+                self._directory,
+                allow_small_quorum=True,
             )
 
     def wait_for_all(self, label: str) -> None:
@@ -81,6 +87,7 @@ def create_federation(
         initial_model=initial_path,
         importance=workload.importance,
         max_rounds_per_week=10_000,
+        allow_small_quorum=True,
         realignment_count=workload.realignment_count,
     )
     if initial_path is not None:

@@ -42,7 +42,7 @@ class Federation:
         self.directory = directory / self.name
         self.urls = [node.config.url for node in cluster.nodes.values()]
         self.operator = OperatorClient(cluster.operator_config_path, self.name)
-        options = {"importance": "diagonal", "max_rounds_per_week": 100} | options
+        options = {"importance": "diagonal", "max_rounds_per_week": 100, "allow_small_quorum": True} | options
         paths = self.operator.create_federation(
             self.name, spec, list(members), quorum, deadline_seconds, self.directory, **options
         )

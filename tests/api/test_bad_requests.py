@@ -207,5 +207,5 @@ def test_member_with_too_many_requests_is_slowed_and_others_are_not(create_feder
         assert get_error(refused) == (503, "too_many_requests") and "Retry-After" in refused.headers
         assert federation.send("get_status", "a").status == 200
         federation.upload("ab")
-        federation.operator.change_round(deadline_seconds=0.1)
+        federation.operator.change_round(deadline_seconds=0.1, round_number=1)
         assert sum(poll.result().status == 200 for poll in polls) == MAX_MEMBER_REQUEST_COUNT

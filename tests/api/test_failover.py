@@ -47,7 +47,7 @@ def test_paused_coordinator_publishes_nothing_for_a_round_that_was_cancelled_mea
     federation.upload("ab")
     cluster.pause(paused)
     wait_for_coordinator(federation, other_than=paused)
-    federation.operator.cancel_round()
+    federation.operator.cancel_round(round_number=1)
     version = federation.publish_round(seed=10)
     cluster.resume(paused)
 

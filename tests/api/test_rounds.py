@@ -37,7 +37,7 @@ def test_round_with_its_quorum_waits_for_the_deadline_and_names_the_missing_memb
     assert held.json()["state"] == "accepted"
     assert federation.operator.get_status().state == "open"
 
-    federation.operator.change_round(deadline_seconds=0.1)
+    federation.operator.change_round(deadline_seconds=0.1, round_number=1)
     manifest = federation.members["a"].wait_for_version(receipts["a"]).manifest
 
     assert (list_members(manifest), manifest.missing_members) == ("ab", ("c",))
@@ -62,12 +62,13 @@ def test_operator_ends_a_delay_with_a_lower_quorum_and_the_audit_log_records_it(
     receipt = federation.upload("a")["a"]
     federation.wait_for_state("delayed")
     with pytest.raises(InvalidInputError, match="quorum"):
-        federation.operator.change_round(quorum=4)
+        federation.operator.change_round(quorum=4, round_number=1)
 
-    federation.operator.change_round(quorum=1)
+    federation.operator.change_round(quorum=1, allow_small_quorum=True, round_number=1)
 
     assert federation.members["a"].wait_for_version(receipt).manifest.quorum == 1
-    assert federation.send("change_round", body={"quorum": 1}, round=1).json()["quorum"] == 2  # A repeat.
+    body = {"quorum": 1, "allow_small_quorum": True}
+    assert federation.send("change_round", body=body, round=1).json()["quorum"] == 2  # A repeat.
     entries = [
         entry for entry in federation.operator.list_audit_entries() if entry.federation == federation.name
     ]
@@ -90,7 +91,7 @@ def test_cancellation_rejects_the_uploads_which_can_then_enter_the_next_round(cr
 
 def test_weekly_limit_keeps_the_next_round_scheduled(create_federation):
     federation = create_federation(max_rounds_per_week=2)
-    federation.operator.cancel_round()  # A cancelled round has opened, so it counts.
+    federation.operator.cancel_round(round_number=1)  # A cancelled round has opened, so it counts.
     federation.publish_round()
 
     status = federation.operator.get_status()
@@ -145,7 +146,7 @@ def test_member_removal_that_would_make_the_quorum_unreachable_is_refused(create
     federation = create_federation(quorum=3)
     assert get_error(federation.send("remove_member", member="a")) == (409, "invalid_quorum")
     assert get_error(federation.send("remove_member", member="z")) == (404, "member_not_found")
-    federation.operator.change_federation(quorum=2)
+    federation.operator.change_federation(quorum=2, allow_small_quorum=True)
     for _ in range(2):
         assert federation.operator.remove_member("a").members == ("b", "c")
 

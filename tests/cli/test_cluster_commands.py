@@ -25,6 +25,7 @@ def list_create_arguments(name, *arguments):
     defaults = (
         "--spec=spec.json",
         "--quorum=2",
+        "--allow-small-quorum",
         "--deadline=36h",
         "--output-dir=members",
         "--importance=diagonal",
@@ -118,7 +119,7 @@ def test_membership_changes_in_the_next_round_and_tokens_are_revoked_at_once(cre
     for path in federation.config_paths.values():
         assert_command_fails("invalid_token", "token", "status", "--config", path)
 
-    run_json_command("round", "cancel", option)
+    run_json_command("round", "cancel", "--round=1", option)
     assert run_json_command("status", "--config=member-00.toml")["missing_members"] == ["joiner", "member-00"]
 
 
@@ -128,12 +129,16 @@ def test_round_commands_take_effect_and_are_audited(create_federation):
 
     for command in (("reject", "member-00"), ("cancel",)):
         receipt = client.upload(federation.create_update(0))
-        run_json_command("round", *command, "--reason", "[wrong] labels", option)
+        run_json_command("round", *command, "--round=1", "--reason", "[wrong] labels", option)
         with pytest.raises(UploadRejectedError, match=r"\[wrong\] labels"):
             client.wait_for_version(receipt)
     receipt = client.upload(federation.create_update(0))
-    assert run_json_command("federation", "change", "--quorum=2", option)["quorum"] == 2
-    run_json_command("round", "change", "--quorum=1", "--deadline=1s", option)
+    assert (
+        run_json_command("federation", "change", "--quorum=2", "--allow-small-quorum", option)["quorum"] == 2
+    )
+    run_json_command(
+        "round", "change", "--round=2", "--quorum=1", "--allow-small-quorum", "--deadline=1s", option
+    )
     assert client.wait_for_version(receipt).manifest.round == 2
 
     assert [entry["action"] for entry in run_json_command("audit", option)["entries"]] == [
@@ -153,7 +158,7 @@ def test_members_may_not_run_operator_commands(create_federation):
     for command in (
         "replay --version=1",
         "export --output-dir=export",
-        "round cancel",
+        "round cancel --round=2",
         "member add x",
         "audit",
     ):
@@ -199,7 +204,7 @@ def test_rollback_republishes_bytes_that_verify_and_replay_until_they_are_pruned
     first_version = federation.run_round()
     federation.run_round()
 
-    manifest = run_json_command("rollback", "--version=1", "--reason=regression", option)
+    manifest = run_json_command("rollback", "--version=1", "--round=3", "--reason=regression", option)
     assert (manifest["version"], manifest["restores_version"]) == (3, 1)
     assert (
         run_json_command("download", "--output=model", option)["model_digest"] == first_version.model_digest

@@ -142,8 +142,8 @@ def test_rolling_restart_renews_certificates_and_fails_no_upload(cluster, tmp_pa
 def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
     federation = start_federation(cluster, tmp_path)
     version = federation.run_round()
-    federation.operator.change_federation(quorum=1)
-    federation.operator.change_federation(quorum=2)
+    federation.operator.change_federation(quorum=1, allow_small_quorum=True)
+    federation.operator.change_federation(quorum=2, allow_small_quorum=True)
     audit_log = [(entry.action, entry.details) for entry in federation.operator.list_audit_entries()]
     node_config = ("--config", cluster.nodes[HOSTS[0]].config_path)
     run_json_command("cluster", "backup", "--output", tmp_path / "backup", *node_config)

@@ -143,7 +143,7 @@ def test_upload_that_outlasts_its_round_is_rejected_and_can_enter_the_next(creat
 
     def close_round(completed, total):
         if completed == 0:
-            federation.operator.change_round(deadline_seconds=0.001)
+            federation.operator.change_round(deadline_seconds=0.001, round_number=1)
             early.wait_for_version(receipt)
 
     with pytest.raises(UploadRejectedError) as error:

@@ -122,7 +122,7 @@ def test_round_with_its_quorum_closes_at_the_deadline_and_tells_the_missing_memb
     assert first.get_status().state == "open"
 
     earliest_deadline = datetime.now(UTC) + timedelta(seconds=2)
-    federation.operator.change_round(deadline_seconds=2)
+    federation.operator.change_round(deadline_seconds=2, round_number=1)
     manifest = first.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).manifest
     assert manifest.published_at >= earliest_deadline
     assert [item.member for item in manifest.inputs] == ["member-00", "member-01"]

@@ -59,6 +59,7 @@ class FederationLoad:
             importance=settings.importance,
             max_rounds_per_week=settings.round_count,
             realignment_count=REALIGNMENT_COUNT,
+            allow_small_quorum=True,
         )
         members = [Member(self, name, path) for name, path in config_paths.items()]
         with ThreadPoolExecutor(len(members) + 3) as pool:

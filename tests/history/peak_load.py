@@ -68,6 +68,7 @@ def main():
             arguments.output_directory / name,
             importance=arguments.importance,
             realignment_count=0,
+            allow_small_quorum=True,
         )
         lateness_seconds = max(time.time() - start_time, 0)
         start_time += lateness_seconds

@@ -51,8 +51,8 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
         for member, score in zip(federation.members.values(), published_scores, strict=True):
             member.report_evaluation(version, score, 0.45)
     federation.upload("ab", 30, 2)
-    federation.operator.reject_input("b", MARKUP)
-    federation.operator.change_round(deadline_seconds=0.001)
+    federation.operator.reject_input("b", MARKUP, round_number=3)
+    federation.operator.change_round(deadline_seconds=0.001, round_number=3)
 
     browser.wait_for_text("#round .badge", "Delayed")
     assert [browser.list_texts(f"#members .{state}") for state in ("accepted", "rejected", "missing")] == [
@@ -73,7 +73,7 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
     )
     assert first_y < second_y
 
-    federation.operator.roll_back(1)
+    federation.operator.roll_back(1, round_number=3)
     browser.wait_for_text("#versions", "Restores v1")
     assert browser.list_errors() == []
     with pytest.raises(JavascriptException, match="TrustedHTML"):

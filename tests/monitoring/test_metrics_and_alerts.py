@@ -73,7 +73,9 @@ def test_metrics_and_logs_follow_the_rounds_without_naming_members_in_labels(sta
         for member, score in zip(federation.members.values(), published_scores, strict=True):
             member.report_evaluation(version, score, 0.5)
     federation.upload(["secret-b"], 30, 2)
-    federation.operator.change_round(deadline_seconds=0.001)
+    federation.operator.change_round(
+        deadline_seconds=0.001, round_number=federation.operator.get_status().round
+    )
     for index in range(5):
         federation.pool.request("GET", f"{federation.urls[0]}/secret-{index}")
 

@@ -40,9 +40,9 @@ def test_events_arrive_signed_in_order_and_filtered_while_another_receiver_hangs
         )
         federation = Federation(cluster, tmp_path, deadline_seconds=3600)
         federation.upload("a")
-        federation.operator.change_round(deadline_seconds=0.001)
+        federation.operator.change_round(deadline_seconds=0.001, round_number=1)
         receiver.wait_for_event("round_delayed")
-        federation.operator.reject_input("a")
+        federation.operator.reject_input("a", round_number=1)
         federation.upload("bc", seed=1)
 
         events = receiver.wait_for_event("version_published")
@@ -81,7 +81,7 @@ def test_refused_events_survive_the_coordinator_and_raise_an_alert(
     receiver.status = 307
     monitoring.add_webhook("chat", receiver.origin + "/hook")
     federation.publish_round()
-    federation.operator.change_round(deadline_seconds=0.001)
+    federation.operator.change_round(deadline_seconds=0.001, round_number=2)
 
     def list_alert_names():
         return [alert.name for alert in monitoring.get_report().alerts]

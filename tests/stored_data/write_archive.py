@@ -49,7 +49,7 @@ def fill_federation(cluster, directory, importance, initial_model):
         version = federation.run_round([create_update(importance, seed, base_version) for seed in seeds])
     client = federation.clients["member-00"]
     client.report_evaluation(version, published_score=0.25, own_score=0.5)
-    latest = federation.operator.roll_back(1, "Version 2 scored worse.")
+    latest = federation.operator.roll_back(1, "Version 2 scored worse.", round_number=3)
     receipt = client.upload(create_update(importance, 20, latest.number))
     versions = map(client.get_version, range(0 if initial_model else 1, latest.number + 1))
     return {

@@ -77,7 +77,7 @@ def start_federation(
         deadline_seconds,
         directory / name,
         importance=importance,
-        **options,
+        **{"allow_small_quorum": True} | options,
     )
     clients = {
         member: Client(paths[member], retry_timeout_seconds=DEFAULT_TIMEOUT_SECONDS) for member in members

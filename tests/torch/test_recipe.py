@@ -78,7 +78,7 @@ def test_momentum_starts_with_the_second_version_and_resets_after_a_rollback(cre
     np.testing.assert_array_equal(start, first)
     second, start = load_weights(federation.run_round())
     np.testing.assert_allclose(start, second + 0.5 * (second - first), atol=1e-6)
-    _, start = load_weights(federation.operator.roll_back(1))
+    _, start = load_weights(federation.operator.roll_back(1, round_number=3))
     np.testing.assert_array_equal(start, first)
     fourth, start = load_weights(federation.run_round())
     np.testing.assert_allclose(start, fourth + 0.5 * (fourth - first), atol=1e-6)

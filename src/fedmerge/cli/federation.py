@@ -34,6 +34,17 @@ OutputDirectoryOption = Annotated[
     Path, typer.Option("--output-dir", metavar="DIR", help="Directory for the members' credentials files.")
 ]
 NewQuorumOption = Annotated[int | None, typer.Option(metavar="N", help="New quorum.")]
+RoundOption = Annotated[
+    int,
+    typer.Option("--round", min=1, metavar="N", help="The current round, from `fedmerge status`."),
+]
+SmallQuorumOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-small-quorum",
+        help="Allow a quorum below 3, with which members can compute each other's models.",
+    ),
+]
 
 
 def _read_members(members: str | None, members_file: Path | None) -> list[str]:
@@ -72,6 +83,7 @@ def create_federation(
     ] = DEFAULT_IMPORTANCE,
     max_rounds_per_week: Annotated[int, typer.Option(metavar="N", help="Round limit for any 7 days.")] = 4,
     realignment_count: RealignmentOption = None,
+    allow_small_quorum: SmallQuorumOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Create a federation, open round 1 and write one credentials file per member."""
@@ -90,6 +102,7 @@ def create_federation(
             max_rounds_per_week,
             realignment_count,
             on_progress,
+            allow_small_quorum=allow_small_quorum,
         )
     credentials = [{"member": member, "path": str(path)} for member, path in paths.items()]
     print_result({"federation": name, "importance": importance, "credentials": credentials}, as_json)
@@ -116,13 +129,15 @@ def change_federation(
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New length of a round, {_DURATION_HELP}")
     ] = None,
+    allow_small_quorum: SmallQuorumOption = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Change the quorum or the deadline of the rounds that open from now on."""
     deadline_seconds = _parse_new_deadline(quorum, deadline)
     client = create_operator_client(config, federation)
-    print_document(client.change_federation(quorum, deadline_seconds), as_json)
+    info = client.change_federation(quorum, deadline_seconds, allow_small_quorum=allow_small_quorum)
+    print_document(info, as_json)
 
 
 @member_app.command("add")
@@ -165,52 +180,63 @@ def rotate_token(
 
 @round_app.command("change")
 def change_round(
+    round_number: RoundOption,
     config: ConfigOption,
     quorum: NewQuorumOption = None,
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New deadline, counted from now, {_DURATION_HELP}")
     ] = None,
+    allow_small_quorum: SmallQuorumOption = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Change the quorum or the deadline of the open or delayed round only."""
     deadline_seconds = _parse_new_deadline(quorum, deadline)
-    print_document(create_operator_client(config, federation).change_round(quorum, deadline_seconds), as_json)
+    status = create_operator_client(config, federation).change_round(
+        quorum, deadline_seconds, round_number=round_number, allow_small_quorum=allow_small_quorum
+    )
+    print_document(status, as_json)
 
 
 @round_app.command("cancel")
 def cancel_round(
+    round_number: RoundOption,
     config: ConfigOption,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Cancel the current round, reject its uploads and show the next round."""
-    print_document(create_operator_client(config, federation).cancel_round(reason), as_json)
+    status = create_operator_client(config, federation).cancel_round(reason, round_number=round_number)
+    print_document(status, as_json)
 
 
 @round_app.command("reject")
 def reject_input(
     member: MemberArgument,
+    round_number: RoundOption,
     config: ConfigOption,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Reject a member's accepted upload of the current round, which reopens the round if it is sealed."""
-    print_document(create_operator_client(config, federation).reject_input(member, reason), as_json)
+    client = create_operator_client(config, federation)
+    print_document(client.reject_input(member, reason, round_number=round_number), as_json)
 
 
 @app.command("rollback")
 def roll_back(
     version: Annotated[int, typer.Option(min=0, metavar="N", help="Version to restore.")],
+    round_number: RoundOption,
     config: ConfigOption,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Cancel the current round and publish an earlier version's bytes as the next version."""
-    print_document(create_operator_client(config, federation).roll_back(version, reason).manifest, as_json)
+    client = create_operator_client(config, federation)
+    print_document(client.roll_back(version, reason, round_number=round_number).manifest, as_json)
 
 
 @app.command("prune")

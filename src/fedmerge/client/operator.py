@@ -36,7 +36,11 @@ def _create_new_member(name: str, token: str) -> messages.NewMember:
 
 
 class OperatorClient(BaseClient):
-    """The operator's connection to a cluster. ``federation`` is optional while the cluster has only one."""
+    """The operator's connection to a cluster. ``federation`` is optional while the cluster has only one.
+
+    A call that acts on a round takes its ``round_number``, and fails with ``round_not_current`` if that
+    round has ended.
+    """
 
     _requires_operator = True
 
@@ -59,10 +63,13 @@ class OperatorClient(BaseClient):
         max_rounds_per_week: int = 4,
         realignment_count: int | None = None,
         on_progress: ProgressCallback | None = None,
+        *,
+        allow_small_quorum: bool = False,
     ) -> dict[str, Path]:
         """Create a federation, open round 1, and return each member's credentials file by name.
 
-        Later calls on this client refer to the new federation.
+        A ``quorum`` below 3 needs ``allow_small_quorum``. Later calls on this client refer to the new
+        federation.
         """
         for member, count in Counter(members).items():
             if count > 1:
@@ -80,7 +87,9 @@ class OperatorClient(BaseClient):
             deadline_seconds=deadline_seconds,
             max_rounds_per_week=max_rounds_per_week,
             settings=settings,
+            allow_small_quorum=allow_small_quorum,
         )
+        messages.check_quorum_size(request)  # Fails before the transfer of the initial model.
         with self._stage_credentials(name, tokens, Path(output_directory)) as paths:
             if initial_model is not None:
                 from fedmerge.client.upload import upload_initial_model
@@ -92,10 +101,19 @@ class OperatorClient(BaseClient):
         return paths
 
     def change_federation(
-        self, quorum: int | None = None, deadline_seconds: float | None = None
+        self,
+        quorum: int | None = None,
+        deadline_seconds: float | None = None,
+        *,
+        allow_small_quorum: bool = False,
     ) -> FederationInfo:
         """Change the limits of the rounds that open from now on."""
-        request = _create_request(messages.ChangeLimits, quorum=quorum, deadline_seconds=deadline_seconds)
+        request = _create_request(
+            messages.ChangeLimits,
+            quorum=quorum,
+            deadline_seconds=deadline_seconds,
+            allow_small_quorum=allow_small_quorum,
+        )
         return self._fetch("change_federation", FederationInfo, request)
 
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
@@ -118,26 +136,36 @@ class OperatorClient(BaseClient):
             self.transport.send_request("replace_token", request, federation=self.federation, member=member)
         return paths[member]
 
-    def change_round(self, quorum: int | None = None, deadline_seconds: float | None = None) -> RoundStatus:
+    def change_round(
+        self,
+        quorum: int | None = None,
+        deadline_seconds: float | None = None,
+        *,
+        round_number: int,
+        allow_small_quorum: bool = False,
+    ) -> RoundStatus:
         """Change the open round's quorum, or move its deadline to ``deadline_seconds`` from now."""
-        request = _create_request(messages.ChangeLimits, quorum=quorum, deadline_seconds=deadline_seconds)
-        return self._fetch("change_round", RoundStatus, request, round=self.get_status().round)
+        request = _create_request(
+            messages.ChangeLimits,
+            quorum=quorum,
+            deadline_seconds=deadline_seconds,
+            allow_small_quorum=allow_small_quorum,
+        )
+        return self._fetch("change_round", RoundStatus, request, round=round_number)
 
-    def cancel_round(self, reason: str = "") -> RoundStatus:
+    def cancel_round(self, reason: str = "", *, round_number: int) -> RoundStatus:
         """Cancel the current round, reject its uploads, and return the status of the next round."""
         request = _create_request(messages.CancelRound, reason=reason)
-        return self._fetch("cancel_round", RoundStatus, request, round=self.get_status().round)
+        return self._fetch("cancel_round", RoundStatus, request, round=round_number)
 
-    def reject_input(self, member: str, reason: str = "") -> RoundStatus:
+    def reject_input(self, member: str, reason: str = "", *, round_number: int) -> RoundStatus:
         """Reject a member's accepted upload of the current round. The member can send a corrected update."""
         request = _create_request(messages.RejectInput, member=member, reason=reason)
-        return self._fetch("reject_input", RoundStatus, request, round=self.get_status().round)
+        return self._fetch("reject_input", RoundStatus, request, round=round_number)
 
-    def roll_back(self, version: int, reason: str = "") -> Version:
+    def roll_back(self, version: int, reason: str = "", *, round_number: int) -> Version:
         """Cancel the current round and publish the bytes of ``version`` again as the next version."""
-        request = _create_request(
-            messages.Rollback, version=version, round=self.get_status().round, reason=reason
-        )
+        request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
 

@@ -96,6 +96,7 @@ def _create_federation(operator: OperatorClient, scenario: Scenario, directory: 
         initial_model=initial_model_path,
         importance=scenario.importance,
         max_rounds_per_week=scenario.round_count,
+        allow_small_quorum=True,  # The data is synthetic.
     )
 
 

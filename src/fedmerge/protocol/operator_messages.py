@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import AwareDatetime, Field, JsonValue, NonNegativeInt, PositiveInt, StringConstraints
 
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.schema import Digest, Identifier, Schema
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.spec import ModelSpec
@@ -16,9 +17,22 @@ from fedmerge.protocol.messages import (
 )
 
 MAX_MEMBER_COUNT = 2000
+MIN_PRIVATE_QUORUM = 3
 
 DeadlineSeconds = Annotated[float, Field(gt=0, le=366 * 86400)]
 Reason = Annotated[str, StringConstraints(max_length=500)]
+# Omitted when false, so that the digest of a request without it does not depend on the release.
+AllowSmallQuorum = Annotated[bool, Field(exclude_if=lambda is_allowed: not is_allowed)]
+
+
+def check_quorum_size(request: "CreateFederation | ChangeLimits") -> None:
+    if request.quorum is not None and request.quorum < MIN_PRIVATE_QUORUM and not request.allow_small_quorum:
+        raise InvalidInputError(
+            "small_quorum",
+            f"quorum is {request.quorum}; expected at least {MIN_PRIVATE_QUORUM}, because a member can "
+            "compute another member's model from a merge of fewer updates. To accept that, pass "
+            "--allow-small-quorum (allow_small_quorum in the SDK and the API).",
+        )
 
 
 class NewMember(Schema):
@@ -44,6 +58,7 @@ class CreateFederation(Schema):
     max_rounds_per_week: int = Field(default=4, ge=1, le=10_000)
     settings: MergeSettings = MergeSettings()
     initial_model_id: Identifier | None = None
+    allow_small_quorum: AllowSmallQuorum = False
 
 
 class FederationList(Schema):
@@ -55,6 +70,7 @@ class ChangeLimits(Schema):
 
     quorum: PositiveInt | None = None
     deadline_seconds: DeadlineSeconds | None = None
+    allow_small_quorum: AllowSmallQuorum = False
 
 
 class ReplaceToken(Schema):

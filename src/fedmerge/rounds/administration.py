@@ -3,7 +3,13 @@
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
 from fedmerge.formats.manifest import Manifest, compute_document_digest
 from fedmerge.protocol.messages import ErrorDetail
-from fedmerge.protocol.operator_messages import ChangeLimits, CreateFederation, NewMember, Rollback
+from fedmerge.protocol.operator_messages import (
+    ChangeLimits,
+    CreateFederation,
+    NewMember,
+    Rollback,
+    check_quorum_size,
+)
 from fedmerge.rounds import lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import Federation, Round, RoundOutcome, StagedModelRecord, TokenTable, Version
@@ -48,6 +54,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
         if existing.creation_digest != creation_digest:
             raise ConflictError("federation_exists", f"Federation {request.name!r} already exists.")
         return existing
+    check_quorum_size(request)
     members = tuple(sorted(member.name for member in request.members))
     lifecycle.validate_membership(members, request.quorum)
     members_by_token_hash = {member.token_hash: member.name for member in request.members}
@@ -86,7 +93,9 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
 
 
 async def change_federation(transaction: Transaction, name: str, request: ChangeLimits) -> Federation:
-    federation, changes = await transaction.read_federation(name), request.model_dump(exclude_none=True)
+    check_quorum_size(request)
+    federation = await transaction.read_federation(name)
+    changes = request.model_dump(exclude_none=True, exclude={"allow_small_quorum"})
     changed = federation.model_copy(update=changes)
     lifecycle.validate_membership(changed.members, changed.quorum)
     if changed != federation:
@@ -132,6 +141,7 @@ async def replace_token(transaction: Transaction, name: str, member: str, token_
 
 
 async def change_round(transaction: Transaction, name: str, number: int, request: ChangeLimits) -> None:
+    check_quorum_size(request)
     federation = await transaction.read_federation(name)
     change_key = FederationKeys(name).get_round_change_key(number)
     is_open = federation.round.number == number and federation.round.is_open

@@ -1,0 +1,40 @@
+"""A quorum below 3 needs the operator's explicit consent, wherever it is set."""
+
+import pytest
+
+from fedmerge.protocol.tokens import hash_token
+from tests.api.federation import SPEC, get_error
+from tests.support.commands import assert_command_fails, run_json_command
+
+
+@pytest.mark.parametrize("quorum", [1, 2])
+def test_api_refuses_a_small_quorum_on_every_route_that_sets_one(create_federation, quorum):
+    federation = create_federation(quorum=3)
+    creation = {
+        "name": f"small-{federation.name}",
+        "spec": SPEC.model_dump(mode="json"),
+        "members": [{"name": name, "token_hash": hash_token(name)} for name in "abc"],
+        "deadline_seconds": 60,
+    }
+    for route, fields in (("create_federation", creation), ("change_federation", {}), ("change_round", {})):
+        body = fields | {"quorum": quorum}
+        assert get_error(federation.send(route, body=body, round=1)) == (400, "small_quorum")
+        assert (
+            federation.send(route, body=body | {"allow_small_quorum": True}, round=1).json()["quorum"]
+            == quorum
+        )
+
+
+def test_command_names_the_option_and_writes_no_credentials(shared_cluster, tmp_path):
+    SPEC.save(tmp_path / "spec.json")
+    command = ("federation", "create", "two-of-three", "--members=a,b,c", "--quorum=2", "--deadline=1h")
+    command += ("--spec", tmp_path / "spec.json", "--output-dir", tmp_path / "members")
+    command += ("--config", shared_cluster.operator_config_path)
+    assert_command_fails("small_quorum", "--allow-small-quorum", *command)
+    assert not (tmp_path / "members").exists()
+    assert len(run_json_command(*command, "--allow-small-quorum")["credentials"]) == 3
+
+
+def test_small_federation_changes_its_deadline_without_the_option(create_federation):
+    federation = create_federation(quorum=2)
+    assert federation.operator.change_federation(deadline_seconds=60).quorum == 2
