@@ -94,6 +94,18 @@ class LayerSpec(Schema):
         return self.kind in ("linear", "convolution")
 
 
+class SpectralNorm(Schema):
+    """The buffers u and v with which a model divides ``weight`` by its largest singular value uᵀ W v.
+
+    W is ``weight`` with ``axis`` moved to the front and the other axes flattened.
+    """
+
+    weight: Name
+    left_vector: Name
+    right_vector: Name
+    axis: NonNegativeInt = 0
+
+
 class ModelSpec(Schema):
     """The architecture that all members of a federation share.
 
@@ -108,6 +120,7 @@ class ModelSpec(Schema):
     groups: tuple[PermutationGroup, ...] = ()
     frozen_groups: tuple[FrozenGroup, ...] = ()
     classifier: Name | None = None
+    spectral_norms: tuple[SpectralNorm, ...] = Field(default=(), exclude_if=lambda value: not value)
 
     @cached_property
     def tensors_by_name(self) -> dict[str, TensorSpec]:
@@ -140,6 +153,8 @@ class ModelSpec(Schema):
             self._check_tensor(tensor, layer_counts[tensor.name])
         for layer in self.layers:
             self._check_layer(layer)
+        for spectral_norm in self.spectral_norms:
+            self._check_spectral_norm(spectral_norm, layer_counts)
         if self.classifier is not None:
             classifier = self.layers_by_name.get(self.classifier)
             if classifier is None or classifier.kind != "linear":
@@ -171,6 +186,24 @@ class ModelSpec(Schema):
                 end = segment.offset + self.group_sizes[segment.group] * segment.block_size
             if end > length:
                 raise ValueError(f"a segment of tensor {tensor.name!r} ends at {end}, past length {length}")
+
+    def _check_spectral_norm(self, norm: SpectralNorm, layer_counts: Counter[str]) -> None:
+        weight = self.tensors_by_name.get(norm.weight)
+        if not (weight and weight.has_importance and weight.element_count and norm.axis < len(weight.shape)):
+            raise ValueError(
+                f"spectral norm: {norm.weight!r} is not an untied parameter with axis {norm.axis}"
+            )
+        row_count = weight.shape[norm.axis]
+        for name, size in (
+            (norm.left_vector, row_count),
+            (norm.right_vector, weight.element_count // row_count),
+        ):
+            vector = self.tensors_by_name.get(name)
+            is_buffer = vector and not (vector.tied_to or layer_counts[name])
+            if not (vector and is_buffer and vector.dtype in FLOAT_DTYPES and vector.shape == (size,)):
+                raise ValueError(
+                    f"spectral norm: {name!r} is not an untied floating-point buffer of size {size}"
+                )
 
     def _check_layer(self, layer: LayerSpec) -> None:
         for name in layer.tensor_names:
