@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -23,6 +24,7 @@ from fedmerge.system import raise_open_file_limit
 
 if TYPE_CHECKING:
     from fedmerge.client import Client
+    from fedmerge.merge.api import OldBase
 
 app = typer.Typer()
 spec_app = typer.Typer(no_args_is_help=True, help="Examine a model spec.")
@@ -43,13 +45,30 @@ def _check_output_path(output: Path, input_paths: list[Path]) -> None:
     output.parent.mkdir(parents=True, exist_ok=True)
 
 
+def _parse_old_base(text: str) -> tuple[int, "OldBase"]:
+    from fedmerge.merge.api import OldBase
+
+    match = re.fullmatch(r"([0-9]{1,9}):([0-9]{1,9}):(.*)", text)
+    if match is None:
+        raise InvalidInputError("invalid_arguments", f"--old-base is {text!r}; expected VERSION:AGE:FILE.")
+    return int(match[1]), OldBase(int(match[2]), match[3] or None)
+
+
 @app.command("merge")
 def merge_files(
     update_paths: Annotated[list[Path], typer.Argument(metavar="UPDATE...", help="Update files.")],
     spec_path: Annotated[Path, typer.Option("--spec", metavar="FILE", help="Model spec.")],
     output: Annotated[Path, typer.Option(metavar="FILE", help="Model file to write.")],
     base_model: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Model whose order of hidden units is kept.")
+        Path | None, typer.Option(metavar="FILE", help="Model that the members started from.")
+    ] = None,
+    old_bases: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--old-base",
+            metavar="VERSION:AGE:FILE",
+            help="Base of late updates, AGE merges before --base-model.",
+        ),
     ] = None,
     thread_count: ThreadsOption = None,
     realignment_count: RealignmentOption = None,
@@ -68,6 +87,7 @@ def merge_files(
             spec,
             update_paths,
             base_model=base_model,
+            old_bases=dict(map(_parse_old_base, old_bases or ())),
             thread_count=thread_count,
             realignment_count=realignment_count,
             on_progress=on_progress,

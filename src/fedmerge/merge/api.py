@@ -1,22 +1,16 @@
 """The merge as one call: updates in, the merged model out."""
 
-import os
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Any
 
-import numpy as np
-
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest, describe_array, read_tensor_file
-from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import WEIGHT_PREFIX, validate_model_entries
-from fedmerge.formats.values import validate_values
+from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.graph import (
     BASE_INDEX,
@@ -29,13 +23,21 @@ from fedmerge.merge.graph import (
 )
 from fedmerge.merge.local_executor import (
     ProgressCallback,
-    TensorReader,
     run_task_graph,
 )
+from fedmerge.merge.sources import (
+    LoadedInput,
+    LoadedInputReader,
+    LoadedModel,
+    LoadedUpdate,
+    ModelSource,
+    UpdateSource,
+    check_base,
+    check_common_base,
+    check_distinct,
+    load_updates,
+)
 from fedmerge.system import get_core_count
-
-UpdateSource = Update | str | os.PathLike[str]
-ModelSource = Mapping[str, Array] | str | os.PathLike[str]
 
 
 @dataclass(frozen=True)
@@ -103,13 +105,14 @@ def merge_updates(
     ``carried_updates`` are earlier updates of absent members. An update whose ``base_version`` is a key of
     ``old_bases`` was trained from that entry, and every other update from ``base_model``.
 
-    Raise ``InvalidInputError`` if an update or the base does not fit ``spec``.
+    Raise ``InvalidInputError`` if an update or the base does not fit ``spec``, an update is listed twice,
+    or its declared base is not the given one. Raise ``IntegrityError`` if an input changes during the call.
     """
     if thread_count is None:
         thread_count = get_core_count()
     if thread_count < 1:
         raise InvalidInputError("invalid_argument", f"thread_count is {thread_count}; expected at least 1.")
-    plan, read_tensor = prepare_merge(
+    plan, reader = prepare_merge(
         spec,
         updates,
         base_model,
@@ -121,7 +124,9 @@ def merge_updates(
         old_bases=old_bases,
     )
     graph = build_task_graph(plan)
-    return create_merge_result(graph, run_task_graph(graph, read_tensor, thread_count, on_progress))
+    with reader.detect_changes(thread_count):
+        results = run_task_graph(graph, reader, thread_count, on_progress)
+    return create_merge_result(graph, results)
 
 
 def prepare_merge(
@@ -135,41 +140,50 @@ def prepare_merge(
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     carried_updates: Iterable[UpdateSource] = (),
     old_bases: Mapping[int, OldBase] | None = None,
-) -> tuple[MergePlan, TensorReader]:
+) -> tuple[MergePlan, LoadedInputReader]:
     """Validate, hash and sort the arguments of ``merge_updates``; return the plan and its tensor reader."""
-    named_updates = _load_updates("updates", updates)
-    if not named_updates:
+    loaded_updates = load_updates("updates", updates)
+    if not loaded_updates:
         raise InvalidInputError("invalid_argument", "updates is empty; expected at least one update.")
-    carried = _load_updates("carried_updates", carried_updates)
+    carried = load_updates("carried_updates", carried_updates)
     old_bases = old_bases or {}
     _check_algorithm(algorithm_version, bool(carried), old_bases)
-    first_carried_index = len(named_updates)
-    named_updates += carried
+    first_carried_index = len(loaded_updates)
+    loaded_updates += carried
+    is_replay = settings is not None
     document: dict[str, Any] = (
-        settings.model_dump() if settings else {"importance": named_updates[0][1].importance}
+        settings.model_dump() if settings else {"importance": loaded_updates[0].update.importance}
     )
     if realignment_count is not None:
         document["realignment_count"] = realignment_count
     settings = MergeSettings.parse_document(document, "invalid_argument", "A merge setting")
-    arrays = {BASE_INDEX: {} if base_model is None else _load_base_model(spec, "base_model", base_model)}
+    bases = {} if base_model is None else {BASE_INDEX: LoadedModel(spec, "base_model", base_model)}
     base_indices = {}
     for version, old_base in old_bases.items():
         if old_base.model is not None:
-            base_indices[version] = min(arrays) - 1
-            arrays[base_indices[version]] = _load_base_model(spec, f"old_bases[{version}]", old_base.model)
+            base_indices[version] = min(bases, default=BASE_INDEX) - 1
+            bases[base_indices[version]] = LoadedModel(spec, f"old_bases[{version}]", old_base.model)
 
     with ThreadPoolExecutor(thread_count, thread_name_prefix="validate") as pool:
-        summaries = list(pool.map(partial(_summarize_update, spec, settings.importance), named_updates))
-    for index, (_, update) in enumerate(named_updates):
+        summaries = list(pool.map(partial(_summarize_update, spec, settings.importance), loaded_updates))
+    check_distinct(loaded_updates, is_replay)
+    if not is_replay:
+        check_common_base([item for item in loaded_updates if item.update.base_version not in old_bases])
+    for index, item in enumerate(loaded_updates):
         summary = replace(summaries[index], is_carried=index >= first_carried_index)
-        if (version := update.base_version) in old_bases:
+        if (version := item.update.base_version) in old_bases:
             summary = replace(summary, age=old_bases[version].age, base_index=base_indices.get(version))
+        if summary.base_index is not None:
+            check_base(item, bases.get(summary.base_index), is_replay)
         summaries[index] = summary
     order = sorted(range(len(summaries)), key=lambda index: get_canonical_sort_key(summaries[index]))
-    arrays |= {input_index: named_updates[index][1].arrays for input_index, index in enumerate(order)}
+    loaded_inputs: dict[int, LoadedInput] = {
+        **bases,
+        **dict(enumerate(loaded_updates[index] for index in order)),
+    }
     inputs = tuple(summaries[index] for index in order)
     plan = MergePlan(spec, settings, inputs, base_model is not None, algorithm_version)
-    return plan, lambda input_index, key: arrays[input_index][key]
+    return plan, LoadedInputReader(loaded_inputs)
 
 
 def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping[int, OldBase]) -> None:
@@ -187,44 +201,10 @@ def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping
             )
 
 
-def _load_updates(parameter: str, updates: Iterable[UpdateSource]) -> list[tuple[str, Update]]:
-    """Return each update with the name by which error messages call it."""
-    if isinstance(updates, Update | str | os.PathLike):
-        raise InvalidInputError(
-            "invalid_argument", f"{parameter} is a single value; expected a list of updates."
-        )
-    named_updates = []
-    for index, source in enumerate(updates):
-        if isinstance(source, Update):
-            named_updates.append((f"{parameter}[{index}]", source))
-        elif isinstance(source, str | os.PathLike):
-            named_updates.append((os.fspath(source), Update.load(source)))
-        else:
-            raise InvalidInputError(
-                "not_an_update",
-                f"{parameter}[{index}] is a {type(source).__name__}; expected an Update or a path.",
-            )
-    return named_updates
-
-
-def _summarize_update(
-    spec: ModelSpec, importance: ImportanceKind, named_update: tuple[str, Update]
-) -> InputSummary:
-    name, update = named_update
+def _summarize_update(spec: ModelSpec, importance: ImportanceKind, item: LoadedUpdate) -> InputSummary:
+    update = item.update
     try:
         update.validate(spec, importance)
     except InvalidInputError as error:
-        raise InvalidInputError(error.code, f"{name}: {error.message}") from None
+        raise InvalidInputError(error.code, f"{item.name}: {error.message}") from None
     return InputSummary(update.digest, update.sample_count, frozenset(update.arrays))
-
-
-def _load_base_model(spec: ModelSpec, parameter: str, source: ModelSource) -> Arrays:
-    tensors = source if isinstance(source, Mapping) else read_tensor_file(source)[1]
-    arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
-    try:
-        validate_model_entries(spec, [describe_array(name, array) for name, array in arrays.items()])
-        for name, array in arrays.items():
-            validate_values(spec, WEIGHT_PREFIX + name, array)
-    except InvalidInputError as error:
-        raise InvalidInputError(error.code, f"{parameter}: {error.message}") from None
-    return {WEIGHT_PREFIX + name: array for name, array in arrays.items()}
