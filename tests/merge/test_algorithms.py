@@ -17,8 +17,9 @@ UPDATES = [
 
 @pytest.mark.parametrize("version", ALGORITHMS)
 def test_every_algorithm_reports_on_each_input(version):
-    result = merge_updates(SPEC, UPDATES, algorithm_version=version)
-    assert set(result.input_reports) == {update.digest for update in UPDATES}
+    updates = [Update(update.arrays, update.sample_count) for update in UPDATES]
+    result = merge_updates(SPEC, updates, algorithm_version=version)
+    assert set(result.input_reports) == {update.digest for update in updates}
 
 
 def test_an_unknown_algorithm_version_is_refused():

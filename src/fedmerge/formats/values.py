@@ -25,17 +25,17 @@ _BFLOAT16_INFINITY_BITS = 0x7F80
 def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     """Raise ``InvalidInputError`` for a non-finite value, or a negative variance, count or Fisher.
 
-    Return the sum of squares of a floating-point ``weight/`` tensor or of the class means, and 0 for any
-    other. The sum serves outlier screening only: its rounding depends on the CPU.
+    A buffer other than a running statistic may hold infinity, as an attention mask does.
+
+    Return the sum of squares of a floating-point parameter, running statistic or the class means, and 0 for
+    any other tensor. The sum serves outlier screening only: its rounding depends on the CPU.
     """
     dtype = DTYPE_NAMES[array.dtype]
     if dtype not in FLOAT_DTYPES:
         return 0.0
     is_weight = key.startswith(WEIGHT_PREFIX)
-    if is_weight:
-        is_nonnegative = spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)].role == "running_var"
-    else:
-        is_nonnegative = is_nonnegative_statistic(key)
+    role = spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)].role if is_weight else None
+    is_nonnegative = role == "running_var" if is_weight else is_nonnegative_statistic(key)
     flat = array.reshape(-1)
     if dtype == "BF16" and not is_weight and flat.view(np.uint16).max(initial=0) < _BFLOAT16_INFINITY_BITS:
         return 0.0  # Every bit pattern below that of infinity is finite and not negative.
@@ -45,6 +45,8 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
             np.float64 if dtype == "F64" else np.float32, copy=False
         )
         minimum, maximum = float(values.min()), float(values.max())
+        if role == "buffer" and not np.isnan(minimum):
+            continue
         if not (np.isfinite(minimum) and np.isfinite(maximum)):
             raise InvalidInputError("non_finite_value", f"Tensor {key!r} holds NaN or infinity.")
         if is_nonnegative and minimum < 0:

@@ -102,7 +102,8 @@ def _merge_candidate(
     tensors, objective = merge_component(
         AlignedInputs(context, plan, parameters, shares, permutations), component
     )
-    if not (math.isfinite(objective) and all(np.isfinite(array).all() for array in tensors.values())):
+    computed = (array for name, array in tensors.items() if plan.spec.tensors_by_name[name].role != "buffer")
+    if not (math.isfinite(objective) and all(np.isfinite(array).all() for array in computed)):
         raise InvalidInputError(
             "merge_overflow",
             f"Merging {component.name} overflowed the floating-point range; an update has exploded values.",

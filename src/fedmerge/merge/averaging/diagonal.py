@@ -76,12 +76,29 @@ def compute_weighted_mean(inputs: AlignedInputs, name: str) -> Array:
     return average_tensor(inputs, name, read_member, np.dtype(np.float64))[0]
 
 
+def _merge_infinite_buffer(inputs: AlignedInputs, name: str) -> Array:
+    """Return Σ n_k w_k / Σ n_k over the finite w_k of each element, or the first input's value if none is.
+
+    So a mask keeps the infinities on which all members agree, and no single member can add one.
+    """
+    tensor = inputs.get_tensor_spec(name)
+    weighted_sum, share_sum = np.zeros(tensor.shape), np.zeros(tensor.shape)
+    for index, share in enumerate(inputs.shares):
+        values = inputs.read_aligned(index, name).astype(np.float64)
+        weighted_sum += share * np.where(np.isfinite(values), values, 0)
+        share_sum += share * np.isfinite(values)
+    mean = round_to_tensor(weighted_sum / np.where(share_sum > 0, share_sum, 1), tensor)
+    return np.where(share_sum > 0, mean, inputs.read_aligned(0, name))
+
+
 def merge_buffer(inputs: AlignedInputs, name: str) -> Array:
     """Return the sample-weighted mean of a tensor without importance; integers and booleans are rounded."""
     tensor = inputs.get_tensor_spec(name)
     if inputs.is_frozen(name):
         return np.array(inputs.read_aligned(0, name))
     if tensor.dtype in FLOAT_DTYPES:
+        if any(np.isinf(inputs.read_aligned(index, name)).any() for index in inputs.indices):
+            return _merge_infinite_buffer(inputs, name)
         return round_to_tensor(compute_weighted_mean(inputs, name), tensor)
     lowest = highest = inputs.read_aligned(0, name)
     mean = np.zeros(tensor.shape)
