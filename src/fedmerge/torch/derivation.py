@@ -111,4 +111,5 @@ def _add_groups(
         ),
         frozen_groups=tuple(frozen_groups),
         classifier=layout.classifier,
+        spectral_norms=layout.spectral_norms,
     )

@@ -15,47 +15,20 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX
 from fedmerge.importance import KroneckerFactors, compute_probe
 from fedmerge.torch.batches import Batch
+from fedmerge.torch.classification import validate_targets
+from fedmerge.torch.gradient_graph import compute_gradients, create_leaves
 from fedmerge.torch.inference import add_log_prior, compute_logits
 from fedmerge.torch.model_state import convert_to_numpy
 from fedmerge.torch.observation import GradientObserver, ObservedCall
 from fedmerge.torch.operations import CONVOLUTIONS, Call, OperationMode
 from fedmerge.torch.parameter_uses import ParameterUse, SampleLayout, add_squared_rows, unfold_patches
+from fedmerge.torch.verification import verify_closed_forms
 
 # Elements of per-sample gradients that exist at once: they fit a CPU's cache, or saturate a GPU.
 _CPU_CHUNK_ELEMENT_COUNT = 2**20
 _GPU_CHUNK_ELEMENT_COUNT = 2**26
 # Rows per Kronecker factor, over all samples. Layers with more output positions use a random subset.
 MAX_FACTOR_ROW_COUNT = 2**17
-
-
-def find_sample_layouts(
-    model: nn.Module, parameters: Mapping[str, Tensor], pair: Batch
-) -> dict[tuple[str, int], SampleLayout]:
-    """Find which indices of each observed output belong to which sample, on a batch of two.
-
-    A layout is right if the gradient of one sample's logits is zero on the other sample's indices. This tells
-    batch-first from sequence-first tensors, and gives no layout to an output that all samples share.
-    """
-    observer = GradientObserver(parameters)
-    with torch.enable_grad():
-        logits = compute_logits(model, pair, observer)
-    candidates = {
-        key: list(use.list_layouts(observed.output_shape, 2))
-        for observed in observer.calls
-        for key, use in observed.uses.items()
-    }
-    for sample in range(2):
-
-        def discard_layouts(observed: ObservedCall, gradient: Tensor, other: int = 1 - sample) -> None:
-            for key in observed.uses:
-                candidates[key] = [
-                    layout for layout in candidates[key] if not layout.split_samples(gradient)[other].any()
-                ]
-
-        probe = torch.zeros_like(logits)
-        probe[sample] = torch.linspace(-1, 2, logits.shape[1])
-        observer.backpropagate(logits, probe, discard_layouts, keep_graph=True)
-    return {key: layouts[0] for key, layouts in candidates.items() if layouts}
 
 
 class ImportanceEstimator:
@@ -88,12 +61,19 @@ class ImportanceEstimator:
         self._input_factors: dict[int, KroneckerFactors] = {}
         self._gradient_factors: dict[int, KroneckerFactors] = {}
         factored_names = self._create_factors(tensors, spec) if importance == "kronecker" else set()
+        self._layouts, self._invalid_names = verify_closed_forms(model, self._parameters, pair)
+        for name in sorted(self._invalid_names & factored_names):
+            if tensors[name].ndim > 1:  # The spec requires the factors, so there is no exact alternative.
+                raise InvalidInputError(
+                    "unsupported_model",
+                    f"The gradient of {name!r} differs from the product of its layer's input and output "
+                    'gradient, so it has no Kronecker factors. Use a federation with importance="diagonal".',
+                )
         self._fisher = {
             name: torch.zeros(parameter.numel(), dtype=torch.float32, device=parameter.device)
             for name, parameter in self._parameters.items()
             if name not in factored_names
         }
-        self._layouts = find_sample_layouts(model, {name: tensors[name] for name in self._fisher}, pair)
         classifier = spec.layers_by_name[spec.classifier].weight if spec.classifier else None
         self._classifier_weight = tensors[classifier] if classifier else None
 
@@ -124,7 +104,8 @@ class ImportanceEstimator:
         with torch.enable_grad():
             logits = compute_logits(self._model, batch, observer)
         probe = self._create_probe(logits)
-        irregular_names = set(observer.unobserved_names)
+        validate_targets(batch.labels, logits)
+        irregular_names = observer.unobserved_names | self._invalid_names
         features = None
         for observed in observer.calls:
             call = observed.call
@@ -212,14 +193,11 @@ class ImportanceEstimator:
 
     def _add_single_samples(self, batch: Batch, probe: Tensor, names: list[str]) -> None:
         """Use one autograd pass per sample for the parameters ``names``, which have no closed form."""
-        leaves = {name: self._parameters[name].detach().requires_grad_() for name in names}
+        leaves = create_leaves({name: self._parameters[name] for name in names})
         for row in range(len(batch)):
             with torch.enable_grad():
                 logits = compute_logits(self._model, batch.select_rows([row]), OperationMode(), leaves)
-            if logits.requires_grad:
-                gradients = torch.autograd.grad(
-                    logits, list(leaves.values()), probe[[row]], allow_unused=True
-                )
-                for name, gradient in zip(names, gradients, strict=True):
-                    if gradient is not None:
-                        self._fisher[name] += gradient.to_dense().flatten().float().square()
+            gradients = compute_gradients(logits, list(leaves.values()), probe[[row]])
+            for name, gradient in zip(names, gradients, strict=True):
+                if gradient is not None:
+                    self._fisher[name] += gradient.to_dense().flatten().float().square()

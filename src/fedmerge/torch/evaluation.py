@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from fedmerge.errors import InvalidInputError
 from fedmerge.importance import compute_log_prior
 from fedmerge.torch.batches import BatchUnpacker, parse_batch
+from fedmerge.torch.classification import validate_targets
 from fedmerge.torch.inference import add_log_prior, compute_logits, convert_class_counts
 from fedmerge.torch.model_state import (
     ModelSource,
@@ -42,14 +43,16 @@ def score_models(
     """
     log_prior = None if class_counts is None else compute_log_prior(convert_class_counts(class_counts))
     correct_counts, sample_count = np.zeros(2), 0
-    with isolate_model(own_model) as root:
+    with isolate_model(own_model, loader) as root:
         tensors = get_state_tensors(root)
         published_tensors = load_substitutes(tensors, read_model_arrays(published_model, tensors))
         for item in loader:
             batch = parse_batch(root, item, unpack_batch)
             sample_count += len(batch)
             for index, substitutes in enumerate((published_tensors, None)):
-                logits = add_log_prior(compute_logits(root, batch, substitutes=substitutes), log_prior)
+                outputs = compute_logits(root, batch, substitutes=substitutes)
+                validate_targets(batch.labels, outputs)
+                logits = add_log_prior(outputs, log_prior)
                 is_correct = logits.argmax(axis=1) == batch.get_class_indices()
                 correct_counts[index] += (is_correct & ~np.isnan(logits).any(axis=1)).sum()
     if sample_count == 0:

@@ -2,19 +2,20 @@
 
 from collections.abc import Mapping
 from contextlib import nullcontext
+from itertools import chain
 from typing import Any
 
 import numpy as np
-import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.batches import Batch, convert_inputs
 from fedmerge.torch.model_state import convert_to_numpy, get_first_parameter
 from fedmerge.torch.operations import OperationMode
+from fedmerge.torch.snapshots import preserve_attributes
 
 
 def prepare_arguments(model: nn.Module, inputs: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
@@ -62,20 +63,39 @@ def _expand_logits(logits: Tensor, row_count: int) -> Tensor:
     return logits.flatten(1)
 
 
+def run_model(
+    model: nn.Module,
+    arguments: tuple[tuple[Any, ...], dict[str, Any]],
+    mode: OperationMode | None = None,
+    substitutes: Mapping[str, Tensor] | None = None,
+) -> Tensor:
+    """Return the isolated model's output under ``mode``, with ``substitutes`` for its tensors, by name.
+
+    Attributes that the pass sets are discarded, so that no later pass reads a tensor that this one cached.
+    """
+    args, kwargs = arguments
+    replacements = {}
+    if substitutes:
+        tensors = chain(
+            model.named_parameters(remove_duplicate=False), model.named_buffers(remove_duplicate=False)
+        )
+        replacements = {id(tensor): substitutes[name] for name, tensor in tensors if name in substitutes}
+    if mode is not None:
+        mode.mark_sample_tensors(tree_leaves(arguments))
+    with preserve_attributes(model, replacements), mode or nullcontext():
+        output = model(*args, **kwargs)
+    return extract_logits(output)
+
+
 def compute_logits(
     model: nn.Module,
     batch: Batch,
     mode: OperationMode | None = None,
-    substitutes: dict[str, Tensor] | None = None,
+    substitutes: Mapping[str, Tensor] | None = None,
 ) -> Tensor:
     """Return the logits [N, classes] under ``mode``, with ``substitutes`` for the model's own tensors."""
-    args, kwargs = prepare_arguments(model, batch.inputs)
-    with mode or nullcontext():
-        if substitutes:
-            output = torch.func.functional_call(model, substitutes, args, kwargs)
-        else:
-            output = model(*args, **kwargs)
-    return _expand_logits(extract_logits(output), len(batch))
+    output = run_model(model, prepare_arguments(model, batch.inputs), mode, substitutes)
+    return _expand_logits(output, len(batch))
 
 
 def convert_class_counts(class_counts: ArrayLike | Tensor) -> Array:

@@ -8,6 +8,7 @@ from torch import Tensor, nn
 from fedmerge.formats.spec import LayerSpec, ModelSpec, Role, TensorSpec
 from fedmerge.torch.model_state import get_dtype_name, index_tensor_names
 from fedmerge.torch.operations import CONVOLUTIONS
+from fedmerge.torch.spectral_norms import list_spectral_norms
 from fedmerge.torch.tracing import Operation, Trace, Value
 
 _NORMALIZATIONS = ("batch_statistics_norm", "group_norm", "instance_norm", "layer_norm", "rms_norm")
@@ -65,6 +66,7 @@ def describe_layers(model: nn.Module, tensors: Mapping[str, Tensor], trace: Trac
         ],
         "layers": sorted(layers.values(), key=get_position),
         "classifier": classifier.name if classifier and has_classifier else None,
+        "spectral_norms": list_spectral_norms(model, first_names),
     }
     return ModelSpec.parse_document(document, "unsupported_model", "The spec of the model")
 
@@ -99,6 +101,8 @@ def _classify_layer(module: nn.Module, fields: Fields, trace: Trace) -> dict[str
     The type decides for modules that the traced input did not reach, so that data-dependent control flow
     cannot give two members different layers.
     """
+    if trace.untraced_names.intersection(fields.values()):
+        return {"kind": "other"}
     calls = [operation.call for name in fields.values() for operation in _list_consumers(name, trace)]
 
     def is_used_only_as(names: tuple[str, ...], roles: tuple[Role, ...]) -> bool:

@@ -5,6 +5,7 @@ import random
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from typing import Any
 
 import numpy as np
 import torch
@@ -16,6 +17,8 @@ from fedmerge.formats.entries import DtypeName
 from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.tensor_file import describe_array, read_tensor_file, write_tensor_file
 from fedmerge.formats.update_schema import validate_model_entries
+from fedmerge.torch.modes import has_custom_modes, set_evaluation_mode, use_training_mode
+from fedmerge.torch.snapshots import list_reachable_objects, preserve_attributes, preserve_values
 
 ModelSource = str | os.PathLike[str] | Mapping[str, Array]
 
@@ -76,8 +79,8 @@ def unwrap_model(model: nn.Module) -> Iterator[nn.Module]:
     with ExitStack() as stack:
         for parent in root.modules():  # The traversal is lazy, so it descends into the replaced children.
             _refuse_sharded_module(parent)
-            for name, child in list(parent.named_children()):
-                if (inner := _strip_wrappers(child)) is not child:
+            for name, child in list(parent._modules.items()):  # named_children omits a second name.
+                if child is not None and (inner := _strip_wrappers(child)) is not child:
                     stack.callback(setattr, parent, name, child)
                     setattr(parent, name, inner)
         yield root
@@ -92,10 +95,10 @@ def get_first_parameter(model: nn.Module) -> Tensor:
 
 
 @contextmanager
-def isolate_model(model: nn.Module) -> Iterator[nn.Module]:
-    """Yield the unwrapped model in eval mode; then restore every module's mode and the global generators.
+def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
+    """Yield the unwrapped model in eval mode; then restore all of its state, and the random generators.
 
-    Iterating a loader draws from the generators of torch, NumPy and ``random``, so all three are restored.
+    Iterating ``loader`` draws from its own generators and from those of torch, NumPy and ``random``.
     """
     with ExitStack() as stack:
         root = stack.enter_context(unwrap_model(model))
@@ -105,8 +108,6 @@ def isolate_model(model: nn.Module) -> Iterator[nn.Module]:
                     "unsupported_model",
                     f"Module {name or 'model'!r} is compiled with TorchScript; pass the original nn.Module.",
                 )
-            stack.callback(setattr, module, "training", module.training)
-        root.eval()
         device = get_first_parameter(root).device
         devices = {parameter.device.index for parameter in root.parameters() if parameter.is_cuda}
         stack.enter_context(torch.random.fork_rng(devices=sorted(devices), device_type="cuda"))
@@ -121,7 +122,22 @@ def isolate_model(model: nn.Module) -> Iterator[nn.Module]:
             torch.backends.cudnn.enabled = False
         if "torch._dynamo" in sys.modules:  # Importing it takes a second, and nothing is compiled without it.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
+        objects = list_reachable_objects(root, _list_generators(loader))
+        snapshots = stack.enter_context(preserve_values(objects))
+        stack.enter_context(preserve_attributes(root))
+        set_evaluation_mode(root, snapshots)
         yield root
+
+
+def _list_generators(source: Any) -> list[Any]:
+    """List the ``generator`` attributes of a loader or a sampler, and of the samplers inside it."""
+    if source is None:
+        return []
+    samplers = (getattr(source, name, None) for name in ("sampler", "batch_sampler"))
+    return [
+        getattr(source, "generator", None),
+        *(item for sampler in samplers for item in _list_generators(sampler)),
+    ]
 
 
 def get_state_tensors(model: nn.Module) -> dict[str, Tensor]:
@@ -202,18 +218,22 @@ def load_model(model: nn.Module, source: ModelSource) -> None:
     """
     with unwrap_model(model) as root:
         arrays = read_model_arrays(source, get_state_tensors(root))
-        root.load_state_dict({name: convert_to_tensor(array) for name, array in arrays.items()})
+        with use_training_mode(root):
+            root.load_state_dict({name: convert_to_tensor(array) for name, array in arrays.items()})
 
 
 def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     """Write the model's tensors in the format of a published model, for example as an initial model."""
-    with unwrap_model(model) as root:
+    with ExitStack() as stack:
+        root = stack.enter_context(unwrap_model(model))
+        if any(map(has_custom_modes, root.modules())):
+            stack.enter_context(isolate_model(root))
         tensors = get_state_tensors(root)
         write_tensor_file(path, {name: convert_to_numpy(tensor) for name, tensor in tensors.items()})
 
 
 def load_substitutes(tensors: Mapping[str, Tensor], arrays: Mapping[str, Array]) -> dict[str, Tensor]:
-    """Return ``arrays`` with the devices, dtypes and strides of ``tensors``, for ``functional_call``."""
+    """Return ``arrays`` with the devices, dtypes and strides of ``tensors``, for ``run_model``."""
     return {
         name: torch.empty_like(tensors[name]).copy_(convert_to_tensor(arrays[name]))
         for name in index_tensor_names(tensors).values()

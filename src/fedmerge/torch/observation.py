@@ -1,17 +1,17 @@
 """Observing the output gradient of every call that reads a parameter, without touching ``.grad``."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor
-from torch.utils.checkpoint import CheckpointError
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.torch.operations import Call, OperationMode
+from fedmerge.torch.gradient_graph import compute_gradients
+from fedmerge.torch.operations import Call, OperationMode, list_tensors
 from fedmerge.torch.parameter_uses import ParameterUse, list_uses
 
 # These keep the number and the order of the elements, so their result stands for the parameter itself.
@@ -60,9 +60,9 @@ class GradientObserver(OperationMode):
 
     def handle_call(self, call: Call) -> Any:
         result = call.run()
-        if not _list_tensors((result,)) and call.name != "setitem":
+        if not list_tensors((result,)) and call.name != "setitem":
             return result
-        arguments = _list_tensors((*call.args, *call.kwargs.values()))
+        arguments = list_tensors((*call.args, *call.kwargs.values()))
         if call.name in _VIEWS:
             arguments = arguments[:1]
         names = [self._parameters[id(tensor)][0] for tensor in arguments if id(tensor) in self._parameters]
@@ -99,8 +99,12 @@ class GradientObserver(OperationMode):
         probe: Tensor,
         receive: Callable[[ObservedCall, Tensor], None],
         keep_graph: bool = False,
+        leaves: Sequence[Tensor] = (),
     ) -> None:
-        """Call ``receive`` with each observed call and the gradient of Σ probe⊙logits at its output."""
+        """Call ``receive`` with each observed call and the gradient of Σ probe⊙logits at its output.
+
+        Autograd also computes the gradients of ``leaves``, and passes them to their hooks.
+        """
         for observed, versions in zip(self.calls, self._read_versions, strict=True):
             if any(tensor._version != version for tensor, version in versions):
                 raise InvalidInputError(
@@ -108,23 +112,12 @@ class GradientObserver(OperationMode):
                     f"The model modifies the input of a {observed.call.name} call in place, after that call; "
                     f"the gradient of {[name for name, _ in observed.uses]} needs that input.",
                 )
-        if self.calls and logits.requires_grad:
+        if self.calls:
             self._receivers.append(lambda index, gradient: receive(self.calls[index], gradient))
             try:
-                torch.autograd.grad(logits, self._anchor, probe, retain_graph=keep_graph, allow_unused=True)
-            except CheckpointError as error:  # The recomputation runs outside this mode.
-                raise InvalidInputError(
-                    "unsupported_model",
-                    "The model uses activation checkpointing in eval mode; turn it off for create_update.",
-                ) from error
+                compute_gradients(logits, [self._anchor, *leaves], probe, keep_graph)
             finally:
                 self._receivers.clear()
-
-
-def _list_tensors(values: Iterable[Any]) -> list[Tensor]:
-    """Flatten one level of sequences, which is all that torch functions take or return."""
-    items = (item for value in values for item in (value if isinstance(value, tuple | list) else (value,)))
-    return [item for item in items if isinstance(item, Tensor)]
 
 
 def _report_gradient(receivers: list[Callable[[int, Tensor], None]], index: int, gradient: Tensor) -> None:

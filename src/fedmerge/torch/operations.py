@@ -4,9 +4,10 @@ A ``TorchFunctionMode`` sees the real calls of any Python model, whatever its co
 """
 
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakValueDictionary
 
 import torch
 from torch import Tensor
@@ -33,6 +34,12 @@ class Call:
         return self.function(*self.args, **self.kwargs)
 
 
+def list_tensors(values: Iterable[Any]) -> list[Tensor]:
+    """Flatten one level of sequences, which is all that torch functions take or return."""
+    items = (item for value in values for item in (value if isinstance(value, tuple | list) else (value,)))
+    return [item for item in items if isinstance(item, Tensor)]
+
+
 def _get_operation_name(function: Any) -> str:
     name: str = getattr(function, "__name__", repr(function))
     if name == "__get__":
@@ -55,6 +62,15 @@ def _attend(query: Tensor, key: Tensor, value: Tensor, head_count: int, options:
 class OperationMode(TorchFunctionMode):
     """Passes every call to ``handle_call``, after rewriting two functions that hide their structure."""
 
+    def __init__(self) -> None:
+        super().__init__()
+        self._sample_tensors: WeakValueDictionary[int, Tensor] = WeakValueDictionary()
+
+    def mark_sample_tensors(self, values: Iterable[Any]) -> None:
+        """Record that the tensors in ``values`` depend on the model's input, unlike its weights."""
+        for tensor in list_tensors(values):
+            self._sample_tensors[id(tensor)] = tensor
+
     def handle_call(self, call: Call) -> Any:
         return call.run()
 
@@ -65,11 +81,19 @@ class OperationMode(TorchFunctionMode):
         if not args and "input" in kwargs:
             args = (kwargs.pop("input"),)
         call = Call(_get_operation_name(func), func, args, kwargs)
+        reads_samples = any(
+            id(tensor) in self._sample_tensors for tensor in list_tensors((*args, *kwargs.values()))
+        )
         if call.name == "multi_head_attention_forward":
-            return self._decompose_attention(call)
-        if call.name == "batch_norm" and call.get_argument(1, "running_mean") is None:
-            call = _detach_batch_statistics(call)
-        return self.handle_call(call)
+            result = self._decompose_attention(call)
+        elif call.name == "batch_norm" and reads_samples and _uses_batch_statistics(call):
+            result = self.handle_call(_detach_batch_statistics(call))
+        else:
+            result = self.handle_call(call)
+        # A conversion such as weight.to(inputs) reads no value of its second argument.
+        if reads_samples and (call.name not in ("to", "type_as") or id(args[0]) in self._sample_tensors):
+            self.mark_sample_tensors(args[:1] if call.name == "setitem" else (result,))
+        return result
 
     def _invoke(self, function: Callable[..., Any], *args: Any) -> Any:
         return self.handle_call(Call(_get_operation_name(function), function, args, {}))
@@ -98,6 +122,13 @@ class OperationMode(TorchFunctionMode):
         options = {name: value for name, value in options.items() if "proj" not in name}
         output, attention_weights = self._invoke(_attend, *projected, options["num_heads"], options)
         return self._invoke(functional.linear, output, *projection), attention_weights
+
+
+def _uses_batch_statistics(call: Call) -> bool:
+    """Instance normalisation is also written as ``batch_norm``, on one row of all samples' channels."""
+    features = call.args[0]
+    is_one_row = len(features) == 1 and features.numel() > features.shape[1]
+    return call.get_argument(1, "running_mean") is None and not is_one_row
 
 
 def _detach_batch_statistics(call: Call) -> Call:

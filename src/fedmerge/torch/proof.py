@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.torch.inference import extract_logits, prepare_arguments
+from fedmerge.torch.inference import prepare_arguments, run_model
 from fedmerge.torch.model_state import get_first_parameter
 from fedmerge.torch.operations import Call, OperationMode
 
@@ -68,6 +68,8 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
     The model runs in float64 on random tensors, so the result does not depend on its weights. A correct spec
     costs two forward passes; otherwise bisection finds the failing groups.
     """
+    if not spec.groups:
+        return set()
     generator = torch.Generator().manual_seed(0)
     device = get_first_parameter(model).device
     device = device if device.type == "cuda" else torch.device("cpu")  # Not every accelerator has float64.
@@ -97,9 +99,7 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
             name: permute_tensor(specs[name], tensor, permutations) if name in specs else tensor
             for name, tensor in tensors.items()
         }
-        args, kwargs = tree_map_only(Tensor, torch.clone, arguments)
-        with _Float64Mode():
-            return extract_logits(torch.func.functional_call(model, permuted, args, kwargs))
+        return run_model(model, tree_map_only(Tensor, torch.clone, arguments), _Float64Mode(), permuted)
 
     expected = compute_output(())
     tolerance = RELATIVE_TOLERANCE * expected.abs().max()

@@ -24,6 +24,7 @@ from fedmerge.importance import (
 )
 from fedmerge.torch.base_model import BaseModelEvaluator
 from fedmerge.torch.batches import BatchUnpacker, merge_batches, sample_loader
+from fedmerge.torch.classification import refuse_embedding_output
 from fedmerge.torch.classifier_features import FeatureCollector
 from fedmerge.torch.estimation import ImportanceEstimator
 from fedmerge.torch.inference import convert_class_counts
@@ -95,8 +96,10 @@ def create_update(
     Update({}, 1 if sample_count is None else sample_count, version_number)  # Fails before the long work.
 
     generator = np.random.default_rng(0)
-    with isolate_model(model) as root:
+    with isolate_model(model, loader) as root:
         tensors = get_state_tensors(root)
+        # A forward pass may change tensors, so they are copied before the first one.
+        arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
         base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
         sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
         sample_count = sample.total_count if sample_count is None else sample_count
@@ -105,8 +108,8 @@ def create_update(
             raise InvalidInputError("invalid_loader", "loader yielded no samples when it was read again.")
         pair = first_batch.select_rows([0, len(first_batch) - 1])
         trace = trace_model(root, tensors, pair.inputs)
+        refuse_embedding_output(trace)
         spec = describe_layers(root, tensors, trace)
-        arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
         _validate_arrays(spec, arrays)
 
         estimator = ImportanceEstimator(
