@@ -188,10 +188,17 @@ class Transport:
 
 
 def parse_response(content: bytes, response_type: type[Document]) -> Document:
-    """Unknown fields are ignored, so that the nodes can be upgraded before the members."""
+    """Unknown fields are no error, so that the nodes can be upgraded before the members."""
     try:
-        return response_type.model_validate_json(content, extra="ignore")
+        return response_type.decode_stored(content)
     except ValidationError as error:
+        for problem in error.errors():
+            if problem["type"] == "literal_error":  # A format_version or a state of a later release.
+                raise FedmergeError(
+                    "sdk_too_old",
+                    f"The cluster answered with {'.'.join(map(str, problem['loc']))} = "
+                    f"{problem['input']!r:.40}, which this release does not know. Upgrade fedmerge.",
+                ) from None
         problem = error.errors()[0]
         message = f"The response is not a valid {response_type.__name__}: {problem['loc']}: {problem['msg']}"
         raise FedmergeError("unexpected_response", message) from None

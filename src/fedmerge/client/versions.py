@@ -8,7 +8,7 @@ from pathlib import Path
 from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.schema import Digest, Schema
+from fedmerge.formats.schema import Digest, StoredRecord
 
 
 @dataclass(frozen=True)
@@ -27,7 +27,7 @@ class Version:
         return self.number
 
 
-class _HistoryFile(Schema):
+class _HistoryFile(StoredRecord):
     manifest_digests: dict[int, Digest] = {}  # noqa: RUF012 (pydantic copies the default)
 
 

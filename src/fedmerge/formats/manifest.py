@@ -6,7 +6,7 @@ from typing import Literal
 from pydantic import AwareDatetime, NonNegativeInt
 
 from fedmerge.errors import ConflictError
-from fedmerge.formats.schema import Digest, Identifier, Schema, encode_canonical_json
+from fedmerge.formats.schema import Digest, Identifier, Schema, StoredDocument, encode_canonical_json
 from fedmerge.formats.settings import ALGORITHM_VERSION, MergeSettings
 
 
@@ -22,12 +22,12 @@ class ManifestRejection(Schema):
     code: str
 
 
-class Manifest(Schema):
+class Manifest(StoredDocument):
     """Every member reads this, so ``inputs`` is sorted by member name and not in merge order.
 
     ``parent_digest`` is the ``digest`` of the previous manifest, and ``base_digest`` the model digest of
     ``base_version``. The initial model (version 0, round 0) and a rollback (``restores_version``) have no
-    inputs and no objectives. ``digest`` covers every field, so a new field needs a new ``format_version``.
+    inputs and no objectives.
     """
 
     format_version: Literal[1] = 1
@@ -50,10 +50,6 @@ class Manifest(Schema):
     aligned: bool = False
     settings: MergeSettings
     algorithm_version: int
-
-    @property
-    def digest(self) -> str:
-        return compute_document_digest(self)
 
     def check_replayable(self) -> None:
         """Raise ``ConflictError`` unless this release implements the merge of this version."""

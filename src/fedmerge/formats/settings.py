@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import Field
 
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import StoredDocument
 
 ImportanceKind = Literal["diagonal", "kronecker"]
 
@@ -12,6 +12,6 @@ DEFAULT_IMPORTANCE: ImportanceKind = "kronecker"
 ALGORITHM_VERSION = 1
 
 
-class MergeSettings(Schema):
+class MergeSettings(StoredDocument):
     importance: ImportanceKind = DEFAULT_IMPORTANCE
     realignment_count: int = Field(default=2, ge=0, le=8)

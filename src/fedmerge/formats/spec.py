@@ -12,7 +12,7 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, model_validator
 
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import Schema, StoredDocument
 
 MAX_TENSOR_COUNT = 4096
 
@@ -106,7 +106,7 @@ class SpectralNorm(Schema):
     axis: NonNegativeInt = 0
 
 
-class ModelSpec(Schema):
+class ModelSpec(StoredDocument):
     """The architecture that all members of a federation share.
 
     ``layers`` is in execution order, and ``groups`` in the order of their first producing layer. Every

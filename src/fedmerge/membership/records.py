@@ -2,9 +2,8 @@
 
 from enum import StrEnum
 
-from pydantic import BaseModel, ConfigDict
-
 from fedmerge.errors import ConflictError
+from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.store import Delete, Guard, Listing, MetadataStore, Put, ValueEquals, Write
 
 NODE_PREFIX = "nodes/"
@@ -28,15 +27,14 @@ class NodeRetiredError(ConflictError):
         )
 
 
-class NodeRecord(BaseModel):
+class NodeRecord(StoredRecord):
     """``host`` is the failure domain: the replicas of a chunk belong on different hosts.
 
     ``url`` is the public API and ``peer_url`` the internal one. ``disk_id`` changes when the node starts
     with an empty data directory, which invalidates every replica recorded with the previous id.
-    ``etcd_url`` is the client URL of the node's etcd member, if it is a voter.
+    ``etcd_url`` is the client URL of the node's etcd member, if it is a voter. ``algorithm_version`` is the
+    newest that the node's release implements, as of its last start.
     """
-
-    model_config = ConfigDict(frozen=True)
 
     name: str
     host: str
@@ -45,6 +43,7 @@ class NodeRecord(BaseModel):
     disk_id: str
     state: NodeState = NodeState.ACTIVE
     etcd_url: str | None = None
+    algorithm_version: int | None = None
 
     @property
     def is_member(self) -> bool:
@@ -66,7 +65,7 @@ def build_record_writes(record: NodeRecord) -> list[Write]:
 
 
 def decode_records(listing: Listing) -> list[NodeRecord]:
-    return [NodeRecord.model_validate_json(entry.value) for entry in listing.entries]
+    return [NodeRecord.decode_stored(entry.value) for entry in listing.entries]
 
 
 async def read_node_records(store: MetadataStore) -> list[NodeRecord]:

@@ -136,10 +136,10 @@ class Membership:
         record, key = self._local_node, NODE_PREFIX + self._local_node.name
         entry = await self._store.get(key)
         if entry is not None:
-            stored = NodeRecord.model_validate_json(entry.value)
+            stored = NodeRecord.decode_stored(entry.value)
             if not stored.is_member:
                 raise NodeRetiredError(stored.name, stored.state)
-            record = record.model_copy(update={"state": stored.state})
+            record = stored.model_copy(update=record.model_dump(exclude={"state"}))
             if record == stored:
                 return True
         guard = KeyUnchanged(key, entry.revision if entry else 0)

@@ -6,7 +6,7 @@ from pydantic import AwareDatetime, Field
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.schema import Digest, Identifier, Schema
+from fedmerge.formats.schema import Digest, Identifier, Schema, StoredRecord
 from fedmerge.formats.settings import MergeSettings
 
 MAX_WAIT_SECONDS = 60.0
@@ -18,7 +18,7 @@ RoundState = Literal["scheduled", "open", "delayed", "sealed"]
 UploadState = Literal["pending", "accepted", "published", "rejected"]
 
 
-class ErrorDetail(Schema):
+class ErrorDetail(StoredRecord):
     code: str
     message: str
 
@@ -69,7 +69,7 @@ class RejectedUpload(Schema):
     message: str | None = None
 
 
-class MergeProgress(Schema):
+class MergeProgress(StoredRecord):
     completed_task_count: int
     task_count: int
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from pydantic import AfterValidator, AwareDatetime, Field, HttpUrl, JsonValue
 
 from fedmerge.formats.credentials import Token
-from fedmerge.formats.schema import Identifier, Schema
+from fedmerge.formats.schema import Identifier, Schema, StoredDocument
 from fedmerge.protocol.operator_messages import Overview
 
 SIGNATURE_HEADER = "Fedmerge-Signature"
@@ -40,7 +40,7 @@ def _check_host_labels(url: HttpUrl) -> HttpUrl:
     return url
 
 
-class Webhook(Schema):
+class Webhook(StoredDocument):
     """``secret`` is the HMAC-SHA256 key of the ``Fedmerge-Signature`` header."""
 
     url: Annotated[HttpUrl, AfterValidator(_check_host_labels)] = Field(repr=False)

@@ -32,7 +32,7 @@ class Key(Generic[Record]):
         return zlib.compress(value, 1) if self.is_compressed else value
 
     def decode_record(self, value: bytes) -> Record:
-        return self.record_type.model_validate_json(zlib.decompress(value) if self.is_compressed else value)
+        return self.record_type.decode_stored(zlib.decompress(value) if self.is_compressed else value)
 
 
 def get_audit_key(entry_id: str) -> Key[AuditEntry]:

@@ -3,12 +3,12 @@
 from typing import Literal
 
 from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 
 
-class Round(Schema):
+class Round(StoredRecord):
     """The unpublished round. ``members``, ``quorum`` and ``deadline`` are fixed when it opens.
 
     While ``seal_id`` is set, the accepted uploads of the round cannot change: each transaction that rejects
@@ -32,13 +32,13 @@ class Round(Schema):
         return self.opened_at is not None and self.seal_id is None
 
 
-class VersionSummary(Schema):
+class VersionSummary(StoredRecord):
     number: int
     model_digest: str
     manifest_digest: str
 
 
-class Federation(Schema):
+class Federation(StoredRecord):
     """All state that requests are checked against. Uploads read it and guard on it, but never write it.
 
     ``token_generation`` changes with the token table, and ``revocation_count`` whenever an accepted upload is
@@ -66,18 +66,18 @@ class Federation(Schema):
     revocation_count: int = 0
 
 
-class TokenTable(Schema):
+class TokenTable(StoredRecord):
     generation: int
     members_by_token_hash: dict[str, str]
     removed_members: tuple[str, ...] = ()
 
 
-class UploadReference(Schema):
+class UploadReference(StoredRecord):
     upload_id: str
     digest: str
 
 
-class Participation(Schema):
+class Participation(StoredRecord):
     """One member's uploads in one round. Members write different records, so their commits never conflict."""
 
     member: str
@@ -87,7 +87,7 @@ class Participation(Schema):
     upload_count: int = 0
 
 
-class UpdateStatistics(Schema):
+class UpdateStatistics(StoredRecord):
     """What screening knows about an update. No permutation of hidden units changes it."""
 
     parameter_norm: float
@@ -96,7 +96,7 @@ class UpdateStatistics(Schema):
     signature: tuple[float, ...] = ()
 
 
-class Upload(Schema):
+class Upload(StoredRecord):
     """``state`` is as of the last write. ``uploads.resolve_upload`` adds the end of the round."""
 
     upload_id: str
@@ -110,34 +110,34 @@ class Upload(Schema):
     statistics: UpdateStatistics | None = None
 
 
-class RoundOutcome(Schema):
+class RoundOutcome(StoredRecord):
     """A publication sets ``version``, a cancellation ``reason``, and a rollback both."""
 
     version: int | None = None
     reason: ErrorDetail | None = None
 
 
-class ReportedDelay(Schema):
+class ReportedDelay(StoredRecord):
     round: int
     deadline: float | None
 
 
-class Version(Schema):
+class Version(StoredRecord):
     manifest: Manifest
     object_id: str
 
 
-class CleanupCursor(Schema):
+class CleanupCursor(StoredRecord):
     round: int = 0
     pruned_version: int = 0
 
 
-class StagedModelRecord(Schema):
+class StagedModelRecord(StoredRecord):
     model_digest: str
     staged_at: float
 
 
-class MergeActivity(Schema):
+class MergeActivity(StoredRecord):
     """What the coordinator reports about a running merge or replay. It is informational."""
 
     progress: MergeProgress | None = None

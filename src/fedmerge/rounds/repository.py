@@ -37,7 +37,7 @@ _MAX_CONCURRENT_COMMIT_COUNT = 16
 _CACHED_PREFIX_COUNT = 64
 
 # Every request reads this record, which lists all members and rarely changes.
-_decode_federation: Callable[[bytes], Federation] = lru_cache(32)(Federation.model_validate_json)
+_decode_federation: Callable[[bytes], Federation] = lru_cache(32)(Federation.decode_stored)
 
 
 class Reader(ABC):
@@ -191,7 +191,7 @@ class _PrefixView(Generic[Record]):
         self._revision = listing.revision
         if listing.entries:
             changes = {
-                entry.key.removeprefix(self._prefix): self._record_type.model_validate_json(entry.value)
+                entry.key.removeprefix(self._prefix): self._record_type.decode_stored(entry.value)
                 for entry in listing.entries
             }
             self._records = dict(sorted((self._records | changes).items()))

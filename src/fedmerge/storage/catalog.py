@@ -70,7 +70,7 @@ async def read_entry(store: MetadataStore, object_id: str) -> CatalogEntry:
 
 
 def _parse_entry(entry: Entry) -> CatalogEntry:
-    return CatalogEntry(StoredObject.model_validate_json(entry.value), entry.revision)
+    return CatalogEntry(StoredObject.decode_stored(entry.value), entry.revision)
 
 
 class CatalogMirror:

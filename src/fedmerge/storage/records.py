@@ -5,14 +5,14 @@ from typing import Annotated
 
 from pydantic import Field, NonNegativeInt, StringConstraints
 
-from fedmerge.formats.schema import Digest, Schema
+from fedmerge.formats.schema import Digest, Schema, StoredRecord
 
 MIN_REPLICA_COUNT = 2
 
 ObjectId = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_-]{1,128}$")]
 
 
-class ChunkDescriptor(Schema):
+class ChunkDescriptor(StoredRecord):
     """A chunk is the concatenation of its blocks. ``digest`` is the SHA-256 of the blocks' digests."""
 
     digest: Digest
@@ -23,7 +23,7 @@ class ChunkDescriptor(Schema):
         return sum(self.block_sizes)
 
 
-class StoredObject(Schema):
+class StoredObject(StoredRecord):
     """The recorded locations of an object.
 
     ``replicas[i]`` names the nodes that hold ``chunks[i]``, and ``disk_ids`` gives the disk that each of

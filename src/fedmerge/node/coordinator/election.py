@@ -15,7 +15,7 @@ from contextlib import suppress
 from pydantic import Field
 
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.store import KeyUnchanged, Put
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.keys import Key
@@ -34,7 +34,7 @@ _DOUBLING_WINDOW_SECONDS = 120.0
 Activities = dict[str, MergeActivity]
 
 
-class Lease(Schema):
+class Lease(StoredRecord):
     """``time`` is the holder's cluster time, and ``activities`` is keyed by seal id or replay id."""
 
     node: str | None = None

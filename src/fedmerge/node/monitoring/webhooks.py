@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from fedmerge.errors import ConflictError, LimitExceededError
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.store import MetadataStore, PrefixUnchanged
 from fedmerge.protocol.monitoring_messages import Webhook, WebhookEvent, WebhookStatus
 from fedmerge.rounds.keys import OUTBOX_PREFIX, Key
@@ -22,7 +22,7 @@ _FIRST_EVENT_KIND = "webhook_added"
 Position = tuple[int, str]
 
 
-class WebhookRecord(Schema):
+class WebhookRecord(StoredRecord):
     """``position`` is that of the last delivered event. Before the first attempt it is None, and the
     record's own revision is used.
     """
@@ -69,7 +69,7 @@ def get_webhook_key(name: str) -> Key[WebhookRecord]:
 async def read_outbox(store: MetadataStore) -> list[OutboxEntry]:
     listing = await store.list_prefix(OUTBOX_PREFIX)
     entries = (
-        OutboxEntry((entry.revision, entry.key), WebhookEvent.model_validate_json(entry.value))
+        OutboxEntry((entry.revision, entry.key), WebhookEvent.decode_stored(entry.value))
         for entry in listing.entries
     )
     return sorted(entries, key=lambda entry: entry.position)
@@ -80,7 +80,7 @@ async def read_subscriptions(store: MetadataStore) -> list[Subscription]:
         Subscription(
             entry.key.removeprefix(_WEBHOOK_PREFIX),
             entry.revision,
-            WebhookRecord.model_validate_json(entry.value),
+            WebhookRecord.decode_stored(entry.value),
         )
         for entry in (await store.list_prefix(_WEBHOOK_PREFIX)).entries
     ]
