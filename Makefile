@@ -1,8 +1,9 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 INSTALL := .venv/bin/pip install --quiet --constraint requirements.lock
+PYTEST := OMP_NUM_THREADS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
-.PHONY: demo test lint lock
+.PHONY: demo test test-etcd-3.5 lint lock
 
 demo: .venv/installed
 	.venv/bin/fedmerge demo
@@ -11,7 +12,13 @@ test: .venv/installed-dev
 	scripts/install-etcd .venv/bin
 	scripts/install-chromium
 	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'
-	OMP_NUM_THREADS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
+	$(PYTEST)
+
+# Repeats the tests of etcd's behaviour on the etcd 3.5 of Debian 13. Needs a Debian host.
+test-etcd-3.5: .venv/installed-dev
+	scripts/install-etcd .venv/etcd-3.5 trixie
+	.venv/etcd-3.5/etcd --version | grep '^etcd Version: 3\.5\.'
+	PATH="$(CURDIR)/.venv/etcd-3.5:$$PATH" $(PYTEST) tests/cluster tests/metadata tests/stored_data
 
 lint: .venv/installed-dev
 	.venv/bin/ruff check .

@@ -65,7 +65,20 @@ unsynced writes survived them.
 - A forgotten *vote* is not checked. With five voters, a candidate whose vote request stays in flight across the
   whole restart of the voter could get a second vote in one term. Requests die with their TCP connections, and I
   found no way to produce this.
-- The WAL reader does not verify CRCs, so a torn last entry can overstate a log by entries that were never synced.
-  That matters only if another voter has an old disk in the same outage.
 - The stored voter list trails etcd's by up to a second. Quorums of n and n - 1 voters are equal for odd n, so a
   rejoin does not depend on it; growing from three to four voters during a total outage does.
+
+## The log parser failed open
+
+The first parser took any missing field for a torn write and stopped there. etcd 3.7 omits `Entry.Type` when it is
+0, so every ordinary entry ended the log, and admission ranked voters by their configuration entries alone.
+
+| Option | Result |
+| --- | --- |
+| Default the missing fields | Fixes 3.7, and still understates a log at the next change of format or the first flipped bit. |
+| Verify CRCs, and copy etcd's torn-write rule | Flipping every bit of a small log in turn found two holes. A larger frame length reaches into the preallocated zeros and looks torn. The CRC does not cover a record's type. |
+| **Also compare the frame's length with the record's own, and check each record's fields and order** | No single flipped bit changes the position (`test_wal.py`). |
+
+A voter with an unreadable log gives no report. Reporting "empty" would let two stale voters form a quorum, and
+exiting would need an operator even when the others have a quorum and a rejoin is safe. Whole sectors of zeros in
+the last file remain indistinguishable from a torn write, for etcd too; admission treats that as an old disk.

@@ -12,7 +12,7 @@ Times are from one 32-core machine at a load average of 50 to 70, with three vot
 | Its cache survives a power loss, a read-only install and concurrent writers | Files are not synced, and an empty one raised `EOFError`. With no writable directory the import raised `RuntimeError`. By its source, two processes can give two signatures the same data file; this was not reproduced. | A damaged file is a miss, no directory means no cache, and there is no shared index. | The same |
 | `min_mod_revision` makes a listing incremental | etcd reads every value of the range first. With one year of object records for 60 members (12,480 of 4 KB), a refresh with no change took 66 to 109 ms, and each node makes one a second. | Writes also overwrite one of 256 shard markers, and nodes list only changed shards: 5 to 13 ms. | `test_catalog.py` |
 | The quota stops all writes alike | With the `NOSPACE` alarm raised, nested transactions, which all our commits are, still succeed. A plain put fails, and the admission barrier was one: a restarted voter never returned. | The barrier is a deletion, which is a Raft entry too. | `test_etcd_quota.py` |
-| Any etcd on PATH will do | 3.3 has no learners. 3.5.0 to 3.5.2 can lose writes in a crash (etcd issue 13766). 3.6 renames `--experimental-peer-skip-client-san-verification` (pull request 19362). | The version is checked, and selects the flag. | `test_etcd_version.py`; the new flag is untested |
+| Any etcd on PATH will do | 3.3 has no learners. 3.5.0 to 3.5.2 can lose writes in a crash (etcd issue 13766). 3.6 renames `--experimental-peer-skip-client-san-verification` (pull request 19362). | Only tested series are accepted. | `test_etcd_version.py` |
 | aiohttp is silent about a client that disconnects | 40 aborted replica writes logged 39 tracebacks. A malformed request logs one too, and so does uvloop for a TLS write to a closed socket. | The peer middleware handles the disconnection; a log filter drops the other two. | `test_logs.py`; uvloop's case was seen in one log and not reproduced |
 | aiohttp 3.12 suffices | `web.RequestKey` is new in 3.14. | The lower bound. The other lower bounds are untested. | |
 | A rename makes a saved update safe | Without `fsync`, a power loss can keep the rename and drop the bytes. | `write_tensor_file` syncs. | None |
@@ -48,7 +48,7 @@ its range, float16, for both importance kinds.
 
 ## Not settled
 
-- etcd 3.5 and 3.6 were not run: neither Debian 12 nor conda-forge has a build.
+- etcd 3.6 and 3.7 were not run, and are refused: neither Debian nor conda-forge has a build.
 - etcd issue 20418: a paused member can answer a linearizable read with stale data. The operator guide asks for
   the latest patch release. Transactions are guarded, and the SDK refuses an older version than it has seen;
   a member that uses `curl` has no such check. The latest version is therefore now read in a transaction that

@@ -13,12 +13,12 @@ def executable(tmp_path, monkeypatch, version):
     return path
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.5.0", "3.5.2"])
-def test_etcd_without_learners_or_with_the_crash_inconsistency_is_refused(executable, version):
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.5.2", "3.5.15", "3.5.31-rc.0", "3.6.0", "3.7.4"])
+def test_untested_etcd_version_is_refused(executable, version):
     with pytest.raises(InvalidInputError, match=version):
         find_etcd()
 
 
-@pytest.mark.parametrize("version", ["3.4.23", "3.5.16", "3.6.0-rc.1"])
-def test_other_etcd_versions_are_accepted(executable):
+@pytest.mark.parametrize("version", ["3.4.23", "3.4.30", "3.5.16", "3.5.30"])
+def test_tested_series_is_accepted_from_its_oldest_tested_patch(executable):
     assert find_etcd() == str(executable)

@@ -15,6 +15,7 @@ from fedmerge.errors import ConflictError, UnavailableError
 from fedmerge.metadata.store import KeyUnchanged, Put
 from tests.support.etcd import connect_gateway, find_leader, run_voters, wait_for_voters
 from tests.support.waiting import wait_until, wait_until_async
+from tests.support.wal import decode_log, encode_log
 
 pytestmark = pytest.mark.anyio
 
@@ -95,6 +96,44 @@ async def test_stale_voter_waits_for_the_voter_with_the_writes(cluster, disk, tm
     cluster.start(A)
     for name in (A, B, C):
         assert await read_keys(cluster, name) == KEYS
+
+
+def find_log_file(cluster, name):
+    (path,) = get_member_directory(cluster.nodes[name].config).glob("member/wal/*.wal")
+    return path
+
+
+async def test_writes_survive_logs_that_omit_default_fields(cluster, tmp_path):
+    await lose_writes_on_all_but_a(cluster, "old", tmp_path)
+    for name in (A, B, C):
+        path = find_log_file(cluster, name)
+        path.write_bytes(encode_log(decode_log(path.read_bytes()), omits_defaults=True))
+    cluster.start(A, B, C)
+    for name in (A, B, C):
+        assert await read_keys(cluster, name) == KEYS
+
+
+async def test_no_voter_starts_while_the_log_with_the_writes_is_unreadable(cluster, tmp_path):
+    await lose_writes_on_all_but_a(cluster, "old", tmp_path)
+    path = find_log_file(cluster, A)
+    content = path.read_bytes()
+    path.write_bytes(content.replace(KEYS[0].encode(), KEYS[0].upper().encode()))
+    cluster.start(A)
+    wait_for_log_line(cluster, A, "etcd_log_unreadable", 0)
+    start_and_wait_for_refusal(cluster, [B, C], missing_name=A)
+    assert not any(map(cluster.find_etcd_process, (A, B, C)))
+    cluster.kill(A)
+    path.write_bytes(content)
+    cluster.start(A)
+    assert await read_keys(cluster, B) == KEYS
+
+
+async def test_voter_with_an_unreadable_log_rejoins_a_running_quorum(cluster):
+    await write_keys(cluster)
+    cluster.kill(A)
+    find_log_file(cluster, A).write_bytes(b"another format")
+    cluster.start(A)
+    assert await read_keys(cluster, A) == KEYS
 
 
 @pytest.mark.parametrize("cluster", [3, 5], indirect=True)

@@ -17,6 +17,8 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from fedmerge.node.config import NodeConfig, format_url
 
+# Admission reads etcd's private log format, so a series is accepted only after the tests have run on it.
+_OLDEST_TESTED_PATCHES = {"3.4": 23, "3.5": 16}
 _STOP_TIMEOUT_SECONDS = 3.0
 # Asks Linux to kill the process when its parent ends (PR_SET_PDEATHSIG), then executes etcd. An orphaned
 # member would keep voting while the restarted node assumes that it is stopped.
@@ -56,23 +58,27 @@ def find_etcd() -> str:
         raise InvalidInputError(
             "etcd_not_found", "No etcd executable is on PATH. On Debian and Ubuntu, install etcd-server."
         )
-    _read_supported_version(executable)
+    _check_version(executable)
     return executable
 
 
 @cache
-def _read_supported_version(executable: str) -> tuple[int, ...]:
-    """Before 3.4, etcd has no learners. 3.5.0 to 3.5.2 can lose writes in a crash (etcd issue 13766)."""
+def _check_version(executable: str) -> None:
     output = subprocess.run([executable, "--version"], capture_output=True, text=True, env={}).stdout
-    match = re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", output)
-    version = tuple(map(int, match.groups()[1:])) if match else ()
-    if not ((3, 4) <= version < (3, 5) or (3, 5, 3) <= version < (4,)):
+    match = re.search(r"^etcd Version: (\S+)", output, re.MULTILINE)
+    version = match[1] if match else "none"
+    series, _, patch = version.rpartition(".")
+    if (
+        series not in _OLDEST_TESTED_PATCHES
+        or not patch.isdecimal()
+        or int(patch) < _OLDEST_TESTED_PATCHES[series]
+    ):
+        expected = " or ".join(f"{name}.{number}" for name, number in _OLDEST_TESTED_PATCHES.items())
         raise InvalidInputError(
             "etcd_unsupported",
-            f"{executable} reports version {match[1] if match else 'none'}; expected 3.4 or later, and "
-            "none of 3.5.0 to 3.5.2. Install a current release: https://etcd.io/docs/latest/install/",
+            f"{executable} reports version {version}; expected {expected}, or a later patch release of "
+            "either. Install one: https://etcd.io/docs/v3.5/install/",
         )
-    return version
 
 
 def get_member_directory(config: NodeConfig) -> Path:
@@ -111,7 +117,6 @@ def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: boo
     """etcd reads ``voters`` and ``is_new_cluster`` only if the member's directory is empty."""
     assert config.etcd_url is not None
     executable = find_etcd()
-    experimental_prefix = "experimental-" if _read_supported_version(executable) < (3, 6) else ""
     listen_url = format_url(config.bind_address, URL(config.etcd_url).port or 0)
     flags = {
         "name": derive_member_name(config.etcd_url),
@@ -127,7 +132,7 @@ def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: boo
         # The check refuses to add a learner while any voter is down. The supervisor does its own.
         "strict-reconfig-check": "false",
         # Behind NAT or on a host with several addresses, a peer's source address is not in its certificate.
-        f"{experimental_prefix}peer-skip-client-san-verification": "true",
+        "experimental-peer-skip-client-san-verification": "true",
         "max-txn-ops": 2 * MAX_TRANSACTION_OPERATIONS,
         "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
         "quota-backend-bytes": 8 * 2**30,

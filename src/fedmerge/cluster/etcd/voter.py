@@ -2,7 +2,8 @@
 
 * If the other voters have a quorum, a barrier write through them makes this disk's content irrelevant. The
   member resumes; or, if its disk is empty or etcd refuses it, rejoins: remove, wipe, add as learner, promote.
-* Otherwise ``admission.decide_admission`` compares the logs of all voters.
+* Otherwise ``admission.decide_admission`` compares the logs of all voters. A voter that cannot read its log
+  gives no report, so none starts: that log may hold the only copy of a write.
 """
 
 import asyncio
@@ -28,7 +29,7 @@ from fedmerge.cluster.etcd.process import (
 )
 from fedmerge.cluster.etcd.roster import RosterUpdater
 from fedmerge.cluster.etcd.wal import read_log_position
-from fedmerge.errors import FedmergeError
+from fedmerge.errors import FedmergeError, IntegrityError
 from fedmerge.formats.files import sync_directory, write_file_durably
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
@@ -96,11 +97,15 @@ class Voter:
 
     async def _wait_for_admission(self) -> list[str]:
         """Return the command that starts the member, once that is safe."""
-        position = None if self._joining_marker.exists() else read_log_position(self._directory)
+        try:
+            position = None if self._joining_marker.exists() else read_log_position(self._directory)
+            self._is_reporting = True
+        except IntegrityError as error:
+            logger.error("%s This voter waits for a quorum of the others. [%s]", error, error.code)
+            position = None
         self._report = self._report.model_copy(
             update={"run_id": uuid.uuid4().hex, "is_running": False, "position": position}
         )
-        self._is_reporting = True
         connector = aiohttp.TCPConnector(ssl=self._config.tls.create_client_context())
         async with aiohttp.ClientSession(connector=connector, timeout=_REPORT_TIMEOUT) as session:
             while True:
@@ -135,7 +140,7 @@ class Voter:
 
     async def _try_admission(self, reports: dict[str, VoterReport]) -> list[str] | None:
         voters = select_voters(reports)
-        decision = decide_admission(self._url, reports)
+        decision = decide_admission(self._url, reports) if self._is_reporting else Decision.WAIT
         if decision is Decision.BOOTSTRAP:
             logger.info("All %d voters are empty; creating the etcd cluster", len(voters))
             # Only a run that saw every voter empty names founders: one that is empty later may have voted.
@@ -162,7 +167,7 @@ class Voter:
         if own_member and not own_member.is_learner and self._report.position and not self._is_log_refused:
             logger.info("Resuming the etcd member after a barrier write through the other voters")
             return build_resume_command(self._config)
-        logger.warning("The etcd log is absent or outdated; rejoining as a new member")
+        logger.warning("The etcd log is absent, unreadable or outdated; rejoining as a new member")
         # The removal commits before the wipe, so a quorum of the others holds everything that is deleted.
         if own_member:
             await self._client.remove_member(quorum_url, own_member.member_id)
@@ -182,6 +187,7 @@ class Voter:
 
     async def _run_member(self, command: list[str]) -> None:
         self._report = self._report.model_copy(update={"is_running": True})
+        self._is_reporting = True
         self._last_wait_reason = ""
         async with run_member(command) as process:
             catch_up = asyncio.create_task(self._catch_up())

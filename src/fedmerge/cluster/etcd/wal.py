@@ -2,68 +2,141 @@
 
 etcd reports it only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
 little-endian word with the record's length in its low 56 bits and the padding in the next three, then a
-protobuf ``Record{type = 1, crc = 2, data = 3}``. The unused end of a file is zeros.
+protobuf ``Record``, whose ``crc`` is the CRC-32C of all ``data`` so far. The unused end of a file is zeros.
+
+A position that is too low can erase acknowledged writes. So only a torn write at the end of the last file is
+ignored, one that etcd discards too (``isTornEntry`` in its ``wal/decoder.go``). Anything else raises.
 """
 
-from collections.abc import Iterator
+import re
+from collections.abc import Iterator, Mapping
+from itertools import islice, pairwise
 from pathlib import Path
+from typing import Any
+
+import google_crc32c
+
+from fedmerge.errors import IntegrityError
+from fedmerge.metadata.store import MAX_TRANSACTION_BYTES
 
 LogPosition = tuple[int, int]  # (term, index), which orders logs as Raft's election rule does.
 
-_ENTRY_RECORD = 2  # Entry{term = 2, index = 3}
-_SNAPSHOT_RECORD = 5  # Snapshot{index = 1, term = 2}
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
+_WORD_BYTES = 8
+_SECTOR_BYTES = 512
+_MAX_RECORD_BYTES = 4 * MAX_TRANSACTION_BYTES  # Twice etcd's max-request-bytes.
+_VARINT, _LENGTH_DELIMITED = 0, 2
 
-
-def list_log_files(directory: Path) -> list[Path]:
-    return sorted((directory / "member" / "wal").glob("*.wal"))
+# The default value of each field by its number. An encoder may omit a field that has its default value.
+_RECORD_FIELDS = {1: 0, 2: 0, 3: b""}  # type, crc, data
+_ENTRY_FIELDS = {1: 0, 2: 0, 3: 0, 4: b""}  # type, term, index, data
+_SNAPSHOT_FIELDS = {1: 0, 2: 0, 3: b""}  # index, term, conf_state
+_STATE_FIELDS = {1: 0, 2: 0, 3: 0}  # term, vote, commit
+# A record's type, its checksum, and the length of its data.
+_RECORD_HEADER = re.compile(rb"\x08[\x01-\x05](?:\x10[\x80-\xff]*[\0-\x7f])?\x1a([\x80-\xff]*[\0-\x7f])")
 
 
 def read_log_position(directory: Path) -> LogPosition | None:
-    """Return ``None`` if the member in ``directory`` has no log."""
-    snapshot_position = (0, 0)
-    for path in reversed(list_log_files(directory)):
-        entry_position = None
-        for record_type, fields in _read_records(memoryview(path.read_bytes())):
-            if record_type == _ENTRY_RECORD:
-                # A later entry replaces any with the same or a higher index, so the last one counts.
-                entry_position = (fields[2], fields[3])
-            else:
-                snapshot_position = max(snapshot_position, (fields[2], fields[1]))
-        if entry_position is not None:
-            return max(entry_position, snapshot_position)
-    return snapshot_position if snapshot_position > (0, 0) else None
-
-
-def _read_records(content: memoryview) -> Iterator[tuple[int, dict[int, int]]]:
-    offset = 0
-    while word := int.from_bytes(content[offset : offset + 8], "little"):
-        length, padding = word & (2**56 - 1), (word >> 56) & 7
+    """Return ``None`` if the member in ``directory`` has no log. Raise if it has one that is unreadable."""
+    position = (0, 0)
+    for file_index, path in enumerate(sorted((directory / "member" / "wal").glob("*.wal"), reverse=True)):
         try:
-            header, data = _parse_message(content[offset + 8 : offset + 8 + length])
-            if header[1] in (_ENTRY_RECORD, _SNAPSHOT_RECORD):
-                fields = _parse_message(data)[0]
-                yield header[1], {1: fields[1], 2: fields[2], 3: fields.get(3, 0)}
-        except LookupError:
-            return  # A torn write, which was never acknowledged and which etcd discards too.
-        offset += 8 + length + padding
+            entry_position, snapshot_position = _read_positions(path.read_bytes(), file_index == 0)
+        except ValueError as error:
+            message = f"The etcd log {path} is damaged or has an unknown format: {error}."
+            raise IntegrityError("etcd_log_unreadable", message) from None
+        position = max(position, snapshot_position)
+        if entry_position is not None:
+            return max(position, entry_position)
+    return position if position > (0, 0) else None
 
 
-def _parse_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
-    """Return the integer fields by number, and the last length-delimited field."""
-    integers, data, offset = {}, message[:0], 0
+def _read_positions(content: bytes, is_last_file: bool) -> tuple[LogPosition | None, LogPosition]:
+    """Return the positions of the file's last entry and of its latest snapshot."""
+    entry_position, snapshot_position = None, (0, 0)
+    records = _read_records(content, is_last_file)
+    if [record_type for record_type, _ in islice(records, 2)] != [_CRC_RECORD, _METADATA_RECORD]:
+        raise ValueError("the file does not start with a checksum record and a metadata record")
+    for record_type, data in records:
+        if record_type == _ENTRY_RECORD:
+            _, term, index, _ = _parse_message(data, _ENTRY_FIELDS)
+            if term == 0 or index == 0:
+                raise ValueError(f"an entry has term {term} and index {index}")
+            # A later entry replaces any with the same or a higher index, so the last one counts.
+            entry_position = (term, index)
+        elif record_type == _SNAPSHOT_RECORD:
+            index, term, _ = _parse_message(data, _SNAPSHOT_FIELDS)
+            snapshot_position = max(snapshot_position, (term, index))
+        elif record_type == _STATE_RECORD:
+            _parse_message(data, _STATE_FIELDS)  # The checksum does not cover a record's type.
+        else:
+            raise ValueError(f"a record has the unexpected type {record_type}")
+    return entry_position, snapshot_position
+
+
+def _read_records(content: bytes, is_last_file: bool) -> Iterator[tuple[int, bytes]]:
+    """Yield the type and the data of each record whose checksum matches."""
+    offset = checksum = 0
+    while word := int.from_bytes(content[offset : offset + _WORD_BYTES], "little"):
+        start, length = offset + _WORD_BYTES, word & (2**56 - 1)
+        padding = -length % _WORD_BYTES
+        if word >> 56 != (padding and 0x80 | padding) or length > _MAX_RECORD_BYTES:
+            raise ValueError(f"the frame at offset {offset} has the invalid header {word:#x}")
+        stop = start + length + padding
+        try:
+            if stop > len(content):
+                raise ValueError("the file ends inside it")
+            record_type, stored_checksum, data = _parse_message(
+                content[start : start + length], _RECORD_FIELDS
+            )
+            # A file's first record repeats the last checksum of the previous file.
+            checksum = stored_checksum if offset == 0 else google_crc32c.extend(checksum, data)
+            if checksum != stored_checksum:
+                raise ValueError("its checksum does not match")
+        except ValueError as error:
+            if is_last_file and _is_torn(content, start, length, stop):
+                return  # It was never acknowledged, and etcd discards it too.
+            raise ValueError(f"the record at offset {offset}: {error}") from None
+        yield record_type, data
+        offset = stop
+    # In the last file, later sectors of a torn write can follow one that was not written.
+    unused_stop = offset - offset % _SECTOR_BYTES + _SECTOR_BYTES if is_last_file else len(content)
+    if content[offset:unused_stop].strip(b"\0"):
+        raise ValueError(f"data follows the end of the records at offset {offset}")
+
+
+def _is_torn(content: bytes, start: int, length: int, stop: int) -> bool:
+    """Return whether the record's part in some sector is missing or all zeros, after a consistent start."""
+    boundaries = [start, *range(start - start % _SECTOR_BYTES + _SECTOR_BYTES, stop, _SECTOR_BYTES), stop]
+    for part_start, part_stop in pairwise(boundaries):
+        if part_stop > len(content) or not any(content[part_start:part_stop]):
+            # A damaged length reaches into the unused zeros too, but differs from the record's own.
+            header = _RECORD_HEADER.match(content, start, part_start)
+            return header is None or header.end() - start + _parse_varint(header[1], 0)[0] == length
+    return False
+
+
+def _parse_message(message: bytes, defaults: Mapping[int, object]) -> list[Any]:
+    """Return the values of the fields in ``defaults``, in its order. Any other field is an error."""
+    values, offset = dict(defaults), 0
     while offset < len(message):
         tag, offset = _parse_varint(message, offset)
         value, offset = _parse_varint(message, offset)
-        if tag & 7 == 0:
-            integers[tag >> 3] = value
+        number, wire_type = divmod(tag, 8)
+        default = defaults.get(number)
+        if wire_type == _VARINT and default == 0:
+            values[number] = value
+        elif wire_type == _LENGTH_DELIMITED and default == b"" and offset + value <= len(message):
+            values[number], offset = message[offset : offset + value], offset + value
         else:
-            data, offset = message[offset : offset + value], offset + value
-    return integers, data
+            raise ValueError(f"field {number} with wire type {wire_type} is unknown or truncated")
+    return list(values.values())
 
 
-def _parse_varint(message: memoryview, offset: int) -> tuple[int, int]:
-    value = shift = 0
-    while message[offset] & 0x80:
-        value |= (message[offset] & 0x7F) << shift
-        offset, shift = offset + 1, shift + 7
-    return value | message[offset] << shift, offset + 1
+def _parse_varint(message: bytes, offset: int) -> tuple[int, int]:
+    value = 0
+    for index, byte in enumerate(message[offset : offset + 10]):
+        value |= (byte & 0x7F) << 7 * index
+        if byte < 0x80:
+            return value, offset + index + 1
+    raise ValueError("an integer is truncated or longer than 10 bytes")
