@@ -21,6 +21,7 @@ from fedmerge.errors import (
 
 if TYPE_CHECKING:
     from fedmerge.client import Client, OperatorClient, Receipt, Version
+    from fedmerge.formats.model_file import read_model
     from fedmerge.formats.spec import ModelSpec, create_mlp_spec
     from fedmerge.formats.update import Update
     from fedmerge.merge.api import MergeResult, merge_updates
@@ -45,6 +46,7 @@ __all__ = [
     "Version",
     "create_mlp_spec",
     "merge_updates",
+    "read_model",
 ]
 
 _MODULES = {
@@ -57,6 +59,7 @@ _MODULES = {
     "Version": "fedmerge.client",
     "create_mlp_spec": "fedmerge.formats.spec",
     "merge_updates": "fedmerge.merge.api",
+    "read_model": "fedmerge.formats.model_file",
 }
 
 

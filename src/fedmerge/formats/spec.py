@@ -3,7 +3,7 @@
 import math
 import os
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
@@ -11,6 +11,8 @@ from typing import Annotated, Literal, Self
 
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, model_validator
 
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import parse_class_names, validate_class_names
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
 from fedmerge.formats.schema import Schema, StoredDocument
 
@@ -111,7 +113,7 @@ class ModelSpec(StoredDocument):
 
     ``layers`` is in execution order, and ``groups`` in the order of their first producing layer. Every
     tensor with importance belongs to exactly one layer. ``classifier`` names the linear layer whose
-    output is the logits, if there is one.
+    output is the logits, if there is one. ``class_names`` is the catalog: the class of each of its rows.
     """
 
     format_version: Literal[1] = 1
@@ -120,6 +122,7 @@ class ModelSpec(StoredDocument):
     groups: tuple[PermutationGroup, ...] = ()
     frozen_groups: tuple[FrozenGroup, ...] = ()
     classifier: Name | None = None
+    class_names: tuple[str, ...] | None = Field(default=None, exclude_if=lambda names: names is None)
     spectral_norms: tuple[SpectralNorm, ...] = Field(default=(), exclude_if=lambda value: not value)
 
     @cached_property
@@ -133,6 +136,43 @@ class ModelSpec(StoredDocument):
     @cached_property
     def group_sizes(self) -> dict[str, int]:
         return {group.name: group.size for group in self.groups}
+
+    @cached_property
+    def class_tensor_names(self) -> tuple[str, ...]:
+        """The tensors with one row per class: the classifier's weight, then its bias and their aliases."""
+        names = self.layers_by_name[self.classifier].tensor_names if self.classifier else ()
+        return (*names, *(tensor.name for tensor in self.tensors if tensor.tied_to in names))
+
+    @property
+    def class_count(self) -> int:
+        return self.tensors_by_name[self.class_tensor_names[0]].shape[0] if self.classifier else 0
+
+    def name_classes(self, class_names: Iterable[str]) -> Self:
+        """Return this spec with a catalog. ``class_names[i]`` names row i of the classifier."""
+        names = parse_class_names(class_names)
+        if self.classifier is None:
+            raise InvalidInputError(
+                "no_classifier", "The spec has no classifier, a linear layer whose output is the logits."
+            )
+        if len(names) != self.class_count:
+            raise InvalidInputError(
+                "invalid_class_names",
+                f"class_names has {len(names)} names; classifier {self.classifier!r} has "
+                f"{self.class_count} rows.",
+            )
+        return self.resize_classifier(len(names), names)
+
+    def resize_classifier(self, class_count: int, class_names: tuple[str, ...] | None = None) -> Self:
+        """Return this spec with ``class_count`` classes, which are ``class_names`` or else unnamed."""
+        tensors = tuple(
+            tensor.model_copy(update={"shape": (class_count, *tensor.shape[1:])})
+            if tensor.name in self.class_tensor_names
+            else tensor
+            for tensor in self.tensors
+        )
+        fields = {name: getattr(self, name) for name in type(self).model_fields} | (self.model_extra or {})
+        document = fields | {"tensors": tensors, "class_names": class_names}
+        return self.parse_document(document, "invalid_spec", "The spec")
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -159,7 +199,19 @@ class ModelSpec(StoredDocument):
             classifier = self.layers_by_name.get(self.classifier)
             if classifier is None or classifier.kind != "linear":
                 raise ValueError(f"classifier {self.classifier!r} is not a linear layer")
+        if self.class_names is not None:
+            self._check_catalog(self.class_names)
         return self
+
+    def _check_catalog(self, class_names: tuple[str, ...]) -> None:
+        validate_class_names(class_names, "The spec's class_names")
+        if len(class_names) != self.class_count:
+            raise ValueError(
+                f"class_names has {len(class_names)} names for {self.class_count} classifier rows"
+            )
+        for name in self.class_tensor_names:
+            if any(self.tensors_by_name[name].axes[:1]):
+                raise ValueError(f"the rows of {name!r} are named classes, so no group may permute them")
 
     def _check_tensor(self, tensor: TensorSpec, layer_count: int) -> None:
         if layer_count > 1 or (tensor.has_importance and layer_count == 0):
@@ -220,7 +272,9 @@ class ModelSpec(StoredDocument):
                 )
 
 
-def create_mlp_spec(widths: Sequence[int], dtype: DtypeName = "F32") -> ModelSpec:
+def create_mlp_spec(
+    widths: Sequence[int], dtype: DtypeName = "F32", *, class_names: Iterable[str] | None = None
+) -> ModelSpec:
     """Describe a multilayer perceptron with ``widths = (inputs, *hidden widths, classes)``.
 
     The tensors are ``layers.<index>.weight`` of shape (outputs, inputs) and ``layers.<index>.bias``.
@@ -236,4 +290,5 @@ def create_mlp_spec(widths: Sequence[int], dtype: DtypeName = "F32") -> ModelSpe
         tensors.append(TensorSpec(name=weight, shape=shape, dtype=dtype, role="weight", axes=axes))
         tensors.append(TensorSpec(name=bias, shape=shape[:1], dtype=dtype, role="bias", axes=axes[:1]))
         layers.append(LayerSpec(name=name, kind="linear", weight=weight, bias=bias))
-    return ModelSpec(tensors=tuple(tensors), layers=tuple(layers), groups=groups, classifier=layers[-1].name)
+    spec = ModelSpec(tensors=tuple(tensors), layers=tuple(layers), groups=groups, classifier=layers[-1].name)
+    return spec if class_names is None else spec.name_classes(class_names)

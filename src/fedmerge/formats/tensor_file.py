@@ -21,6 +21,14 @@ _PICKLE_SIGNATURES = (b"PK\x03\x04", b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x
 CREATE_UPDATE_HINT = "Create an update with fedmerge.torch.create_update or fedmerge.Update.from_arrays."
 
 
+class ArraysWithMetadata(dict[str, Array]):
+    """Arrays by name, whose ``metadata`` is part of every file and digest that is made of them."""
+
+    def __init__(self, arrays: Mapping[str, Array], metadata: Mapping[str, str]) -> None:
+        super().__init__(arrays)
+        self.metadata = metadata
+
+
 def describe_array(key: str, array: Array) -> TensorEntry:
     if array.dtype not in DTYPE_NAMES:
         raise InvalidInputError("wrong_dtype", f"Tensor {key!r} has the unsupported dtype {array.dtype}.")
@@ -101,6 +109,8 @@ def serialize_tensors(
     A model digest covers these bytes and must replay in every later release, so the layout is fixed here
     instead of depending on a library version.
     """
+    if metadata is None and isinstance(arrays, ArraysWithMetadata):
+        metadata = arrays.metadata
     keys = sorted(arrays, key=lambda key: (-arrays[key].dtype.itemsize, key))
     header: dict[str, object] = {"__metadata__": dict(sorted(metadata.items()))} if metadata else {}
     offset = 0
@@ -109,7 +119,8 @@ def serialize_tensors(
         end = offset + entry.byte_count
         header[key] = {"dtype": entry.dtype, "shape": entry.shape, "data_offsets": (offset, end)}
         offset = end
-    text = json.dumps(header, separators=(",", ":")).encode()
+    # Escapes would triple the size of non-ASCII class names. A model without names keeps its digest.
+    text = json.dumps(header, separators=(",", ":"), ensure_ascii=not metadata).encode()
     text += b" " * (-len(text) % 8)
     yield memoryview(len(text).to_bytes(_LENGTH_PREFIX_BYTES, "little") + text)
     for key in keys:

@@ -4,7 +4,7 @@ import hashlib
 import operator
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Self, SupportsIndex
@@ -13,6 +13,13 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import (
+    RowNames,
+    check_known_classes,
+    decode_class_names,
+    encode_class_names,
+    parse_class_names,
+)
 from fedmerge.formats.digest import (
     BLOCK_BYTES,
     MAX_SAMPLE_COUNT,
@@ -31,9 +38,11 @@ from fedmerge.formats.tensor_file import (
     write_tensor_file,
 )
 from fedmerge.formats.update_schema import (
+    CLASS_NAMES_KEY,
     FISHER_PREFIX,
     WEIGHT_PREFIX,
     detect_importance,
+    require_class_names,
     validate_descriptor,
 )
 from fedmerge.formats.values import validate_values
@@ -81,11 +90,17 @@ class Update:
         sample_count: int,
         *,
         base_version: SupportsIndex | None = None,
+        class_names: Iterable[str] | None = None,
     ) -> Self:
-        """Create a diagonal update from copies of ``tensors`` and their per-element Fisher, both by name."""
+        """Create a diagonal update from copies of ``tensors`` and their per-element Fisher, both by name.
+
+        ``class_names[i]`` names row i of the classifier: any subset of the catalog, in any order.
+        """
         arrays = {WEIGHT_PREFIX + name: np.array(tensor, order="C") for name, tensor in tensors.items()}
         for name, values in fisher.items():
             arrays[FISHER_PREFIX + name] = np.asarray(values).astype(NUMPY_DTYPES["BF16"], order="C")
+        if class_names is not None:
+            arrays[CLASS_NAMES_KEY] = encode_row_names(parse_class_names(class_names))
         return cls(arrays, sample_count, base_version)
 
     @classmethod
@@ -126,6 +141,11 @@ class Update:
         }
 
     @property
+    def class_names(self) -> RowNames | None:
+        """The class of each row of the classifier, or None if the update has no names."""
+        return decode_row_names(self.arrays[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in self.arrays else None
+
+    @property
     def importance(self) -> ImportanceKind:
         return detect_importance(self.arrays)
 
@@ -147,9 +167,43 @@ class Update:
 
     def validate(self, spec: ModelSpec, importance: ImportanceKind | None = None) -> None:
         """Raise ``InvalidInputError`` unless the update fits ``spec`` and, if given, ``importance``."""
+        require_class_names(spec, self.arrays)
+        self.validate_stored(spec, importance)
+
+    def validate_stored(self, spec: ModelSpec, importance: ImportanceKind | None = None) -> None:
+        """Like ``validate``, for an update that a cluster accepted, possibly before its spec had names."""
+        self.validate_class_names(spec)
         validate_descriptor(spec, importance or self.importance, self.describe())
         for key, array in self.arrays.items():
             validate_values(spec, key, array)
+
+    def validate_class_names(self, spec: ModelSpec) -> None:
+        """Raise ``InvalidInputError`` if the update names a class that the catalog of ``spec`` lacks."""
+        if CLASS_NAMES_KEY in self.arrays and spec.class_names is not None:
+            validate_row_names(spec, self.arrays[CLASS_NAMES_KEY], self.describe())
+
+
+def encode_row_names(names: RowNames) -> Array:
+    """Return the tensor ``catalog/class_names`` of an update."""
+    return np.frombuffer(encode_class_names(names).encode(), np.uint8)
+
+
+def decode_row_names(array: Array) -> RowNames:
+    return decode_class_names(array.tobytes(), f"Tensor {CLASS_NAMES_KEY!r}")
+
+
+def validate_row_names(spec: ModelSpec, array: Array, descriptor: UpdateDescriptor) -> None:
+    """Raise ``InvalidInputError`` unless ``array`` gives each classifier row a class of the catalog."""
+    names = decode_row_names(array)
+    hint = "The operator adds classes with `fedmerge catalog add`."
+    check_known_classes(names, spec.class_names or (), "The catalog", hint)
+    weight = descriptor.tensors_by_key.get(WEIGHT_PREFIX + spec.class_tensor_names[0])
+    if weight is not None and weight.shape[:1] != (len(names),):
+        raise InvalidInputError(
+            "invalid_class_names",
+            f"The update has {len(names)} class names; expected one per row of tensor {weight.key!r}, "
+            f"whose shape is {list(weight.shape)}.",
+        )
 
 
 def build_update_metadata(update: Update | UpdateDescriptor) -> dict[str, str]:

@@ -1,10 +1,11 @@
 """The keys of an update's tensors, and which of them a spec and an importance kind require."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName, TensorEntry
 from fedmerge.formats.settings import ImportanceKind
@@ -19,6 +20,7 @@ CLASS_MEANS_KEY = CLASSIFIER_PREFIX + "class_means"
 COVARIANCE_BASIS_KEY = CLASSIFIER_PREFIX + "covariance_basis"
 COVARIANCE_DIAGONAL_KEY = CLASSIFIER_PREFIX + "covariance_diagonal"
 CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVARIANCE_DIAGONAL_KEY)
+CLASS_NAMES_KEY = "catalog/class_names"
 MAX_RANK = 128
 _RANK = -1
 
@@ -104,6 +106,10 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
 
 def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Sequence[TensorEntry]) -> None:
     """Raise ``InvalidInputError`` unless the keys, dtypes and shapes are those of a valid update."""
+    if names_entry := next((entry for entry in entries if entry.key == CLASS_NAMES_KEY), None):
+        _validate_class_names_entry(spec, names_entry)
+        entries = [entry for entry in entries if entry is not names_entry]
+    spec = fit_classifier(spec, entries, WEIGHT_PREFIX)
     expected = list_expected_tensors(spec, importance)
     keys = {entry.key for entry in entries}
     actual_importance = detect_importance(keys)
@@ -119,6 +125,41 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
             if key.startswith(CLASSIFIER_PREFIX):
                 expected[key] = expected[key]._replace(is_required=True)
     _compare_entries("update", expected, entries)
+
+
+def _validate_class_names_entry(spec: ModelSpec, entry: TensorEntry) -> None:
+    if spec.class_names is None:
+        raise InvalidInputError(
+            "no_catalog",
+            "The update has class names, but the spec has none. Omit class_names, or ask the operator to "
+            "run `fedmerge catalog name`.",
+        )
+    if entry.dtype != "U8" or len(entry.shape) != 1 or entry.byte_count > MAX_CATALOG_BYTES:
+        raise InvalidInputError(
+            "invalid_class_names",
+            f"Tensor {entry.key!r} is {entry.dtype} {list(entry.shape)}; expected a U8 vector with at most "
+            f"{MAX_CATALOG_BYTES} bytes of JSON.",
+        )
+
+
+def require_class_names(spec: ModelSpec, keys: Collection[str]) -> None:
+    """Refuse an update whose class order is unknown. Only one from before the catalog may lack the names."""
+    if spec.class_names is not None and CLASS_NAMES_KEY not in keys:
+        raise InvalidInputError(
+            "missing_class_names",
+            "The spec names its classes, but the update does not. Pass class_names, the name of each of the "
+            "member's labels, to create_update or Update.from_arrays.",
+        )
+
+
+def fit_classifier(spec: ModelSpec, entries: Sequence[TensorEntry], prefix: str = "") -> ModelSpec:
+    """Return the spec that ``entries`` must match: with a catalog, they may hold fewer classes than it."""
+    if spec.class_names is not None:
+        for entry in entries:
+            is_classifier = entry.key == prefix + spec.class_tensor_names[0]
+            if is_classifier and entry.shape and 0 < entry.shape[0] < spec.class_count:
+                return spec.resize_classifier(entry.shape[0])
+    return spec
 
 
 def validate_model_entries(spec: ModelSpec, entries: Sequence[TensorEntry]) -> None:

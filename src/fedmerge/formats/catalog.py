@@ -1,0 +1,98 @@
+"""Class names. A federation's catalog only grows at its end, so every earlier catalog is a prefix of it."""
+
+import json
+import re
+import unicodedata
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+
+from fedmerge.errors import InvalidInputError, LimitExceededError
+
+MAX_CLASS_NAME_LENGTH = 256
+MAX_CATALOG_BYTES = 4 * 2**20
+"""The names fit one metadata transaction when compressed, and half of a safetensors header."""
+
+RowNames = tuple[str | None, ...]
+"""The class of each row of a classifier. A row named None belongs to no class and is never merged."""
+
+_MAX_LISTED_NAME_COUNT = 20
+_INVALID_NAME = re.compile(r"^\s|\s$|[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
+
+
+def parse_class_names(names: Iterable[str], subject: str = "class_names") -> tuple[str, ...]:
+    """Return a caller's ``names`` in Unicode NFC, or raise unless they are distinct and valid."""
+    if isinstance(names, str | bytes | Mapping | Set) or not isinstance(names, Iterable):
+        raise InvalidInputError(
+            "invalid_class_names",
+            f"{subject} has type {type(names).__name__}; expected a list of strings, indexed by label.",
+        )
+    parsed = tuple(unicodedata.normalize("NFC", str(n)) if isinstance(n, str) else n for n in names)
+    validate_class_names(parsed, subject)
+    return parsed
+
+
+def validate_class_names(names: Sequence[object], subject: str) -> None:
+    if not names:
+        raise InvalidInputError("invalid_class_names", f"{subject} is empty; expected at least one name.")
+    for name in names:
+        if not isinstance(name, str):
+            raise InvalidInputError(
+                "invalid_class_names",
+                f"{subject} holds {name!r:.80} of type {type(name).__name__}; expected a string. "
+                "A GTIN must be text, because a number has lost its leading zeros.",
+            )
+        if not 0 < len(name) <= MAX_CLASS_NAME_LENGTH or _INVALID_NAME.search(name):
+            raise InvalidInputError(
+                "invalid_class_names",
+                f"{subject} holds {name!r:.80}; expected 1 to {MAX_CLASS_NAME_LENGTH} characters, without "
+                "control characters and without whitespace at either end.",
+            )
+    if duplicates := [str(name) for name, count in Counter(names).items() if count > 1]:
+        raise InvalidInputError("duplicate_class", f"{subject} repeats {format_class_names(duplicates)}.")
+    # A safetensors header holds the list as a string, and so escapes it a second time.
+    size = len(json.dumps(encode_class_names(names), ensure_ascii=False).encode())
+    if size > MAX_CATALOG_BYTES:
+        raise LimitExceededError(
+            "catalog_too_large",
+            f"{subject} has {len(names)} names of {size} bytes as JSON; the limit is {MAX_CATALOG_BYTES}.",
+        )
+
+
+def encode_class_names(names: Sequence[object]) -> str:
+    return json.dumps(names, ensure_ascii=False, separators=(",", ":"))
+
+
+def decode_class_names(text: str | bytes, subject: str) -> RowNames:
+    """Parse a JSON list whose entries are distinct names or null."""
+    try:
+        names = json.loads(text)
+    except (ValueError, RecursionError):
+        names = None
+    if not isinstance(names, list):
+        raise InvalidInputError("invalid_class_names", f"{subject} is not a JSON list of strings.")
+    validate_class_names([name for name in names if name is not None], subject)
+    return tuple(names)
+
+
+def check_known_classes(
+    names: Iterable[str | None], known_names: Collection[str | None], subject: str, hint: str = ""
+) -> None:
+    """Raise ``unknown_class`` with the ``names`` that ``subject``, such as "The catalog", lacks."""
+    known = {None, *known_names}
+    if unknown := [str(name) for name in names if name not in known]:
+        raise InvalidInputError(
+            "unknown_class", f"{subject} lacks {format_class_names(unknown)}. {hint}".strip()
+        )
+
+
+def find_rows(names: Iterable[str | None], row_names: Sequence[str | None]) -> list[int]:
+    """Return the index of each of ``names`` in ``row_names``, or -1 if it is absent or None."""
+    indices = {name: index for index, name in enumerate(row_names) if name is not None}
+    return [-1 if name is None else indices.get(name, -1) for name in names]
+
+
+def format_class_names(names: Sequence[str]) -> str:
+    text = ", ".join(map(repr, names[:_MAX_LISTED_NAME_COUNT]))
+    omitted_count = len(names) - _MAX_LISTED_NAME_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return f"the class{'es' if len(names) > 1 else ''} {text}{suffix}"

@@ -1,0 +1,134 @@
+"""A model file's tensors with the names of its classes, and their conversion to another class order."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Self
+
+import numpy as np
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import (
+    RowNames,
+    check_known_classes,
+    decode_class_names,
+    encode_class_names,
+    find_rows,
+    parse_class_names,
+)
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.tensor_file import ArraysWithMetadata, read_tensor_file
+
+_CLASS_NAMES_FIELD = "class_names"
+_CLASS_TENSORS_FIELD = "class_tensors"
+
+
+def build_model_metadata(class_names: RowNames | None, class_tensor_names: Sequence[str]) -> dict[str, str]:
+    """Return the safetensors metadata of a model file. Without class names it is empty."""
+    if class_names is None:
+        return {}
+    return {
+        _CLASS_NAMES_FIELD: encode_class_names(class_names),
+        _CLASS_TENSORS_FIELD: encode_class_names(class_tensor_names),
+    }
+
+
+class ModelArrays(ArraysWithMetadata):
+    """A model's arrays by name. Row i of each of ``class_tensor_names`` belongs to ``class_names[i]``."""
+
+    def __init__(
+        self,
+        arrays: Mapping[str, Array],
+        class_names: RowNames | None = None,
+        class_tensor_names: tuple[str, ...] = (),
+    ) -> None:
+        super().__init__(arrays, build_model_metadata(class_names, class_tensor_names))
+        self.class_names, self.class_tensor_names = class_names, class_tensor_names
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str], source: str | None = None) -> Self:
+        """Memory-map a model file. Error messages call it ``source``, by default its path."""
+        metadata, arrays = read_tensor_file(path, source)
+        return cls.from_metadata(arrays, metadata, source or os.fspath(path))
+
+    @classmethod
+    def from_metadata(cls, arrays: Mapping[str, Array], metadata: Mapping[str, str], source: str) -> Self:
+        if _CLASS_TENSORS_FIELD not in metadata:
+            return cls(arrays)
+        subject = f"The metadata of {source}"
+        class_names = decode_class_names(metadata.get(_CLASS_NAMES_FIELD, ""), subject)
+        tensor_names = tuple(map(str, decode_class_names(metadata[_CLASS_TENSORS_FIELD], subject)))
+        for name in tensor_names:
+            if name not in arrays or arrays[name].shape[:1] != (len(class_names),):
+                raise InvalidInputError(
+                    "invalid_class_names",
+                    f"{subject} names {len(class_names)} classes; expected one per row of tensor {name!r}.",
+                )
+        return cls(arrays, class_names, tensor_names)
+
+    def apply_catalog(self, spec: ModelSpec | None) -> "ModelArrays":
+        """Name the rows of a model without class names as the first classes of ``spec``, if that has any."""
+        if spec is None or spec.class_names is None or self.class_names is not None:
+            return self
+        shapes = {np.shape(self.get(name, 0))[:1] for name in spec.class_tensor_names}
+        if len(shapes) != 1 or not (shape := shapes.pop()) or not 0 < shape[0] <= len(spec.class_names):
+            return self  # Another architecture, which the validation of the tensors reports.
+        return ModelArrays(self, spec.class_names[: shape[0]], spec.class_tensor_names)
+
+    def check_catalog(self, spec: ModelSpec) -> None:
+        """Raise ``InvalidInputError`` if the model has class names other than the first of ``spec``."""
+        if spec.class_names is not None:
+            for index, (name, expected) in enumerate(
+                zip(self.class_names or (), spec.class_names, strict=False)
+            ):
+                if name != expected:
+                    raise InvalidInputError(
+                        "invalid_class_names",
+                        f"Row {index} of the model is class {name!r}; the catalog has {expected!r} there.",
+                    )
+
+    def select_classes(self, class_names: RowNames) -> "ModelArrays":
+        """Return the model with one row for each of ``class_names``.
+
+        A class that the model lacks starts as the mean of the model's rows. Its logit is then the mean of
+        the others, so it changes no prediction, whatever common offset the rows have.
+        """
+        if self.class_names is None:
+            raise InvalidInputError(
+                "missing_class_names",
+                "The model file has no class names. If the federation has a catalog, pass "
+                "spec=client.get_spec(); otherwise omit class_names.",
+            )
+        if class_names == self.class_names:
+            return self
+        rows, arrays = np.array(find_rows(class_names, self.class_names)), dict(self)
+        for name in self.class_tensor_names:
+            source = np.asarray(self[name])
+            arrays[name] = source[rows]
+            if (rows < 0).any():
+                arrays[name][rows < 0] = source.mean(axis=0, dtype=np.float64)
+        return ModelArrays(arrays, class_names, self.class_tensor_names)
+
+    def arrange_classes(self, class_names: Iterable[str] | None, spec: ModelSpec | None) -> "ModelArrays":
+        """Return the model in the order of ``class_names``, or else in that of the catalog."""
+        model, catalog = self.apply_catalog(spec), spec.class_names if spec else None
+        if class_names is None:
+            return model.select_classes(catalog) if catalog and model.class_names else model
+        names = parse_class_names(class_names)
+        if catalog:
+            check_known_classes(names, catalog, "The catalog")
+        elif model.class_names:
+            hint = "For classes that were added after this version, pass spec=client.get_spec()."
+            check_known_classes(names, model.class_names, "The model's catalog", hint)
+        return model.select_classes(names)
+
+
+def read_model(
+    path: str | os.PathLike[str], class_names: Iterable[str] | None = None, *, spec: ModelSpec | None = None
+) -> ModelArrays:
+    """Return a published model as NumPy arrays by name, with the attribute ``class_names``.
+
+    With ``class_names``, the classifier has exactly those rows, in that order. ``spec`` is the federation's
+    current one: it supplies the classes that were added after the model's publication.
+    """
+    return ModelArrays.load(path).arrange_classes(class_names, spec)
