@@ -266,6 +266,7 @@ def test_explicit_sample_count_and_base_version_are_recorded():
         class_counts=[1] * 5,
         sample_count=70,
         base_version=SimpleNamespace(number=3),
+        base_model=create_update(create_model("mlp"), LOADER).tensors,
     )
     assert (update.sample_count, update.base_version) == (70, 3)
 

@@ -17,12 +17,31 @@ def select_sample_indices(total_count: int, sample_limit: int, generator: np.ran
     return np.sort(generator.choice(total_count, size=min(total_count, sample_limit), replace=False))
 
 
-def compute_log_prior(class_counts: ArrayLike) -> Array:
-    """Return log((count + 1) / (n + C)) as float32 [C], where n is the sum of ``class_counts`` [C]."""
+def validate_class_counts(class_counts: ArrayLike) -> Array:
     counts = np.asarray(class_counts)
     if counts.ndim != 1 or counts.dtype.kind not in "iuf" or not (np.isfinite(counts) & (counts >= 0)).all():
         raise InvalidInputError(
             "invalid_class_counts", "class_counts must hold one finite, non-negative count per class"
+        )
+    return counts
+
+
+def _has_fractions(counts: Array) -> bool:
+    return bool((counts != np.round(counts)).any())
+
+
+def holds_frequencies(class_counts: Array, sample_count: int) -> bool:
+    """Return whether ``class_counts`` are fractions or percentages of ``sample_count`` samples."""
+    total = float(class_counts.sum())
+    return total < sample_count and (total in (1, 100) or _has_fractions(class_counts))
+
+
+def compute_log_prior(class_counts: ArrayLike) -> Array:
+    """Return log((count + 1) / (n + C)) as float32 [C], where n is the sum of ``class_counts`` [C]."""
+    counts = validate_class_counts(class_counts)
+    if round(float(counts.sum())) <= 1 and _has_fractions(counts):
+        raise InvalidInputError(
+            "invalid_class_counts", "class_counts holds frequencies; multiply them by the number of samples."
         )
     log_prior: Array = np.log((counts + 1.0) / (counts.sum() + len(counts)))
     return log_prior.astype(np.float32)

@@ -9,12 +9,19 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import IterableDataset
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.importance import select_sample_indices
 from fedmerge.torch.model_state import convert_to_tensor
+from fedmerge.torch.samplers import (
+    can_rebuild_loader,
+    get_batch_size,
+    has_index_batches,
+    list_sample_indices,
+    rebuild_loader,
+)
 
 BatchUnpacker = Callable[[Any], tuple[Any, Any]]
 
@@ -122,14 +129,57 @@ def merge_batches(batches: Iterable[Batch], batch_size: int) -> Iterator[Batch]:
         yield _concatenate_batches(pending)
 
 
+class LabeledBatches:
+    """The labelled samples of a loader's ``items``. ``labeled_fraction`` is that of the last full pass.
+
+    A negative whole number marks a sample without a label, like ``ignore_index`` in ``cross_entropy``.
+    """
+
+    def __init__(self, model: nn.Module, items: Iterable[Any], unpack_batch: BatchUnpacker | None) -> None:
+        self._model, self._items, self._unpack_batch = model, items, unpack_batch
+        self.labeled_fraction = 1.0
+
+    def __iter__(self) -> Iterator[Batch]:
+        row_count = labeled_count = 0
+        distinct_labels: set[float] = set()
+        for item in self._items:
+            batch = parse_batch(self._model, item, self._unpack_batch)
+            row_count += len(batch)
+            if batch.labels.numel() == len(batch):
+                labels = batch.labels.detach().cpu().flatten().double()
+                if distinct_labels <= {-1, 1}:
+                    distinct_labels.update(labels.tolist())
+                is_unlabeled = (labels < 0) & (labels == labels.round())
+                if is_unlabeled.any():
+                    batch = batch.select_rows(torch.nonzero(~is_unlabeled).flatten().tolist())
+            labeled_count += len(batch)
+            if len(batch):
+                yield batch
+        if labeled_count == 0:
+            subject = "only negative labels, which are ignored" if row_count else "no samples"
+            raise InvalidInputError("invalid_loader", f"loader yielded {subject}.")
+        if distinct_labels == {-1, 1}:
+            raise InvalidInputError(
+                "invalid_labels",
+                "The labels are -1 and 1; expected 0 and 1 for two classes, and -100 for a sample to ignore.",
+            )
+        self.labeled_fraction = labeled_count / row_count
+
+
 @dataclass(frozen=True)
 class LoaderSample:
-    """``batches`` lazily yields ``selected_count`` of the loader's ``total_count`` samples, once."""
+    """``batches`` lazily yields at most ``selected_count`` of the loader's labelled samples, once."""
 
-    total_count: int
+    population_count: int
     selected_count: int
     loader_batch_size: int
     batches: Iterator[Batch]
+    source: LabeledBatches
+
+    @property
+    def total_count(self) -> int:
+        """The number of labelled samples. It can include unlabelled ones until ``batches`` is exhausted."""
+        return max(1, round(self.population_count * self.source.labeled_fraction))
 
 
 def sample_loader(
@@ -139,7 +189,7 @@ def sample_loader(
     sample_limit: int,
     generator: np.random.Generator,
 ) -> LoaderSample:
-    """Count the loader's samples and select at most ``sample_limit`` uniformly.
+    """Count the loader's distinct samples and select at most ``sample_limit`` uniformly.
 
     A ``DataLoader`` over an indexed data set loads only the selected samples. Any other loader is read twice.
     """
@@ -148,43 +198,27 @@ def sample_loader(
             "invalid_loader",
             "loader is an iterator, which can be read only once; pass a list or a DataLoader.",
         )
-    index_batches = _get_index_batches(loader)
-
-    def read_batches(items: Iterable[Any]) -> Iterator[Batch]:
-        return (parse_batch(model, item, unpack_batch) for item in items)
-
-    sizes = [len(batch) for batch in (read_batches(loader) if index_batches is None else index_batches)]
-    if sum(sizes) == 0:
-        raise InvalidInputError("invalid_loader", "loader yielded no samples.")
+    indices = list_sample_indices(loader)
+    population_count = len(indices) if indices and has_index_batches(loader) else None
+    if can_rebuild_loader(loader):
+        if indices and population_count:
+            positions = select_sample_indices(population_count, sample_limit, generator)
+            subset_loader = rebuild_loader(loader, [indices[position] for position in positions])
+            source = LabeledBatches(model, subset_loader, unpack_batch)
+            return LoaderSample(
+                population_count, len(positions), get_batch_size(loader), iter(source), source
+            )
+        if indices or isinstance(loader.dataset, IterableDataset):
+            loader = rebuild_loader(loader, indices)
+    source = LabeledBatches(model, loader, unpack_batch)
+    sizes = [len(batch) for batch in source]
     positions = select_sample_indices(sum(sizes), sample_limit, generator)
-    if index_batches is None:
-        batches = (batch.select_rows(rows) for batch, rows in _locate_rows(read_batches(loader), positions))
-    else:
-        assert isinstance(loader, DataLoader)
-        indices = [batch[row] for batch, rows in _locate_rows(index_batches, positions) for row in rows]
-        subset_loader = DataLoader(
-            loader.dataset,
-            batch_sampler=BatchSampler(indices, max(sizes), drop_last=False),
-            collate_fn=loader.collate_fn,
-            num_workers=loader.num_workers,
-            worker_init_fn=loader.worker_init_fn,
-            multiprocessing_context=loader.multiprocessing_context,
-        )
-        batches = (batch for batch in read_batches(subset_loader))
-    return LoaderSample(sum(sizes), len(positions), max(sizes), batches)
+    batches = (batch.select_rows(rows) for batch, rows in _locate_rows(source, positions))
+    population_count = population_count or round(sum(sizes) / source.labeled_fraction)
+    return LoaderSample(population_count, len(positions), max(sizes), batches, source)
 
 
-def _get_index_batches(loader: Iterable[Any]) -> Iterable[Any] | None:
-    # A subclass may transform its batches in __iter__, so only the class itself can be rebuilt.
-    if type(loader) is not DataLoader or isinstance(loader.dataset, IterableDataset):
-        return None
-    if isinstance(loader.sampler, DistributedSampler) and loader.batch_size:
-        # The update stands for the member's whole data set, not for the shard of one process.
-        return BatchSampler(range(len(loader.dataset)), loader.batch_size, drop_last=False)  # type: ignore[arg-type]
-    return loader.batch_sampler
-
-
-def _locate_rows(batches: Iterable[Any], positions: Array) -> Iterator[tuple[Any, list[int]]]:
+def _locate_rows(batches: Iterable[Batch], positions: Array) -> Iterator[tuple[Batch, list[int]]]:
     """Yield each batch that holds any of the ascending sample ``positions``, with their row indices."""
     offset = 0
     for batch in batches:

@@ -7,9 +7,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
-from fedmerge.errors import InvalidInputError
 from fedmerge.importance import compute_log_prior
-from fedmerge.torch.batches import BatchUnpacker, parse_batch
+from fedmerge.torch.batches import BatchUnpacker, LabeledBatches
 from fedmerge.torch.classification import validate_targets
 from fedmerge.torch.inference import add_log_prior, compute_logits, convert_class_counts
 from fedmerge.torch.model_state import (
@@ -46,8 +45,7 @@ def score_models(
     with isolate_model(own_model, loader) as root:
         tensors = get_state_tensors(root)
         published_tensors = load_substitutes(tensors, read_model_arrays(published_model, tensors))
-        for item in loader:
-            batch = parse_batch(root, item, unpack_batch)
+        for batch in LabeledBatches(root, loader, unpack_batch):
             sample_count += len(batch)
             for index, substitutes in enumerate((published_tensors, None)):
                 outputs = compute_logits(root, batch, substitutes=substitutes)
@@ -55,6 +53,4 @@ def score_models(
                 logits = add_log_prior(outputs, log_prior)
                 is_correct = logits.argmax(axis=1) == batch.get_class_indices()
                 correct_counts[index] += (is_correct & ~np.isnan(logits).any(axis=1)).sum()
-    if sample_count == 0:
-        raise InvalidInputError("invalid_loader", "loader yielded no samples.")
     return Scores(*(correct_counts / sample_count).tolist())

@@ -22,6 +22,7 @@ from fedmerge.importance import (
     IMPORTANCE_SAMPLE_COUNT,
     compute_log_prior,
 )
+from fedmerge.importance.probe import holds_frequencies, validate_class_counts
 from fedmerge.torch.base_model import BaseModelEvaluator
 from fedmerge.torch.batches import BatchUnpacker, merge_batches, sample_loader
 from fedmerge.torch.classification import refuse_embedding_output
@@ -70,11 +71,11 @@ def create_update(
         model: A classifier. It returns logits [samples, classes], or an object with ``logits``.
         loader: A re-iterable of ``(inputs, labels)`` or of dictionaries, over the member's training data.
         base_version: The version that training started from, or its number.
-        base_model: That version's model, as a path or as NumPy arrays by name.
+        base_model: That version's model, as a path or as NumPy arrays by name. ``base_version`` needs it.
         importance: The federation's importance kind.
-        class_counts: Samples per class. Pass it if training added the log class prior to the logits.
+        class_counts: Samples or frequency per class. Pass it if training added the log prior to the logits.
         sample_count: The member's weight in the merge; by default the sum of ``class_counts``, or else the
-            number of samples in ``loader``.
+            number of distinct labelled samples in ``loader``.
         unpack_batch: Returns ``(inputs, labels)`` for a batch of any other format.
         importance_sample_count: How many samples, drawn from the whole loader, the estimate uses at most.
     """
@@ -87,13 +88,16 @@ def create_update(
             "invalid_sample_count",
             f"importance_sample_count is {importance_sample_count}; expected at least 1.",
         )
-    log_prior = None
-    if class_counts is not None:
-        counts = convert_class_counts(class_counts)
-        log_prior = compute_log_prior(counts)
-        sample_count = round(float(counts.sum())) if sample_count is None else sample_count
+    counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
     version_number: Any = getattr(base_version, "number", base_version)
     Update({}, 1 if sample_count is None else sample_count, version_number)  # Fails before the long work.
+    # The number 0 also stands for independent starts, but a Version always has a model.
+    if base_model is None and (version_number or hasattr(base_version, "number")):
+        raise InvalidInputError(
+            "missing_base_model",
+            f"base_version is {version_number}, but base_model is None; "
+            "pass base_model=client.download_model(base_version).",
+        )
 
     generator = np.random.default_rng(0)
     with isolate_model(model, loader) as root:
@@ -102,7 +106,13 @@ def create_update(
         arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
         base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
         sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
-        sample_count = sample.total_count if sample_count is None else sample_count
+        log_prior = None
+        if counts is not None:
+            if holds_frequencies(counts, sample_count or sample.total_count):
+                counts = counts * ((sample_count or sample.total_count) / float(counts.sum()))
+            elif sample_count is None:
+                sample_count = round(float(counts.sum()))
+            log_prior = compute_log_prior(counts)
         first_batch = next(sample.batches, None)
         if first_batch is None:
             raise InvalidInputError("invalid_loader", "loader yielded no samples when it was read again.")
@@ -126,6 +136,7 @@ def create_update(
             base_features = base.add_batch(batch) if base else None
             if collector is not None and features is not None:
                 collector.add_batch(batch, features, base_features)
+        sample_count = sample.total_count if sample_count is None else sample_count
         importance_arrays = estimator.compute_arrays()
         if collector is not None:
             importance_arrays.update(collector.compute_arrays(sample_count))
