@@ -5,6 +5,7 @@ import pytest
 
 from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.alignment import build_alignment, schedule
 from fedmerge.merge.api import prepare_merge
 from fedmerge.merge.permutation import permute_tensor
@@ -270,4 +271,4 @@ def test_task_size_does_not_change_the_permutations(importance, monkeypatch):
 def test_a_single_input_needs_no_alignment():
     spec, generator = SPECS["mlp"], np.random.default_rng(12)
     update = create_update(spec, create_model(spec, generator), "diagonal", 9, generator)
-    assert build_alignment(prepare_merge(spec, [update])[0]).tasks == ()
+    assert build_alignment(prepare_merge(spec, [update])[0], get_algorithm(2).parameters).tasks == ()

@@ -21,12 +21,14 @@ from fedmerge.merge.averaging.components import (
     list_component_reads,
     list_components,
     merge_component,
+    needs_equal_shares,
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TaskGraph
-from fedmerge.merge.importance import compute_sample_shares, has_kronecker_factors
+from fedmerge.merge.importance import has_kronecker_factors
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
+from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
 GUARD_KEY = "guard"
 
@@ -36,13 +38,13 @@ KRONECKER_COST = 3e-8
 
 
 def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> TaskGraph:
-    alignment = build_alignment(plan) if parameters.align else None
+    alignment = build_alignment(plan, parameters) if parameters.align else None
     parameters = parameters if plan.has_base else parameters.adapt_to_missing_base()
-    shares = compute_sample_shares(plan)
+    shares = normalize_weights(compute_size_weights(plan, parameters))
     candidate_tasks, publish_tasks = [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
-    for component in list_components(plan.spec):
+    for component in list_components(plan.spec, parameters):
         tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
         is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
         element_cost = KRONECKER_COST if is_kronecker else DIAGONAL_COST
@@ -50,7 +52,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         unaligned = Task(
             f"unaligned/{component.name}",
             partial(merge, None),
-            list_component_reads(plan, component),
+            list_component_reads(plan, parameters, component),
             cost_seconds=element_cost * len(shares) * sum(tensor.element_count for tensor in tensors),
         )
         candidates = [unaligned]
@@ -99,9 +101,10 @@ def _merge_candidate(
     ]
     if alignment and all(is_identity(p) for by_group in permutations for p in by_group.values()):
         return {}
-    tensors, objective = merge_component(
-        AlignedInputs(context, plan, parameters, shares, permutations), component
-    )
+    inputs = AlignedInputs(context, plan, parameters, shares, permutations)
+    if needs_equal_shares(inputs, component):
+        inputs = replace(inputs, shares=normalize_weights([1.0] * len(shares)))
+    tensors, objective = merge_component(inputs, component)
     computed = (array for name, array in tensors.items() if plan.spec.tensors_by_name[name].role != "buffer")
     if not (math.isfinite(objective) and all(np.isfinite(array).all() for array in computed)):
         raise InvalidInputError(

@@ -1,7 +1,6 @@
-"""The weights of the inputs: capped sample shares, and importance normalised per layer."""
+"""The inputs' importance, normalised per layer."""
 
 import math
-import statistics
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,17 +10,6 @@ from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX, get_kronecker_keys
 from fedmerge.merge.graph import MergePlan, TaskContext, TensorReference
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
-
-SAMPLE_COUNT_CAP = 3
-"""A sample count is capped at this multiple of the median, which bounds the effect of a false one."""
-
-
-def compute_sample_shares(plan: MergePlan) -> tuple[float, ...]:
-    """Return n_k = min(count_k, cap) / Σ min(count, cap) for each input, in canonical order."""
-    cap = SAMPLE_COUNT_CAP * statistics.median(summary.sample_count for summary in plan.inputs)
-    counts = [min(summary.sample_count, cap) for summary in plan.inputs]
-    total = math.fsum(counts)
-    return tuple(count / total for count in counts)
 
 
 @dataclass(frozen=True)

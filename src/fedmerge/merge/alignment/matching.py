@@ -62,9 +62,16 @@ class InputReader:
 
 
 def match_group(
-    step: Step, reader: InputReader, get_reference: Callable[[str], FlatTensor], permutations: Permutations
+    step: Step,
+    reader: InputReader,
+    get_reference: Callable[[str], FlatTensor],
+    permutations: Permutations,
+    classes: Array | None = None,
 ) -> Array:
-    """Return the permutation of ``step.group`` that minimises Σ (1 + F̂) (w - r)², with the others held."""
+    """Return the permutation of ``step.group`` that minimises Σ (1 + F̂) (w - r)², with the others held.
+
+    With ``classes`` (units,), a unit moves only to the index of a unit of its own class.
+    """
     terms = []
     for attachment in step.attachments:
         name, stride = attachment.tensor.name, attachment.unit_stride
@@ -85,8 +92,14 @@ def match_group(
             )
         )
     costs = quantize_costs(_compute_costs(step, step.size, terms), step.size)
-    current = permutations.get(step.group, create_identity(step.size))
-    return _invert(solve_assignment(costs, _invert(current)))
+    columns = _invert(permutations.get(step.group, create_identity(step.size)))
+    if classes is None:
+        return _invert(solve_assignment(costs, columns))
+    for number in np.flatnonzero(np.bincount(classes) > 1):
+        units = np.flatnonzero(classes == number)
+        current = np.searchsorted(units, columns[units]).astype(np.int32)
+        columns[units] = units[solve_assignment(costs[np.ix_(units, units)], current)]
+    return _invert(columns)
 
 
 def compute_margins(step: Step, anchor: InputReader, queries: Sequence[tuple[InputReader, Array]]) -> Array:

@@ -1,7 +1,8 @@
 """Decides, before any matching, which inputs keep the order of a group. Two rules pin them.
 
 *Frozen tensors.* A tensor that is identical in every input must be published bit for bit, but matching could
-swap two nearly dead units to suit the next layer. So every input keeps the order of its groups.
+swap two nearly dead units to suit the next layer. So every input keeps the order of its groups. With
+``align_equal_units``, units whose frozen slices are equal form a class, within which they may still move.
 
 *The separation certificate.* Let s_u be the distance from unit u of the anchor (the base, or else the first
 input) to the anchor's nearest other unit. If an input's unit u is closer than s_u / 2 to the anchor's unit
@@ -34,22 +35,35 @@ MAX_UNCERTAIN_FRACTION = 0.5
 _PREFIX_LENGTH = 1024  # Trained tensors differ within their first elements, so the rest is never compared.
 
 
+def get_classes_key(group: str) -> str:
+    return f"classes/{group}"
+
+
 def get_anchor_index(plan: MergePlan) -> int:
     return BASE_INDEX if plan.has_base else 0
 
 
-def inspect_tensors(plan: MergePlan, tensors: Iterable[TensorSpec], context: TaskContext) -> Arrays:
-    """Return ``frozen/<group>`` entries, and ``distances/<group>`` as float32 (inputs, units).
+def inspect_tensors(
+    plan: MergePlan, align_equal_units: bool, tensors: Iterable[TensorSpec], context: TaskContext
+) -> Arrays:
+    """Return ``classes/<group>`` as (units,), ``trained/<group>``, and ``distances/<group>`` (inputs, units).
 
+    Units of different classes must not be exchanged. A group is trained if a parameter of it is not frozen.
     The distances are the part that ``tensors`` contribute to each unit's squared distance from the anchor.
     """
     result: Arrays = {}
     for tensor in tensors:
-        if _is_frozen(plan, tensor, context):
-            array = context.read_tensor(0, WEIGHT_PREFIX + tensor.name)
-            for axis, segment in _list_segments(tensor):
-                if not _has_equal_units(array, axis, segment, plan.spec.group_sizes[segment.group]):
-                    result[f"frozen/{segment.group}"] = np.array(True)
+        is_frozen = _is_frozen(plan, tensor, context)
+        for axis, segment in _list_segments(tensor):
+            size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
+            if is_frozen:
+                array = context.read_tensor(0, WEIGHT_PREFIX + tensor.name)
+                classes = _classify_units(array, axis, segment, size)
+                if classes.any():
+                    classes = classes if align_equal_units else np.arange(size)
+                    result[key] = _intersect_classes([classes, result.get(key, classes)])
+            elif tensor.has_importance:
+                result[f"trained/{segment.group}"] = np.array(True)
         if tensor.has_importance:
             _add_distances(plan, tensor, context, result)
     return result
@@ -58,17 +72,24 @@ def inspect_tensors(plan: MergePlan, tensors: Iterable[TensorSpec], context: Tas
 def find_movable_inputs(
     plan: MergePlan, step: Step, inspection_keys: Sequence[str], context: TaskContext
 ) -> Arrays:
-    """Return bool (inputs,) under the group's name, true where matching is needed; nothing if it never is."""
+    """Return bool (inputs,) under the group's name, true where matching is needed; nothing if it never is.
+
+    If frozen tensors restrict the matching, the result also has the group's classes.
+    """
     inspections = [context.get_result(key) for key in inspection_keys]
-    if any(f"frozen/{step.group}" in inspection for inspection in inspections):
-        return {}
+    key, restrictions = get_classes_key(step.group), {}
+    if partitions := [inspection[key] for inspection in inspections if key in inspection]:
+        restrictions[key] = _intersect_classes(partitions)
+        is_trained = any(f"trained/{step.group}" in inspection for inspection in inspections)
+        if not is_trained or restrictions[key].max() == step.size - 1:
+            return {}
     is_movable: Array = np.ones(len(plan.inputs), np.bool_)
     if step.feature_count >= MIN_CERTIFICATE_FEATURE_COUNT:
         distances = sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections)
         is_movable = _check_certificates(plan, step, np.asarray(distances), context)
         if not plan.has_base:
             is_movable[0] = is_movable[1:].any()  # The anchor's own certificate says nothing.
-    return {step.group: is_movable} if is_movable.any() else {}
+    return {step.group: is_movable, **restrictions} if is_movable.any() else {}
 
 
 def _check_certificates(plan: MergePlan, step: Step, distances: Array, context: TaskContext) -> Array:
@@ -128,6 +149,19 @@ def _is_equal(first: Array, second: Array) -> bool:
     return is_prefix_equal and np.array_equal(first, second)
 
 
-def _has_equal_units(array: Array, axis: int, segment: Segment, unit_count: int) -> bool:
+def _classify_units(array: Array, axis: int, segment: Segment, unit_count: int) -> Array:
+    """Return (units,) class numbers from 0, which are equal for units with equal slices."""
     slices = np.moveaxis(array, axis, 0)[segment.offset : segment.offset + unit_count * segment.block_size]
-    return np.array_equal(slices[segment.block_size :], slices[: -segment.block_size])
+    units = slices.reshape(unit_count, -1)
+    classes = _number_keys(unit[:_PREFIX_LENGTH] for unit in units)
+    return classes if classes.max() == unit_count - 1 else _number_keys(units)
+
+
+def _intersect_classes(partitions: Sequence[Array]) -> Array:
+    return _number_keys(np.column_stack(partitions))
+
+
+def _number_keys(keys: Iterable[Array]) -> Array:
+    numbers: dict[bytes, int] = {}
+    # Adding 0 gives -0.0 the bytes of 0.0.
+    return np.array([numbers.setdefault((key + 0).tobytes(), len(numbers)) for key in keys])

@@ -17,9 +17,11 @@ from fedmerge.merge.alignment import tasks as functions
 from fedmerge.merge.alignment.attachments import Step, list_steps
 from fedmerge.merge.alignment.pinning import find_movable_inputs, get_anchor_index, inspect_tensors
 from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, Locations
+from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
-from fedmerge.merge.importance import compute_sample_shares, list_importance_reads
+from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.permutation import get_tensor_groups
+from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
 FOLD_COUNT = 4
 """Realignment matches each of this many subsets of the inputs, in turn, to the mean of the other subsets."""
@@ -58,14 +60,14 @@ class Alignment:
         }
 
 
-def build_alignment(plan: MergePlan) -> Alignment:
+def build_alignment(plan: MergePlan, parameters: AveragingParameters) -> Alignment:
     """Return the tasks that align every input; none if there is only one input or no group."""
     forward_steps, refinement_steps = list_steps(plan.spec)
     input_count = len(plan.inputs)
     if input_count < 2 or not refinement_steps:
         return Alignment((), {})
-    schedule = _Schedule(plan, refinement_steps)
-    schedule.add_pinning(refinement_steps)
+    schedule = _Schedule(plan, parameters, refinement_steps)
+    schedule.add_pinning(refinement_steps, parameters.align_equal_units)
 
     steps = forward_steps + refinement_steps
     if plan.has_base:
@@ -92,10 +94,12 @@ def build_alignment(plan: MergePlan) -> Alignment:
 class _Schedule:
     """Collects tasks, and tracks the task that holds the latest permutation of each input and group."""
 
-    def __init__(self, plan: MergePlan, refinement_steps: Sequence[Step]) -> None:
+    def __init__(
+        self, plan: MergePlan, parameters: AveragingParameters, refinement_steps: Sequence[Step]
+    ) -> None:
         self.tasks: list[Task] = []
         self._plan = plan
-        self._shares = compute_sample_shares(plan)
+        self._shares = normalize_weights(compute_size_weights(plan, parameters))
         self._group_sizes = {step.group: step.size for step in refinement_steps}
         self._locations: list[dict[str, tuple[str, int]]] = [{} for _ in plan.inputs]
         self._read_keys: dict[str, list[str]] = {}
@@ -109,7 +113,7 @@ class _Schedule:
             self._read_keys[tensor.name] = [WEIGHT_PREFIX + tensor.name, *importance_keys]
         self._layers = list(layers.values())
 
-    def add_pinning(self, steps: Sequence[Step]) -> None:
+    def add_pinning(self, steps: Sequence[Step], align_equal_units: bool) -> None:
         plan = self._plan
         inputs = list(dict.fromkeys([get_anchor_index(plan), *range(len(plan.inputs))]))
         layer_names = {name: layer.name for layer in plan.spec.layers for name in layer.tensor_names}
@@ -123,7 +127,7 @@ class _Schedule:
             key, groups = f"align/inspect-{index}", get_tensor_groups(tensors)
             task = Task(
                 key,
-                partial(inspect_tensors, plan, tensors),
+                partial(inspect_tensors, plan, align_equal_units, tensors),
                 _list_weight_reads(inputs, tensors),
                 cost_seconds=len(inputs) * _estimate_streaming_seconds(tensors),
             )

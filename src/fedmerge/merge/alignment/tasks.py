@@ -11,6 +11,7 @@ from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_references, match_group
+from fedmerge.merge.alignment.pinning import get_classes_key
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
 from fedmerge.merge.permutation import create_identity
@@ -71,7 +72,8 @@ class MatchInputs:
             permutations = read_permutations(context, locations)
             for step in self.steps:
                 if step.group in movable and movable[step.group][input_index]:
-                    permutations[step.group] = match_group(step, reader, get_reference, permutations)
+                    classes = movable.get(get_classes_key(step.group))
+                    permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
                     result[step.group][row] = permutations[step.group]
         return result
 

@@ -1,30 +1,41 @@
 """The partition of a model into components: sets of tensors that are merged together and add to J."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from fedmerge.formats.spec import LayerSpec, ModelSpec
+from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import has_statistics, pool_statistics, refit_statistics
+from fedmerge.merge.averaging.buffers import (
+    compute_singular_vectors,
+    has_dissenting_minority,
+    is_discrete,
+    vote_on_buffer,
+)
 from fedmerge.merge.averaging.classifier import list_classifier_reads
 from fedmerge.merge.averaging.corrections import list_gradient_reads
 from fedmerge.merge.averaging.diagonal import merge_buffer, merge_diagonal_layer
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.kronecker import KroneckerLayer
-from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads
 
 
 @dataclass(frozen=True)
 class Component:
-    """A layer followed by the BatchNorms that read its output, or no layer and only buffers."""
+    """A layer followed by the BatchNorms that read its output, or no layer and only buffers.
+
+    ``tensor_names`` includes the vectors of ``spectral_norms``, whose weights belong to ``layers``.
+    """
 
     name: str
     layers: tuple[LayerSpec, ...]
     tensor_names: tuple[str, ...]
+    spectral_norms: tuple[SpectralNorm, ...] = ()
 
 
-def list_components(spec: ModelSpec) -> list[Component]:
+def list_components(spec: ModelSpec, parameters: AveragingParameters) -> list[Component]:
     """Return components that hold every untied tensor once, in execution order."""
     layers_by_source: dict[str, list[LayerSpec]] = defaultdict(list)
     for layer in spec.layers:
@@ -37,10 +48,18 @@ def list_components(spec: ModelSpec) -> list[Component]:
         Component(f"layer/{name}", tuple(layers), tuple(n for layer in layers for n in layer.tensor_names))
         for name, layers in layers_by_source.items()
     ]
+    if parameters.use_buffer_rules:
+        components = [_add_spectral_norms(spec, component) for component in components]
     layer_tensors = {name for component in components for name in component.tensor_names}
     buffers = [tensor.name for tensor in spec.tensors if not (tensor.tied_to or tensor.name in layer_tensors)]
     components.append(Component("buffers", (), tuple(buffers)))
     return [component for component in components if component.tensor_names]
+
+
+def _add_spectral_norms(spec: ModelSpec, component: Component) -> Component:
+    norms = tuple(norm for norm in spec.spectral_norms if norm.weight in component.tensor_names)
+    vectors = (name for norm in norms for name in (norm.left_vector, norm.right_vector))
+    return replace(component, tensor_names=(*component.tensor_names, *vectors), spectral_norms=norms)
 
 
 def _is_source(spec: ModelSpec, source: LayerSpec, batch_norm: LayerSpec) -> bool:
@@ -55,13 +74,25 @@ def _is_source(spec: ModelSpec, source: LayerSpec, batch_norm: LayerSpec) -> boo
     )
 
 
-def list_component_reads(plan: MergePlan, component: Component) -> tuple[TensorReference, ...]:
+def list_component_reads(
+    plan: MergePlan, parameters: AveragingParameters, component: Component
+) -> tuple[TensorReference, ...]:
     keys = [read.key for layer in component.layers for read in list_importance_reads(plan, 0, layer)]
     keys += [WEIGHT_PREFIX + name for name in component.tensor_names]
     reads = [TensorReference(index, key) for index in range(len(plan.inputs)) for key in keys]
     for layer in component.layers:
         reads += list_gradient_reads(plan, layer) + list_classifier_reads(plan, layer)
+    if parameters.use_buffer_rules and plan.has_base:
+        names = (name for name in component.tensor_names if is_discrete(plan.spec.tensors_by_name[name]))
+        reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
     return tuple(reads)
+
+
+def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:
+    """Return whether a member that plants a value in the component could read its share from the result."""
+    return inputs.parameters.use_buffer_rules and (
+        not component.layers or any(has_dissenting_minority(inputs, name) for name in component.tensor_names)
+    )
 
 
 def merge_component(inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
@@ -71,7 +102,10 @@ def merge_component(inputs: AlignedInputs, component: Component) -> tuple[Arrays
     if component.layers:
         source, *batch_norms = component.layers
         tensors, objective = _merge_layers(inputs, source, batch_norms)
-    tensors |= {name: merge_buffer(inputs, name) for name in component.tensor_names if name not in tensors}
+    for norm in component.spectral_norms:
+        tensors |= compute_singular_vectors(inputs, norm, tensors[norm.weight])
+    merge = vote_on_buffer if inputs.parameters.use_buffer_rules else merge_buffer
+    tensors |= {name: merge(inputs, name) for name in component.tensor_names if name not in tensors}
     return tensors, objective
 
 

@@ -14,6 +14,13 @@ class AveragingParameters:
     """
 
     align: bool = True
+    align_equal_units: bool = False
+    """A frozen tensor pins only the units that it tells apart, instead of their whole group."""
+
+    use_size_classes: bool = False
+    """Shares depend on a sample count only through its size class, and lie within a factor of 4."""
+    use_buffer_rules: bool = False
+    """Apply ``buffers.py``, and give equal shares wherever the other inputs' values are public."""
 
     diagonal_damping: float = 0.01
     batch_norm_source_damping: float = 1.0

@@ -1,0 +1,35 @@
+"""The inputs' shares n_k. A member can measure its own share, so what a share depends on is not secret."""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import MergePlan
+
+SAMPLE_COUNT_CAP = 3
+"""Without size classes, a sample count is capped at this multiple of the median."""
+
+
+def get_size_class(sample_count: int) -> int:
+    """Return ⌊log₄ sample_count⌋. The boundaries are fixed, so no member can move them to find a count."""
+    return (sample_count.bit_length() - 1) // 2
+
+
+def compute_size_weights(plan: MergePlan, parameters: AveragingParameters) -> list[float]:
+    """Return each input's weight: 1, 2 or 4 for a size class below, at or above the median one.
+
+    Without ``use_size_classes``, the weight is the capped sample count.
+    """
+    counts = [summary.sample_count for summary in plan.inputs]
+    if not parameters.use_size_classes:
+        cap = SAMPLE_COUNT_CAP * statistics.median(counts)
+        return [min(count, cap) for count in counts]
+    size_classes = [get_size_class(count) for count in counts]
+    median = statistics.median_low(size_classes)
+    return [1.0 if size < median else 2.0 if size == median else 4.0 for size in size_classes]
+
+
+def normalize_weights(weights: Sequence[float]) -> tuple[float, ...]:
+    total = math.fsum(weights)
+    return tuple(weight / total for weight in weights)
