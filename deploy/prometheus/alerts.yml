@@ -28,6 +28,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.subject }} is filling."
           runbook: disk_filling
+      - alert: FedmergeMetadataFilling
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="metadata_filling"})
+        for: 2m
+        annotations:
+          summary: "etcd's database is near its quota."
+          runbook: metadata_filling
       - alert: FedmergeUnderReplicated
         expr: max by (job, subject, severity) (fedmerge_alert{alert="under_replicated"})
         for: 10m

@@ -37,7 +37,7 @@ def raise_open_file_limit() -> None:
 
 def _list_cgroup_directories(process_directory: Path, controller: str) -> Iterator[Path]:
     """Yield the process's cgroup for ``controller`` and its visible ancestors, in versions 1 and 2."""
-    cgroup_paths = {}  # Version 2 has the empty controller name.
+    cgroup_paths: dict[str, Path] = {}  # Version 2 has the empty controller name.
     for line in _read_lines(process_directory / "cgroup"):
         _, names, path = line.split(":", 2)
         cgroup_paths |= dict.fromkeys(names.split(","), Path(path))

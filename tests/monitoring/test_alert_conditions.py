@@ -8,7 +8,7 @@ from typing import get_args
 import pytest
 
 from fedmerge.node.monitoring.alerts import evaluate_alerts
-from fedmerge.protocol.monitoring_messages import AlertName, MonitoringReport
+from fedmerge.protocol.monitoring_messages import AlertName, MetadataUsage, MonitoringReport
 
 ROOT = Path(__file__).parents[2]
 NOW = datetime(2030, 1, 1, tzinfo=UTC)
@@ -113,6 +113,13 @@ def test_waiting_for_the_weekly_limit_is_not_a_failing_merge():
             get_severities(status={"state": "sealed", "delay_reason": {"code": code, "message": ""}})
             == expected
         )
+
+
+@pytest.mark.parametrize(("size_gb", "expected"), [(79, []), (80, ["warning"]), (95, ["critical"])])
+def test_metadata_alert_escalates(size_gb, expected):
+    usage = MetadataUsage(size_bytes=size_gb * GB, quota_bytes=100 * GB)
+    alerts = evaluate_alerts(create_report().model_copy(update={"metadata_usage": usage}))
+    assert [alert.severity for alert in alerts] == expected
 
 
 def test_critical_alerts_come_first_and_member_lists_are_abbreviated():

@@ -65,6 +65,9 @@ class BatchingStore(MetadataStore):
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:
         return await self._store.list_prefix(prefix, after_revision=after_revision)
 
+    async def read_size_bytes(self) -> int | None:
+        return await self._store.read_size_bytes()
+
     async def _commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         return await self._store.commit(guards, writes)
 

@@ -79,6 +79,9 @@ class EtcdStore(MetadataStore):
             if not page.get("more"):
                 return Listing(tuple(entries), revision)
 
+    async def read_size_bytes(self) -> int:
+        return int((await self._gateway.call("/v3/maintenance/status", {}))["dbSize"])
+
     async def _commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         # The slot is taken with the permit, so that queued commits create no slots.
         async with self._gateway.reserve_call() as call:

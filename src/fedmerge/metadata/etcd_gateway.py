@@ -25,6 +25,7 @@ MAX_CONCURRENT_CALLS = 32
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 # The gRPC codes INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse.
 _PERMANENT_CODES = frozenset({3, 5, 9, 11})
+_NO_SPACE_MESSAGE = "etcdserver: mvcc: database space exceeded"
 
 
 class EtcdRefusedError(FedmergeError):
@@ -41,13 +42,23 @@ class EtcdUnavailableError(UnavailableError):
         self.was_sent = was_sent
 
 
+class EtcdFullError(EtcdUnavailableError):
+    """Every member refuses at once. etcd may have applied the write that exceeded the quota."""
+
+    def __init__(self) -> None:
+        message = "etcd's database is at its quota. If this lasts, follow the runbook of metadata_filling."
+        super().__init__(message, was_sent=True)
+
+
 class EtcdGateway:
     def __init__(
         self, ssl_context: ssl.SSLContext, get_urls: Callable[[], Sequence[str]], first_url: str | None = None
     ) -> None:
         """``get_urls`` returns the current voters. It is called only when the preferred one is slow."""
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0), headers=_HEADERS
+            connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
+            headers=_HEADERS,
+            timeout=aiohttp.ClientTimeout(),
         )
         self._get_urls = get_urls
         self._preferred_url = first_url or get_urls()[0]
@@ -85,6 +96,8 @@ class EtcdGateway:
                         attempt_url = attempts.pop(attempt)
                         try:
                             response = attempt.result()
+                        except EtcdFullError:
+                            raise
                         except EtcdUnavailableError as error:
                             last_error, was_sent = error.message, was_sent or error.was_sent
                         else:
@@ -103,10 +116,12 @@ class EtcdGateway:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()  # Marks it as retrieved, so that asyncio does not log it.
 
-    async def call_member(self, url: str, path: str, request: dict[str, Any]) -> Any:
+    async def call_member(
+        self, url: str, path: str, request: dict[str, Any], timeout_seconds: float = _CALL_TIMEOUT_SECONDS
+    ) -> Any:
         """Send ``request`` once, to the member at ``url``."""
         try:
-            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 return await self._post_request(url, path, json.dumps(request).encode())
         except TimeoutError:
             raise EtcdUnavailableError(f"{url}: timeout", was_sent=True) from None
@@ -137,6 +152,8 @@ class EtcdGateway:
             raise EtcdUnavailableError(f"{url}: {error}", was_sent) from error
         if response.ok:
             return document
+        if document.get("message") == _NO_SPACE_MESSAGE:
+            raise EtcdFullError
         if document.get("code") in _PERMANENT_CODES:
             raise EtcdRefusedError(document["code"], document["message"])
         raise EtcdUnavailableError(f"{url}: {document.get('message')}", was_sent=True)

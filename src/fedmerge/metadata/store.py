@@ -14,6 +14,7 @@ from fedmerge.errors import LimitExceededError, UnavailableError
 
 MAX_TRANSACTION_OPERATIONS = 1024
 MAX_TRANSACTION_BYTES = 4 * 2**20
+CRITICAL_USAGE_FRACTION = 0.95  # Above this fraction of its quota, a store that has stopped stays stopped.
 
 
 class OutcomeUnknownError(UnavailableError):
@@ -101,6 +102,10 @@ class MetadataStore(ABC):
     @abstractmethod
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:
         """Read, at one revision, every key under ``prefix`` that was written after ``after_revision``."""
+
+    async def read_size_bytes(self) -> int | None:
+        """Return the size to which the store's quota applies, or ``None`` if it has no quota."""
+        return None
 
     async def commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         """Apply ``writes`` atomically and durably if all ``guards`` hold.

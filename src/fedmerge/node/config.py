@@ -21,6 +21,8 @@ from fedmerge.system import get_core_count
 Port = Annotated[int, Field(ge=1, le=65535)]
 _Model = TypeVar("_Model", bound=BaseModel)
 
+_DEFAULT_QUOTA_BYTES = 8 * 2**30  # The largest quota that etcd recommends.
+
 
 def format_url(address: str, port: int) -> str:
     return f"https://{URL.build(host=address).host_subcomponent}:{port}"
@@ -40,6 +42,9 @@ class EtcdConfig(Schema):
     backend: Literal["etcd"] = "etcd"
     voters: tuple[str, ...] = Field(min_length=1)
     port: Port | None = None
+    quota_bytes: int = Field(
+        default=_DEFAULT_QUOTA_BYTES, ge=16 * 2**20, exclude_if=lambda value: value == _DEFAULT_QUOTA_BYTES
+    )
 
 
 class VoterRoster(Schema):
@@ -95,6 +100,11 @@ class NodeConfig(Schema):
         if isinstance(self.metadata, EtcdConfig) and self.metadata.port is not None:
             return format_url(self.address, self.metadata.port)
         return None
+
+    @property
+    def etcd_quota_bytes(self) -> int:
+        assert isinstance(self.metadata, EtcdConfig)
+        return self.metadata.quota_bytes
 
     @property
     def roster_path(self) -> Path:

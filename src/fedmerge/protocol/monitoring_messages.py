@@ -15,6 +15,7 @@ AlertName = Literal[
     "merge_failing",
     "gain_share_falling",
     "disk_filling",
+    "metadata_filling",
     "under_replicated",
     "data_unavailable",
     "node_unreachable",
@@ -79,10 +80,18 @@ class WebhookEvent(Schema):
     details: dict[str, JsonValue]
 
 
+class MetadataUsage(Schema):
+    """The size of one etcd voter's database. Commits can stop at ``quota_bytes``."""
+
+    size_bytes: int
+    quota_bytes: int
+
+
 class MonitoringReport(Overview):
     """The cluster as ``node`` sees it. ``round_bytes_per_node`` estimates the disk space of one round."""
 
     node: str
     round_bytes_per_node: int
     webhooks: tuple[WebhookStatus, ...]
+    metadata_usage: MetadataUsage | None = None
     alerts: tuple[Alert, ...] = ()

@@ -135,7 +135,7 @@ def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: boo
         "experimental-peer-skip-client-san-verification": "true",
         "max-txn-ops": 2 * MAX_TRANSACTION_OPERATIONS,
         "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
-        "quota-backend-bytes": 8 * 2**30,
+        "quota-backend-bytes": config.etcd_quota_bytes,
         "auto-compaction-mode": "revision",
         "auto-compaction-retention": 10_000,
         "snapshot-count": 10_000,  # Bounds the log that etcd keeps in memory.

@@ -10,8 +10,9 @@ from collections.abc import Collection
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import find_etcd
 from fedmerge.cluster.etcd.roster import RosterUpdater
+from fedmerge.cluster.etcd.space import CHECK_INTERVAL_SECONDS, SpaceReclaimer
 from fedmerge.cluster.etcd.voter import Voter
-from fedmerge.concurrency import cancel_tasks
+from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.node.config import NodeConfig
 
@@ -36,12 +37,14 @@ async def _run_components(config: NodeConfig, lost_urls: Collection[str]) -> Non
     gateway = config.create_etcd_gateway()
     client, store = MemberClient(gateway), EtcdStore(gateway)
     roster_updater = RosterUpdater(config, client, store)
-    roster_task = asyncio.create_task(roster_updater.run())
+    tasks: list[asyncio.Task[None]] = [asyncio.create_task(roster_updater.run())]
     try:
         if config.etcd_url is None:
-            await roster_task
+            await tasks[0]
         else:
+            reclaim_space = SpaceReclaimer(config, gateway).reclaim_space
+            tasks.append(asyncio.create_task(repeat_step(reclaim_space, CHECK_INTERVAL_SECONDS)))
             await Voter(config, client, store, roster_updater, lost_urls).run()
     finally:
-        await cancel_tasks([roster_task])
+        await cancel_tasks(tasks)
         await gateway.close()

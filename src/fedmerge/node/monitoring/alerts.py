@@ -6,8 +6,9 @@ The CLI, the dashboard, the log and the Prometheus rules all show these results,
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 
+from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
-from fedmerge.protocol.monitoring_messages import Alert, MonitoringReport, Severity
+from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
 from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus
 from fedmerge.storage.settings import StorageSettings
 
@@ -17,6 +18,7 @@ _COMPARED_VERSION_COUNT = 3
 _MAX_GAIN_SHARE_DECREASE = 0.1
 _MIN_GAIN_SHARE = 0.5
 _MIN_WEBHOOK_FAILURE_COUNT = 3
+_WARNING_USAGE_FRACTION = 0.8  # Voters have reclaimed what they can before this fraction of the quota.
 # Severity, rounds that must still fit, and the fraction of the disk that must be free.
 _DISK_THRESHOLDS: tuple[tuple[Severity, int, float], ...] = (("critical", 1, 0.05), ("warning", 3, 0.15))
 _CERTIFICATE_THRESHOLDS: tuple[tuple[Severity, timedelta], ...] = (
@@ -27,7 +29,7 @@ _CERTIFICATE_THRESHOLDS: tuple[tuple[Severity, timedelta], ...] = (
 
 def evaluate_alerts(report: MonitoringReport) -> tuple[Alert, ...]:
     """Return the alerts that fire, the critical ones first."""
-    alerts = [*_check_cluster(report), *_check_webhooks(report)]
+    alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
     for node in report.cluster.nodes:
         alerts += _check_liveness(node)
         alerts += _check_disk(node, report.round_bytes_per_node)
@@ -48,6 +50,16 @@ def _check_cluster(report: MonitoringReport) -> Iterator[Alert]:
     if chunk_count := report.storage.under_replicated_chunk_count:
         message = f"Chunks with only one reachable host: {chunk_count:,}."
         yield Alert(name="under_replicated", severity="warning", subject="cluster", message=message)
+
+
+def _check_metadata(usage: MetadataUsage | None) -> Iterator[Alert]:
+    if usage is not None and (fraction := usage.size_bytes / usage.quota_bytes) >= _WARNING_USAGE_FRACTION:
+        yield Alert(
+            name="metadata_filling",
+            severity="critical" if fraction >= CRITICAL_USAGE_FRACTION else "warning",
+            subject="cluster",
+            message=f"etcd uses {fraction:.0%} of its quota of {usage.quota_bytes / 2**20:,.0f} MiB.",
+        )
 
 
 def _check_webhooks(report: MonitoringReport) -> Iterator[Alert]:

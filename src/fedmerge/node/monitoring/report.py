@@ -9,14 +9,14 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.monitoring.alerts import evaluate_alerts
 from fedmerge.node.monitoring.webhooks import read_webhook_statuses
 from fedmerge.node.queries import read_overview
-from fedmerge.protocol.monitoring_messages import MonitoringReport
+from fedmerge.protocol.monitoring_messages import MetadataUsage, MonitoringReport
 from fedmerge.protocol.operator_messages import FederationOverview
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
 async def read_report(node: NodeContext) -> MonitoringReport:
-    overview, webhooks = await asyncio.gather(
-        read_overview(node), read_webhook_statuses(node.repository.store)
+    overview, webhooks, metadata_usage = await asyncio.gather(
+        read_overview(node), read_webhook_statuses(node.repository.store), _read_metadata_usage(node)
     )
     round_bytes = sum([await _estimate_round_bytes(node, federation) for federation in overview.federations])
     active_count = sum(status.state == "active" for status in overview.cluster.nodes)
@@ -25,8 +25,16 @@ async def read_report(node: NodeContext) -> MonitoringReport:
         node=node.config.name,
         round_bytes_per_node=round_bytes * MIN_REPLICA_COUNT // max(active_count, MIN_REPLICA_COUNT),
         webhooks=webhooks,
+        metadata_usage=metadata_usage,
     )
     return report.model_copy(update={"alerts": evaluate_alerts(report)})
+
+
+async def _read_metadata_usage(node: NodeContext) -> MetadataUsage | None:
+    size_bytes = await node.repository.store.read_size_bytes()
+    if size_bytes is None:
+        return None
+    return MetadataUsage(size_bytes=size_bytes, quota_bytes=node.config.etcd_quota_bytes)
 
 
 async def _estimate_round_bytes(node: NodeContext, overview: FederationOverview) -> int:
