@@ -44,8 +44,10 @@ def publish_round(federation, now):
 def test_round_seals_when_complete_or_at_the_deadline_with_its_quorum(
     accepted_count, elapsed_seconds, is_ready
 ):
+    reference = UploadReference(upload_id="u", digest=DIGEST)
+    participations = [Participation(member=name, accepted=reference) for name in "abc"[:accepted_count]]
     assert (
-        lifecycle.is_ready_to_seal(create_federation().round, accepted_count, START_TIME + elapsed_seconds)
+        lifecycle.is_ready_to_seal(create_federation().round, participations, START_TIME + elapsed_seconds)
         is is_ready
     )
 

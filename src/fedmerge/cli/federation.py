@@ -160,7 +160,7 @@ def remove_member(
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Revoke a member's token now, and remove the member from the next round on."""
+    """Revoke a member's token, and stop awaiting the member. Its accepted upload stays."""
     info = create_operator_client(config, federation).remove_member(member)
     print_result({"removed_member": member, "members": info.members}, as_json)
 

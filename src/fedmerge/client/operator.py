@@ -125,7 +125,7 @@ class OperatorClient(BaseClient):
         return paths[member]
 
     def remove_member(self, member: str) -> FederationInfo:
-        """Revoke a member's token now, and remove the member from the next round on."""
+        """Revoke a member's token, and stop awaiting the member. Its accepted upload stays."""
         return self._fetch("remove_member", FederationInfo, member=member)
 
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:

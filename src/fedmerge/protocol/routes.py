@@ -128,7 +128,7 @@ _ROUTES = (
           "Add a member from the next round on.",
           request=operator_messages.NewMember, response=messages.FederationInfo),
     Route("remove_member", "DELETE", _FEDERATION + "/members/{member}", "operator",
-          "Revoke a member's token now, and remove the member from the next round on.",
+          "Revoke a member's token, and stop awaiting the member. Its accepted upload stays.",
           response=messages.FederationInfo),
     Route("replace_token", "PUT", _FEDERATION + "/members/{member}/token", "operator",
           "Revoke a member's token and register another.", request=operator_messages.ReplaceToken),

@@ -113,7 +113,8 @@ async def add_member(transaction: Transaction, name: str, member: NewMember) -> 
     members = tuple(sorted([*federation.members, member.name]))
     lifecycle.validate_membership(members, federation.quorum)
     transaction.add_audit_entry("member_added", name, member=member.name)
-    return _write_membership(transaction, federation, table, members, member.name, member.token_hash)
+    changed = federation.model_copy(update={"members": members})
+    return _write_membership(transaction, changed, table, member.name, member.token_hash)
 
 
 async def remove_member(transaction: Transaction, name: str, member: str) -> Federation:
@@ -121,15 +122,16 @@ async def remove_member(transaction: Transaction, name: str, member: str) -> Fed
     if member in table.removed_members and member not in federation.members:
         return federation
     _check_member_exists(federation, member)
-    members = tuple(other for other in federation.members if other != member)
-    if len(members) < federation.quorum:
+    changed = lifecycle.remove_member(federation, member)
+    if len(changed.members) < federation.quorum:
         raise ConflictError(
             "invalid_quorum",
-            f"Without {member!r}, {len(members)} members cannot reach the quorum of {federation.quorum}. "
-            "Lower the federation's quorum first. To revoke access now, rotate the member's token.",
+            f"Without {member!r}, {len(changed.members)} members cannot reach the quorum of "
+            f"{federation.quorum}. Lower the federation's quorum first. To revoke access now, "
+            "rotate the member's token.",
         )
     transaction.add_audit_entry("member_removed", name, member=member)
-    return _write_membership(transaction, federation, table, members, member, None)
+    return _write_membership(transaction, changed, table, member, None)
 
 
 async def replace_token(transaction: Transaction, name: str, member: str, token_hash: str) -> None:
@@ -137,7 +139,7 @@ async def replace_token(transaction: Transaction, name: str, member: str, token_
     _check_member_exists(federation, member)
     if table.members_by_token_hash.get(token_hash) != member:
         transaction.add_audit_entry("token_rotated", name, member=member)
-        _write_membership(transaction, federation, table, federation.members, member, token_hash)
+        _write_membership(transaction, federation, table, member, token_hash)
 
 
 async def change_round(transaction: Transaction, name: str, number: int, request: ChangeLimits) -> None:
@@ -245,22 +247,21 @@ def _write_membership(
     transaction: Transaction,
     federation: Federation,
     table: TokenTable,
-    members: tuple[str, ...],
     member: str,
     token_hash: str | None,
 ) -> Federation:
-    """Set the member list, and replace the token of ``member`` or, without ``token_hash``, revoke it."""
+    """Write ``federation``, and replace the token of ``member`` or, without ``token_hash``, revoke it."""
     tokens = {key: owner for key, owner in table.members_by_token_hash.items() if owner != member}
     if token_hash in tokens:
         raise InvalidInputError("duplicate_token", "token_hash belongs to another member.")
     if token_hash is not None:
         tokens[token_hash] = member
     generation = federation.token_generation + 1
-    removed_members = tuple(sorted({*table.removed_members, member} - set(members)))
+    removed_members = tuple(sorted({*table.removed_members, member} - set(federation.members)))
     transaction.put_record(
         FederationKeys(federation.name).tokens,
         TokenTable(generation=generation, members_by_token_hash=tokens, removed_members=removed_members),
     )
-    changed = federation.model_copy(update={"members": members, "token_generation": generation})
+    changed = federation.model_copy(update={"token_generation": generation})
     transaction.put_federation(federation, changed)
     return changed

@@ -78,10 +78,24 @@ def is_past_deadline(current: Round, now: float) -> bool:
     return current.deadline is not None and now >= current.deadline
 
 
-def is_ready_to_seal(current: Round, accepted_count: int, now: float) -> bool:
-    if not current.is_open or accepted_count < current.quorum:
+def is_ready_to_seal(current: Round, participations: Collection[Participation], now: float) -> bool:
+    if not current.is_open or sum(entry.accepted is not None for entry in participations) < current.quorum:
         return False
-    return accepted_count == len(current.members) or is_past_deadline(current, now)
+    return is_past_deadline(current, now) or not list_missing_members(current.members, participations)
+
+
+def remove_member(federation: Federation, member: str) -> Federation:
+    """Remove ``member`` from the federation, and stop awaiting it in the current round."""
+
+    def exclude_member(names: Sequence[str]) -> tuple[str, ...]:
+        return tuple(name for name in names if name != member)
+
+    return _replace_round(federation, members=exclude_member(federation.round.members)).model_copy(
+        update={
+            "members": exclude_member(federation.members),
+            "previously_missing_members": exclude_member(federation.previously_missing_members),
+        }
+    )
 
 
 def seal_round(federation: Federation, seal_id: str, input_count: int) -> Federation:
@@ -202,7 +216,8 @@ def change_round(
 ) -> Federation:
     check_round_open(federation)
     current = federation.round
-    validate_membership(current.members, quorum or current.quorum)
+    if quorum is not None:
+        validate_membership(current.members, quorum)
     deadline = current.deadline if deadline_seconds is None else now + deadline_seconds
     return _replace_round(federation, quorum=quorum or current.quorum, deadline=deadline)
 

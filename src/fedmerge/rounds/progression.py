@@ -33,7 +33,7 @@ async def screen_and_seal_round(
     await transaction.read_entry(FederationKeys(federation_name).last_acceptance.path)
     participations = await repository.list_participations(federation_name, federation.round.number)
     accepted = [entry.accepted for entry in participations if entry.accepted]
-    if not lifecycle.is_ready_to_seal(federation.round, len(accepted), transaction.now):
+    if not lifecycle.is_ready_to_seal(federation.round, participations, transaction.now):
         return
     inputs = await _read_inputs(repository, federation_name, accepted)
     outliers = screening.find_outliers(inputs)

@@ -9,7 +9,9 @@ from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 
 
 class Round(StoredRecord):
-    """The unpublished round. ``members``, ``quorum`` and ``deadline`` are fixed when it opens.
+    """The unpublished round. ``members``, ``quorum`` and ``deadline`` are set when it opens.
+
+    A removed member leaves ``members`` at once, but its accepted upload stays in the round.
 
     While ``seal_id`` is set, the accepted uploads of the round cannot change: each transaction that rejects
     one also clears or replaces it.

@@ -60,6 +60,8 @@ def describe_round(
         message = (
             f"The deadline has passed with {len(accepted)} accepted uploads; the quorum is {current.quorum}."
         )
+        if len({*current.members, *accepted}) < current.quorum:
+            message += " Too few members remain in the round: lower its quorum or cancel it."
         state, delay_reason = "delayed", ErrorDetail(code="below_quorum", message=message)
     if not_before > now:
         message = f"The limit of {federation.max_rounds_per_week} rounds per week is reached."

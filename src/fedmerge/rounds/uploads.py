@@ -206,7 +206,7 @@ async def record_refusal(
     if not current.is_open or member not in current.members:
         return
     participation = await read_participation(transaction, federation_name, current.number, member)
-    if participation.accepted is None and reason not in participation.rejections:
+    if reason not in participation.rejections:
         _add_rejection(transaction, federation, participation, reason)
 
 

@@ -65,7 +65,7 @@ class RoundDriver:
         current = federation.round
         participations = await self._repository.list_participations(self._name, current.number)
         missing_members = lifecycle.list_missing_members(current.members, participations)
-        if lifecycle.is_ready_to_seal(current, len(current.members) - len(missing_members), now):
+        if lifecycle.is_ready_to_seal(current, participations, now):
             await self._repository.run_transaction(
                 partial(
                     progression.screen_and_seal_round, repository=self._repository, federation_name=self._name
