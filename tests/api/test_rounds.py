@@ -213,7 +213,7 @@ def test_prune_deletes_inputs_and_keeps_models_and_receipts(create_federation, s
     assert federation.operator.replay_on_cluster(2) == second.model_digest
 
 
-def test_members_see_only_their_own_scores_and_the_share_that_gains(create_federation):
+def test_members_see_only_their_own_scores_and_the_operator_sees_the_means(create_federation):
     federation = create_federation()
     federation.publish_round()
     federation.members["a"].report_evaluation(1, 0.9, 0.5)
@@ -226,7 +226,7 @@ def test_members_see_only_their_own_scores_and_the_share_that_gains(create_feder
         federation.operator.list_evaluations(),
     )
     assert (member_view.own.own_score, member_view.mean_own_score) == (0.5, None)
-    assert member_view.gain_share == operator_view.gain_share == pytest.approx(2 / 3)
+    assert (member_view.gain_share, operator_view.gain_share) == (None, pytest.approx(2 / 3))
     assert operator_view.mean_published_score == pytest.approx(0.6)
     unknown = federation.send("report_evaluation", "a", {"published_score": 1, "own_score": 1}, version=2)
     assert get_error(unknown) == (404, "version_not_found")

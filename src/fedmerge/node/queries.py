@@ -1,12 +1,11 @@
 """Reads that combine several records, shared by the API's handlers and by monitoring."""
 
 import asyncio
-from collections import defaultdict
 from datetime import UTC, datetime
 
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
-from fedmerge.protocol.messages import Evaluation, EvaluationSummary, RoundStatus
+from fedmerge.protocol.messages import RoundStatus
 from fedmerge.protocol.operator_messages import (
     ClusterStatus,
     FederationOverview,
@@ -14,8 +13,7 @@ from fedmerge.protocol.operator_messages import (
     Overview,
     StorageSummary,
 )
-from fedmerge.rounds import status
-from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds import evaluations, status
 from fedmerge.rounds.records import Federation
 
 
@@ -25,19 +23,6 @@ async def read_round_status(node: NodeContext, federation: Federation, viewer: s
     if federation.round.seal_id is not None:
         activity = (await read_lease(node.repository)).activities.get(federation.round.seal_id)
     return status.describe_round(federation, participations, activity, node.clock.get_time(), viewer)
-
-
-async def read_evaluations(
-    node: NodeContext, federation_name: str, viewer: str | None
-) -> tuple[EvaluationSummary, ...]:
-    prefix = FederationKeys(federation_name).evaluation_prefix
-    reports: defaultdict[int, dict[str, Evaluation]] = defaultdict(dict)
-    for path, evaluation in (await node.repository.list_records(prefix, Evaluation)).items():
-        version, member = path.split("/")
-        reports[int(version)][member] = evaluation
-    return tuple(
-        status.summarize_evaluations(version, reports[version], viewer) for version in sorted(reports)
-    )
 
 
 async def read_cluster_status(node: NodeContext) -> ClusterStatus:
@@ -75,5 +60,5 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         status=await read_round_status(node, federation, None),
         pruned_through_version=federation.pruned_through_version,
         versions=tuple([await node.get_version_overview(name, number) for number in numbers]),
-        evaluations=await read_evaluations(node, name, None),
+        evaluations=await evaluations.summarize_for_operator(node.repository, name),
     )

@@ -171,8 +171,8 @@ class Evaluation(Schema):
 class EvaluationSummary(Schema):
     """``gain_share`` is the share of reports with ``published_score > own_score``.
 
-    A member gets its ``own`` report, and ``gain_share`` once three members have reported. Only the operator
-    gets the means, because successive means would reveal single reports.
+    A member gets its ``own`` report, and one final ``gain_share`` of at least five reports, in which at least
+    two count as gains and two as losses. Only the operator gets the means and the exact, current share.
     """
 
     version: int

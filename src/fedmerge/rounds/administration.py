@@ -113,7 +113,11 @@ async def add_member(transaction: Transaction, name: str, member: NewMember) -> 
     members = tuple(sorted([*federation.members, member.name]))
     lifecycle.validate_membership(members, federation.quorum)
     transaction.add_audit_entry("member_added", name, member=member.name)
-    changed = federation.model_copy(update={"members": members})
+    changed = federation
+    if member.name in table.removed_members:
+        # A round that release 0.1.0 opened can still list the removed member.
+        changed = lifecycle.reuse_name(lifecycle.remove_member(federation, member.name), member.name)
+    changed = changed.model_copy(update={"members": members})
     return _write_membership(transaction, changed, table, member.name, member.token_hash)
 
 

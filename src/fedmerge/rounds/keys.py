@@ -65,6 +65,7 @@ class FederationKeys:
         self.last_acceptance = Key(self._prefix + "last-acceptance", records.UploadReference)
         self.reported_delay = Key(self._prefix + "reported-delay", records.ReportedDelay)
         self.version_prefix = self._prefix + "versions/"
+        self.public_evaluation_prefix = self._prefix + "public-evaluations/"
         self.evaluation_prefix = self._prefix + "evaluations/"
 
     def get_upload_key(self, upload_id: str) -> Key[records.Upload]:
@@ -92,8 +93,11 @@ class FederationKeys:
     def get_version_key(self, number: int) -> Key[records.Version]:
         return Key(f"{self.version_prefix}{number}", records.Version)
 
-    def get_evaluation_key(self, version: int, member: str) -> Key[Evaluation]:
-        return Key(f"{self.evaluation_prefix}{version}/{member}", Evaluation)
+    def get_evaluation_key(self, version: int, member_id: str) -> Key[Evaluation]:
+        return Key(f"{self.evaluation_prefix}{version}/{member_id}", Evaluation)
+
+    def get_public_evaluation_key(self, version: int) -> Key[records.PublicEvaluation]:
+        return Key(f"{self.public_evaluation_prefix}{version}", records.PublicEvaluation)
 
     def get_replay_key(self, version: int) -> Key[ReplayStatus]:
         return Key(f"{REPLAY_PREFIX}{self._name}/{version}", ReplayStatus)

@@ -14,7 +14,7 @@ from fedmerge.errors import ConflictError, InvalidInputError, UploadRejectedErro
 from fedmerge.formats.manifest import Manifest, ManifestInput, ManifestRejection
 from fedmerge.formats.settings import ALGORITHM_VERSION
 from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
-from fedmerge.rounds.records import Federation, Participation, Round, VersionSummary
+from fedmerge.rounds.records import Federation, NameReuse, Participation, Round, VersionSummary
 
 MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
 
@@ -82,6 +82,15 @@ def is_ready_to_seal(current: Round, participations: Collection[Participation], 
     if not current.is_open or sum(entry.accepted is not None for entry in participations) < current.quorum:
         return False
     return is_past_deadline(current, now) or not list_missing_members(current.members, participations)
+
+
+def reuse_name(federation: Federation, member: str) -> Federation:
+    """Record that the name ``member`` has a new holder, from the next round that opens."""
+    current = federation.round
+    reuse = NameReuse(
+        generation=federation.token_generation, first_round=current.number + (not current.is_scheduled)
+    )
+    return federation.model_copy(update={"reused_names": federation.reused_names | {member: reuse}})
 
 
 def remove_member(federation: Federation, member: str) -> Federation:

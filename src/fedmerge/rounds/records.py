@@ -40,6 +40,13 @@ class VersionSummary(StoredRecord):
     manifest_digest: str
 
 
+class NameReuse(StoredRecord):
+    """Separates a member from a removed one with the same name. ``generation`` never repeats."""
+
+    generation: int
+    first_round: int
+
+
 class Federation(StoredRecord):
     """All state that requests are checked against. Uploads read it and guard on it, but never write it.
 
@@ -66,6 +73,20 @@ class Federation(StoredRecord):
     previously_missing_members: tuple[str, ...] = ()
     token_generation: int = 0
     revocation_count: int = 0
+    reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
+
+    def get_member_id(self, member: str) -> str:
+        """Return an identifier that no earlier or later member with the name ``member`` shares."""
+        reuse = self.reused_names.get(member)
+        return member if reuse is None else f"{member}@{reuse.generation}"
+
+    def is_own_round(self, member: str, round_number: int) -> bool:
+        """Whether the records of a round under the name ``member`` belong to the name's present holder."""
+        return member not in self.reused_names or round_number >= self.reused_names[member].first_round
+
+    def is_visible_to(self, viewer: str | None, member: str, round_number: int) -> bool:
+        """Whether ``viewer``, or the operator if it is None, may read private records of ``member``."""
+        return viewer is None or (viewer == member and self.is_own_round(member, round_number))
 
 
 class TokenTable(StoredRecord):
@@ -127,6 +148,13 @@ class ReportedDelay(StoredRecord):
 class Version(StoredRecord):
     manifest: Manifest
     object_id: str
+
+
+class PublicEvaluation(StoredRecord):
+    """The one aggregate of a version's reports that members read. It never changes."""
+
+    report_count: int
+    gain_share: float
 
 
 class CleanupCursor(StoredRecord):

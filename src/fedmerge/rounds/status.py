@@ -1,14 +1,11 @@
 """The views of a federation that the API returns, as pure functions of its records."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from datetime import UTC, datetime
-from statistics import fmean
 
 from fedmerge.formats.manifest import Manifest
 from fedmerge.protocol.messages import (
     ErrorDetail,
-    Evaluation,
-    EvaluationSummary,
     FederationInfo,
     RejectedUpload,
     RoundState,
@@ -17,9 +14,6 @@ from fedmerge.protocol.messages import (
 from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.records import Federation, MergeActivity, Participation
-
-# With fewer reports, a member could subtract its own and learn another member's.
-MIN_PUBLIC_REPORT_COUNT = 3
 
 
 def describe_federation(federation: Federation) -> FederationInfo:
@@ -82,7 +76,9 @@ def describe_round(
             RejectedUpload(
                 member=entry.member,
                 code=rejection.code,
-                message=rejection.message if viewer in (None, entry.member) else None,
+                message=rejection.message
+                if federation.is_visible_to(viewer, entry.member, current.number)
+                else None,
             )
             for entry in participations
             for rejection in entry.rejections
@@ -90,26 +86,6 @@ def describe_round(
         previously_missing_members=federation.previously_missing_members,
         latest_version=federation.latest_version.number if federation.latest_version else None,
         merge_progress=activity.progress,
-    )
-
-
-def summarize_evaluations(
-    version: int, reports: Mapping[str, Evaluation], viewer: str | None
-) -> EvaluationSummary:
-    gain_share = fmean(report.published_score > report.own_score for report in reports.values())
-    if viewer is not None:
-        return EvaluationSummary(
-            version=version,
-            report_count=len(reports),
-            gain_share=gain_share if len(reports) >= MIN_PUBLIC_REPORT_COUNT else None,
-            own=reports.get(viewer),
-        )
-    return EvaluationSummary(
-        version=version,
-        report_count=len(reports),
-        gain_share=gain_share,
-        mean_published_score=fmean(report.published_score for report in reports.values()),
-        mean_own_score=fmean(report.own_score for report in reports.values()),
     )
 
 

@@ -24,13 +24,20 @@ MAX_REJECTION_COUNT = 8
 ConfirmChunks = Callable[[Upload], Awaitable[tuple[StoredObject, UpdateStatistics]]]
 
 
-async def read_upload(
-    reader: Reader, federation_name: str, upload_id: str, owner: str | None = None
-) -> Upload:
-    """Read an upload. One that does not belong to ``owner`` is indistinguishable from an unknown one."""
+async def read_upload(reader: Reader, federation_name: str, upload_id: str) -> Upload:
     upload = await reader.read_record(FederationKeys(federation_name).get_upload_key(upload_id))
-    if upload is None or owner not in (None, upload.member):
-        raise NotFoundError("upload_not_found", f"Upload {upload_id!r} does not exist.")
+    if upload is None:
+        raise _create_not_found_error(upload_id)
+    return upload
+
+
+async def read_visible_upload(
+    reader: Reader, federation: Federation, upload_id: str, viewer: str | None
+) -> Upload:
+    """Read an upload. One that ``viewer`` may not read is indistinguishable from an unknown one."""
+    upload = await read_upload(reader, federation.name, upload_id)
+    if not federation.is_visible_to(viewer, upload.member, upload.round):
+        raise _create_not_found_error(upload_id)
     return upload
 
 
@@ -77,7 +84,7 @@ async def start_upload(
     if accepted := await transaction.read_record(keys.get_receipt_key(member, descriptor.digest)):
         upload = await read_upload(transaction, federation_name, accepted.upload_id)
         status = await resolve_upload(transaction, federation, upload)
-        if status.receipt is not None:
+        if status.receipt is not None and federation.is_own_round(member, upload.round):
             return status, False
     participation = await read_participation(transaction, federation_name, current.number, member)
     lifecycle.check_round_open(federation)
@@ -140,7 +147,7 @@ async def advance_upload(
     """
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
-    upload = await read_upload(transaction, federation_name, upload_id, member)
+    upload = await read_visible_upload(transaction, federation, upload_id, member)
     if upload.state != "pending" or upload.round != federation.round.number:
         return await resolve_upload(transaction, federation, upload)
     participation = await read_participation(transaction, federation_name, upload.round, member)
@@ -269,6 +276,10 @@ def _add_rejection(
         "upload_rejected", federation.name, round=number, member=participation.member, code=reason.code
     )
     return participation
+
+
+def _create_not_found_error(upload_id: str) -> NotFoundError:
+    return NotFoundError("upload_not_found", f"Upload {upload_id!r} does not exist.")
 
 
 def _remove_upload(participation: Participation, upload_id: str) -> tuple[UploadReference, ...]:

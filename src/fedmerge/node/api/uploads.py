@@ -107,8 +107,8 @@ async def get_upload(call: Call) -> UploadStatus:
     wait_seconds, repository = call.parse_query(WaitQuery).wait, call.node.repository
     while True:
         seen = call.federation
-        upload = await uploads.read_upload(
-            repository, seen.name, call.request.match_info["upload_id"], call.member
+        upload = await uploads.read_visible_upload(
+            repository, seen, call.request.match_info["upload_id"], call.member
         )
         status = await uploads.resolve_upload(repository, seen, upload)
         if status.state in ("published", "rejected") or call.get_remaining_seconds(wait_seconds) <= 0:
@@ -118,8 +118,8 @@ async def get_upload(call: Call) -> UploadStatus:
 
 async def download_update(call: Call) -> web.StreamResponse:
     node, name = call.node, call.federation.name
-    upload = await uploads.read_upload(
-        node.repository, name, call.request.match_info["upload_id"], call.member
+    upload = await uploads.read_visible_upload(
+        node.repository, call.federation, call.request.match_info["upload_id"], call.member
     )
     status = await uploads.resolve_upload(node.repository, call.federation, upload)
     if status.receipt is None:

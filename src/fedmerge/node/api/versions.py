@@ -7,7 +7,6 @@ from aiohttp import web
 
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.schema import encode_canonical_json
-from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
@@ -28,7 +27,7 @@ from fedmerge.protocol.operator_messages import (
     VersionInput,
     VersionInputs,
 )
-from fedmerge.rounds import administration, replays
+from fedmerge.rounds import administration, evaluations, replays
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
@@ -67,7 +66,7 @@ async def download_model(call: Call) -> web.StreamResponse:
 
 async def report_evaluation(call: Call) -> None:
     key = FederationKeys(call.federation.name).get_evaluation_key(
-        _get_version_number(call), call.get_member()
+        _get_version_number(call), call.federation.get_member_id(call.get_member())
     )
     evaluation = await call.read_document(Evaluation)
 
@@ -79,8 +78,14 @@ async def report_evaluation(call: Call) -> None:
 
 
 async def list_evaluations(call: Call) -> EvaluationList:
+    repository, federation = call.node.repository, call.federation
+    if call.member is None:
+        return EvaluationList(
+            evaluations=await evaluations.summarize_for_operator(repository, federation.name)
+        )
+    get_overview = partial(call.node.get_version_overview, federation.name)
     return EvaluationList(
-        evaluations=await queries.read_evaluations(call.node, call.federation.name, call.member)
+        evaluations=await evaluations.summarize_for_member(repository, federation, call.member, get_overview)
     )
 
 

@@ -1,0 +1,105 @@
+"""The aggregates of the members' scores.
+
+The difference of two aggregates of one model reveals the reports between them. So members get one aggregate
+per model, which is stored when it is first read and never changes. The operator's follows every report.
+"""
+
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection
+from functools import partial
+from statistics import fmean
+
+from fedmerge.protocol.messages import Evaluation, EvaluationSummary
+from fedmerge.protocol.operator_messages import VersionOverview
+from fedmerge.rounds.keys import FederationKeys, Key
+from fedmerge.rounds.records import Federation, PublicEvaluation
+from fedmerge.rounds.repository import Repository, Transaction
+
+# A member subtracts its own report, and the others must not look unanimous then.
+MIN_PUBLIC_OUTCOME_COUNT = 2
+# With fewer reports, the clamped count is a constant.
+MIN_PUBLIC_REPORT_COUNT = 2 * MIN_PUBLIC_OUTCOME_COUNT + 1
+
+
+def compute_public_evaluation(reports: Collection[Evaluation]) -> PublicEvaluation:
+    """Return clamp(gains, 2, n - 2) / n, which leaves both outcomes possible for every other member."""
+    gain_count = min(
+        max(_count_gains(reports), MIN_PUBLIC_OUTCOME_COUNT), len(reports) - MIN_PUBLIC_OUTCOME_COUNT
+    )
+    return PublicEvaluation(report_count=len(reports), gain_share=gain_count / len(reports))
+
+
+async def summarize_for_operator(
+    repository: Repository, federation_name: str
+) -> tuple[EvaluationSummary, ...]:
+    return tuple(
+        EvaluationSummary(
+            version=version,
+            report_count=len(reports),
+            gain_share=_count_gains(reports.values()) / len(reports),
+            mean_published_score=fmean(report.published_score for report in reports.values()),
+            mean_own_score=fmean(report.own_score for report in reports.values()),
+        )
+        for version, reports in await _list_reports(repository, federation_name)
+    )
+
+
+async def summarize_for_member(
+    repository: Repository,
+    federation: Federation,
+    member: str,
+    get_overview: Callable[[int], Awaitable[VersionOverview]],
+) -> tuple[EvaluationSummary, ...]:
+    """A version's aggregate is stored once all members have reported, or a later version exists."""
+    keys = FederationKeys(federation.name)
+    stored = await repository.list_records(keys.public_evaluation_prefix, PublicEvaluation)
+    member_ids = set(map(federation.get_member_id, federation.members))
+    latest_number = federation.latest_version.number if federation.latest_version else 0
+    summaries = []
+    for version, reports in await _list_reports(repository, federation.name):
+        current_reports = [reports[member_id] for member_id in member_ids & reports.keys()]
+        public = stored.get(str(version))
+        if (
+            public is None
+            and len(current_reports) >= MIN_PUBLIC_REPORT_COUNT
+            and (version < latest_number or len(current_reports) == len(member_ids))
+            and (await get_overview(version)).restores_version is None  # That model has its own aggregate.
+        ):
+            key = keys.get_public_evaluation_key(version)
+            public = await repository.run_transaction(
+                partial(_store_once, key=key, candidate=compute_public_evaluation(current_reports))
+            )
+        summaries.append(
+            EvaluationSummary(
+                version=version,
+                report_count=public.report_count if public else len(current_reports),
+                gain_share=public.gain_share if public else None,
+                own=reports.get(federation.get_member_id(member)),
+            )
+        )
+    return tuple(summaries)
+
+
+async def _store_once(
+    transaction: Transaction, key: Key[PublicEvaluation], candidate: PublicEvaluation
+) -> PublicEvaluation:
+    if stored := await transaction.read_record(key):
+        return stored
+    transaction.put_record(key, candidate)
+    return candidate
+
+
+async def _list_reports(
+    repository: Repository, federation_name: str
+) -> list[tuple[int, dict[str, Evaluation]]]:
+    """Return each version, in ascending order, with its reports by member id."""
+    prefix = FederationKeys(federation_name).evaluation_prefix
+    reports: defaultdict[int, dict[str, Evaluation]] = defaultdict(dict)
+    for path, evaluation in (await repository.list_records(prefix, Evaluation)).items():
+        version, member_id = path.split("/")
+        reports[int(version)][member_id] = evaluation
+    return sorted(reports.items())
+
+
+def _count_gains(reports: Collection[Evaluation]) -> int:
+    return sum(report.published_score > report.own_score for report in reports)
