@@ -24,6 +24,9 @@ class Samples:
     def __len__(self):
         return len(self.labels)
 
+    def move_to_device(self, device):
+        return Samples(self.inputs.to(device), self.labels.to(device))
+
 
 @dataclass(frozen=True)
 class FederatedData:
@@ -35,6 +38,10 @@ class FederatedData:
     def class_counts(self):
         """Training samples per member and class, int64 of shape (members, classes)."""
         return torch.stack([member.labels.bincount(minlength=self.class_count) for member in self.members])
+
+    def move_to_device(self, device):
+        members = [member.move_to_device(device) for member in self.members]
+        return FederatedData(members, self.test.move_to_device(device), self.class_count)
 
     def pool_members(self):
         return Samples(
@@ -50,6 +57,38 @@ def create_samples(inputs, labels):
 def create_synthetic_data(seed, member_count=60, class_count=100):
     members, test = demo_data.create_synthetic_data(seed, member_count, class_count, mean_size=1000)
     return FederatedData([create_samples(*member) for member in members], create_samples(*test), class_count)
+
+
+def create_catalog_data(seed, member_count=10, class_count=20_000, feature_count=64):
+    """Feature vectors of a long-tailed catalog, of which each member stocks 10% to 30%.
+
+    A class is its brand's center plus a smaller offset, with ten classes per brand. A sample adds its
+    member's offset and noise, which is strongest in a few directions. A member has 1 + Poisson(popularity)
+    samples of each class that it stocks; the popularity is log-normal with a mean of 4.
+    """
+    generator = np.random.default_rng(seed)
+    centers = generator.normal(size=(class_count // 10, feature_count)).repeat(10, axis=0)
+    centers += generator.normal(0, 0.5, centers.shape)
+    rotation = np.linalg.qr(generator.normal(size=(feature_count, feature_count))).Q
+    noise_transform = np.geomspace(2, 0.3, feature_count)[:, None] * rotation
+    member_offsets = generator.normal(0, 0.15, (member_count, feature_count))
+
+    def draw_samples(labels, owners):
+        noise = generator.normal(size=(len(labels), feature_count)) @ noise_transform
+        return create_samples((centers[labels] + member_offsets[owners] + noise) / 1.5, labels)
+
+    popularities = generator.lognormal(np.log(4) - 0.72, 1.2, class_count)
+    shares = np.linspace(0.1, 0.3, member_count)
+    first_owners = generator.choice(member_count, class_count, p=shares / shares.sum())
+    members = []
+    for index, share in enumerate(shares):
+        # Gumbel top-k sampling prefers popular classes. Every class is stocked by its first owner.
+        priorities = 0.5 * np.log(popularities) + generator.gumbel(size=class_count)
+        priorities[first_owners == index] = np.inf
+        classes = np.argsort(-priorities)[: round(share * class_count)]
+        members.append(draw_samples(classes.repeat(1 + generator.poisson(popularities[classes])), index))
+    test = draw_samples(np.arange(class_count), generator.integers(member_count, size=class_count))
+    return FederatedData(members, test, class_count)
 
 
 class ShelfCatalog:

@@ -1,20 +1,24 @@
-"""Aggregation through the product: ``create_update`` on every member, screening, and ``merge_updates``."""
+"""The fedmerge rows: the product's recipe, ``create_update``, a node's screening and ``merge_updates``."""
 
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import torch
 
 import fedmerge
 import fedmerge.torch
-from benchmarks.quality.tasks import create_model
-from benchmarks.quality.training import convert_to_arrays
-from fedmerge.formats.settings import DEFAULT_IMPORTANCE
+from benchmarks.quality.baselines import Version
 from fedmerge.formats.values import validate_values
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
+from fedmerge.merge.api import MergeResult, OldBase
 from fedmerge.rounds import screening
+from fedmerge.torch import recipe
 
 LOADER_BATCH_SIZE = 128
-BAD_MEMBERS = ("exploded", "random", "false-count")
-CORRUPTION_FACTOR = 1000
+
+
+def convert_to_arrays(state):
+    return {name: tensor.cpu().contiguous().numpy() for name, tensor in state.items()}
 
 
 def remove_groups(spec):
@@ -24,71 +28,134 @@ def remove_groups(spec):
     return fedmerge.ModelSpec.model_validate(document)
 
 
-class MergeAggregator:
-    """With ``run.bad_member``, an additional member with the median member's data is bad in every round."""
+class CrossEntropyMember:
+    """Loads the version, trains with plain cross-entropy, and calls ``create_update``."""
 
-    def __init__(self, run, data, model):
-        self.run = run
-        self.class_count = data.class_count
-        spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
-        self.spec = spec if run.is_aligned else remove_groups(spec)
-        sizes = torch.tensor([len(samples) for samples in data.members])
-        self.median_index = int(sizes.argsort()[len(sizes) // 2])
-        self.bad_updates = []
-
-    def create_update(self, model, member_index, samples, round_index, base_state):
-        update = self._create_update(model, samples, round_index, base_state)
-        if self.run.bad_member and member_index == self.median_index:
-            self.bad_updates = [self._corrupt_update(update, samples, round_index, base_state)]
-        return update
-
-    def _create_update(self, model, samples, round_index, base_state):
+    def __init__(self, run, samples, class_count):
         batches = (tensor.split(LOADER_BATCH_SIZE) for tensor in (samples.inputs, samples.labels))
-        class_counts = samples.labels.bincount(minlength=self.class_count)
+        self.loader = list(zip(*batches, strict=True))
+        self.update_options = {"importance": run.importance} if run.importance else {}
+
+    def start_round(self, model, versions, base_number):
+        self.base_number, self.base_model = base_number, None
+        if base_number in versions:
+            model.load_state_dict(versions[base_number].state)
+            self.base_model = convert_to_arrays(versions[base_number].state)
+
+    def attach_optimizer(self, optimizer):
+        pass
+
+    def compute_loss(self, logits, labels):
+        return torch.nn.functional.cross_entropy(logits.float(), labels)
+
+    def create_update(self, model):
         return fedmerge.torch.create_update(
             model,
-            list(zip(*batches, strict=True)),
-            base_version=round_index,
-            base_model=convert_to_arrays(base_state),
-            importance=self.run.importance or DEFAULT_IMPORTANCE,
-            class_counts=class_counts if self.run.is_logit_adjusted else None,
+            self.loader,
+            base_version=self.base_number,
+            base_model=self.base_model,
+            **self.update_options,
         )
 
-    def _corrupt_update(self, update, samples, round_index, base_state):
-        if self.run.bad_member == "random":
-            model = create_model(self.run.task, self.class_count, 10**9 + round_index)
-            return self._create_update(model, samples, round_index, base_state)
-        if self.run.bad_member == "false-count":
-            return fedmerge.Update(update.arrays, update.sample_count * CORRUPTION_FACTOR, round_index)
-        keys = [f"weight/{tensor.name}" for tensor in self.spec.tensors if tensor.has_importance]
-        arrays = update.arrays | {key: update.arrays[key] * CORRUPTION_FACTOR for key in keys}
-        return fedmerge.Update(arrays, update.sample_count, round_index)
 
-    def aggregate_updates(self, updates, base_state):
-        honest_count = len(updates)
-        updates = [*updates, *self.bad_updates]
-        rejected_indices = self.screen_updates(updates)
-        result = fedmerge.merge_updates(
-            self.spec,
-            [update for index, update in enumerate(updates) if index not in rejected_indices],
-            base_model=convert_to_arrays(base_state),
-            thread_count=1,
+class ProductMember(CrossEntropyMember):
+    """Trains with the product's recipe and its default constants."""
+
+    def __init__(self, run, samples, class_count):
+        super().__init__(run, samples, class_count)
+        self.update_options["class_counts"] = samples.labels.bincount(minlength=class_count)
+        self.log_prior = recipe.compute_log_prior(self.update_options["class_counts"])
+
+    def start_round(self, model, versions, base_number):
+        super().start_round(model, versions, base_number)
+        if base_number - 1 in versions:
+            recipe.extrapolate_model(model, convert_to_arrays(versions[base_number - 1].state))
+
+    def attach_optimizer(self, optimizer):
+        parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+        def clip_gradients(*_):
+            torch.nn.utils.clip_grad_norm_(parameters, recipe.MAX_GRADIENT_NORM, foreach=True)
+
+        optimizer.register_step_pre_hook(clip_gradients)
+
+    def compute_loss(self, logits, labels):
+        return recipe.compute_loss(logits, labels, self.log_prior)
+
+
+@dataclass(frozen=True)
+class ServerState:
+    """``latest_updates`` has each member's last merged update, and ``base_models`` their bases by number."""
+
+    result: MergeResult | None
+    latest_updates: dict
+    base_models: dict
+
+
+class MergeStrategy:
+    """Merges as a cluster does. A version's ``server_state`` is a ``ServerState``."""
+
+    def __init__(self, run, data, model):
+        self.run, self.data = run, data
+        self.algorithm = get_algorithm(run.algorithm_version or NEWEST_ALGORITHM_VERSION)
+        spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
+        self.spec = spec if run.is_aligned else remove_groups(spec)
+
+    def create_member(self, index):
+        member_type = ProductMember if self.run.is_logit_adjusted else CrossEntropyMember
+        return member_type(self.run, self.data.members[index], self.data.class_count)
+
+    def aggregate_updates(self, updates, versions):
+        number = max(versions, default=0)
+        previous = (versions and versions[number].server_state) or ServerState(None, {}, {})
+        base_models = previous.base_models | {n: convert_to_arrays(v.state) for n, v in versions.items()}
+        if not self.algorithm.accepts_old_bases:
+            updates = {index: update for index, update in updates.items() if update.base_version == number}
+        rejected_members = self.screen_updates(updates)
+        carried_updates = previous.latest_updates if self.algorithm.accepts_carried_inputs else {}
+        while True:  # An input that the merge rejects is revoked, and the round is merged again.
+            accepted = {index: update for index, update in updates.items() if index not in rejected_members}
+            carried = [update for index, update in carried_updates.items() if index not in accepted]
+            result = self.merge_updates(list(accepted.values()), carried, base_models, number)
+            reports = {index: result.input_reports[update.digest] for index, update in accepted.items()}
+            if not any(report.rejection_code for report in reports.values()):
+                break
+            rejected_members += [index for index, report in reports.items() if report.rejection_code]
+        device = self.data.test.labels.device
+        state = {name: torch.tensor(array, device=device) for name, array in result.tensors.items()}
+        update_size = max(
+            sum(array.nbytes for array in update.arrays.values()) for update in updates.values()
         )
-        return {name: torch.tensor(array) for name, array in result.tensors.items()}, {
-            "aligned": result.aligned,
-            "rejected_honest_count": sum(index < honest_count for index in rejected_indices),
-            "is_bad_member_rejected": honest_count in rejected_indices,
+        details = {
+            "rejected_members": rejected_members,
+            "weight_factors": {index: report.weight_factor for index, report in reports.items()},
+            "update_size_ratio": update_size / sum(tensor.nbytes for tensor in state.values()),
         }
+        latest_updates = carried_updates | accepted
+        used_bases = {u.base_version: base_models.get(u.base_version) for u in latest_updates.values()}
+        return Version(state, ServerState(result, latest_updates, used_bases), details)
+
+    def merge_updates(self, updates, carried_updates, base_models, number):
+        old_numbers = {update.base_version for update in (*updates, *carried_updates)} - {number}
+        return fedmerge.merge_updates(
+            self.spec,
+            updates,
+            base_model=base_models.get(number),
+            thread_count=torch.get_num_threads(),
+            algorithm_version=self.algorithm.version,
+            carried_updates=carried_updates,
+            old_bases={old: OldBase(number - old, base_models.get(old)) for old in old_numbers},
+        )
 
     def screen_updates(self, updates):
-        """Return the indices of the updates that the cluster's screening rejects before the seal."""
+        """Return the indices of the members whose updates a node rejects before the seal."""
         uploads = []
         tensor = screening.find_signature_tensor(self.spec)
-        for index, update in enumerate(updates):
+        for index, update in updates.items():
             sums = {key: validate_values(self.spec, key, array) for key, array in update.arrays.items()}
             signature = screening.compute_signature(update.tensors[tensor.name]) if tensor else ()
             statistics = screening.compute_statistics(self.spec, sums, signature)
             uploads.append(
                 SimpleNamespace(upload_id=index, base_version=update.base_version, statistics=statistics)
             )
-        return set(screening.find_outliers(uploads))
+        return sorted(screening.find_outliers(uploads))

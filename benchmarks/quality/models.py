@@ -1,14 +1,9 @@
-"""The benchmark's architectures."""
-
-from copy import deepcopy
-from functools import cache
+"""The architectures that are trained from scratch."""
 
 import torch
 from torch import nn
 
 from benchmarks.quality.datasets import SHELF_IMAGE_SIZE
-
-PRETRAINED_MODEL = "microsoft/resnet-50"
 
 
 def create_mlp(class_count):
@@ -96,26 +91,13 @@ def create_vit(class_count):
     return ViTForImageClassification(config)
 
 
-@cache
-def load_backbone():
-    from transformers import ResNetModel  # The import takes seconds.
-
-    backbone = ResNetModel.from_pretrained(PRETRAINED_MODEL)
-    del backbone.encoder.stages[2:]
-    return backbone
-
-
-class PretrainedResNet(nn.Module):
-    """The stem and first two stages of an ImageNet ResNet-50 (1.4 M parameters), with a new classifier.
-
-    The two deeper stages would make a run too slow for a CPU.
-    """
+class CatalogNetwork(nn.Module):
+    """A residual block that adapts 64 pretrained features, and a classifier."""
 
     def __init__(self, class_count):
         super().__init__()
-        with torch.random.fork_rng():  # Only the first call loads, which must not change the classifier.
-            self.backbone = deepcopy(load_backbone())
-        self.classifier = nn.Linear(self.backbone.config.hidden_sizes[1], class_count)
+        self.adapter = nn.Sequential(nn.Linear(64, 256), nn.ReLU(), nn.Linear(256, 64))
+        self.classifier = nn.Linear(64, class_count)
 
     def forward(self, inputs):
-        return self.classifier(self.backbone(inputs.expand(-1, 3, -1, -1)).pooler_output.flatten(1))
+        return self.classifier(inputs + self.adapter(inputs))

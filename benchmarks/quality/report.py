@@ -1,167 +1,107 @@
-"""Markdown tables and plots of the stored results. A cell without all its seeds is shown as a dash."""
+"""Markdown tables and a plot of the stored results. A cell without all its seeds is shown as a dash."""
+
+import math
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from matplotlib.figure import Figure
 
-from benchmarks.quality import suites
+from benchmarks.quality import suites, targets, tuning
+from benchmarks.quality.runs import METHODS
 
 
 class Report:
     def __init__(self, cache):
         self.cache = cache
         self.results = {}
-        for suite in (*suites.SUITES, "fedfisher"):
-            for (label, task), runs in suites.list_cells(cache, suite).items():
-                results = [cache.load_result(run) for run in runs]
-                self.results[suite, label, task] = results if results and all(results) else None
+        for suite, (tasks, rows) in suites.SUITES.items():
+            for label, task in ((label, task) for label in rows for task in tasks):
+                runs, _ = suites.list_cell_runs(cache, task, rows[label])
+                results = [cache.load_rounds(run) for run in runs]
+                if results and all(results):
+                    self.results[task, label, suite] = results
 
-    def get_values(self, suite, label, task, metric="accuracy", round_index=-1):
-        """Return a metric in percent, with the seeds on the first axis. Raise ``LookupError`` if missing."""
-        results = self.results[suite, label, task]
-        if results is None:
-            raise LookupError(f"{suite}, {label}, {task}")
-        return 100 * np.array([result["rounds"][round_index][metric] for result in results])
+    def get_rounds(self, task, label, suite="shared"):
+        """Return the metrics by seed and round. Raise ``LookupError`` if a seed is missing."""
+        return self.results[task, label, suite]
 
-    def get_curves(self, suite, label, task):
-        """Return the accuracy in percent, of shape (seeds, rounds)."""
-        round_count = len((self.results[suite, label, task] or [{"rounds": [0]}])[0]["rounds"])
-        return np.stack([self.get_values(suite, label, task, round_index=i) for i in range(round_count)], 1)
+    def get_values(self, task, label, suite="shared", metric="accuracy"):
+        """Return a metric in percent, with the seeds and the rounds on the first two axes."""
+        results = self.get_rounds(task, label, suite)
+        return 100 * np.array([[metrics[metric] for metrics in rounds] for rounds in results], float)
 
-    def get_labels(self, suite):
-        return list(dict.fromkeys(label for name, label, _ in self.results if name == suite))
+    def get_curve(self, task, label, suite="shared"):
+        return self.get_values(task, label, suite).mean(axis=0)
 
-    def compute_gap_ratio(self, suite, task, label, baselines):
-        """Return the gap of ``label`` to pooled training, divided by that of the best of ``baselines``."""
-        pooled = self.get_values("shared", "pooled", task).mean()
-        best = max(self.get_values(suite, baseline, task).mean() for baseline in baselines)
-        return (pooled - self.get_values(suite, label, task).mean()) / (pooled - best)
+    def format_summary(self, suite, label, task, metric="accuracy"):
+        values = self.get_values(task, label, suite, metric)
+        earlier = [f"{values[:, index].mean():.1f} / " for index in (0, 3) if index < values.shape[1] - 1]
+        return f"{''.join(earlier)}{values[:, -1].mean():.1f} ± {values[:, -1].std(ddof=1):.1f}"
 
-    def compute_gaining_share(self, label, task):
-        alone = self.get_values("shared", "alone", task, "own_accuracies")
-        return 100 * (self.get_values("shared", label, task, "own_accuracies") > alone).mean()
-
-    def format_rounds(self, suite, label, task):
-        curves = self.get_curves(suite, label, task)
-        last = f"{curves[:, -1].mean():.1f} ± {curves[:, -1].std(ddof=1):.1f}"
-        return last if curves.shape[1] == 1 else f"{curves[:, 0].mean():.1f} / {last}"
-
-    def format_target(self, label, task):
-        def compute_mean(suite, row, *arguments):
-            return self.get_values(suite, row, task, *arguments).mean()
-
-        kind, _, suite = label.partition(", ")
-        if kind == "Gap ratio":
-            return f"{self.compute_gap_ratio(suite, task, 'fedmerge', suites.list_baselines(task)):.2f}"
-        if kind == "Gap ratio of the merge alone":
-            return f"{self.compute_gap_ratio(suite, task, 'fedmerge-plain', ['fedavg-adjusted']):.2f}"
-        if kind == "Gap ratio without the recipe":
-            return f"{self.compute_gap_ratio(suite, task, 'fedmerge-no-recipe', ['fedavg-adjusted']):.2f}"
-        if kind == "Percent of pooled":
-            return f"{100 * compute_mean(suite, 'fedmerge') / compute_mean('shared', 'pooled'):.1f}"
-        if kind == "Round 1 / best member":
-            metrics = ("accuracy", "best_member_accuracy")
-            return " / ".join(f"{compute_mean(suite, 'fedmerge', metric, 0):.1f}" for metric in metrics)
-        curves = self.get_curves("twelve-rounds", "fedmerge", task)
-        drops = [(np.maximum.accumulate(curve) - curve).max() for curve in (curves.mean(axis=0), *curves)]
-        return f"{drops[0]:.1f} ({max(drops[1:]):.1f})"
-
-    def format_bad_member(self, label, task):
-        change = self.get_values("bad-members", label, task) - self.get_values("shared", "fedmerge", task)
-        return f"{change.mean():+.1f} ± {change.std(ddof=1):.1f}"
+    def format_settings(self, method, task):
+        run, _ = tuning.tune_method(self.cache, task, method)
+        if run is None:
+            raise LookupError(task, method)
+        values = [f"{getattr(run, name):g}" for name in tuning.TUNED_FIELDS if getattr(run, name)]
+        flags = ["weights"] * (run.correction_target == "weights") + ["frozen"] * run.has_frozen_statistics
+        return " ".join([run.optimizer, *values, *flags])
 
     def format_markdown(self):
-        shared_labels = self.get_labels("shared")
-        target_labels = [
-            f"{kind}, {suite}"
-            for kind in ("Gap ratio", "Gap ratio of the merge alone", "Percent of pooled")
-            for suite in ("shared", "independent")
+        tables = [
+            format_table(
+                "Targets",
+                targets.TARGETS,
+                suites.MAIN_TASKS,
+                lambda label, task: f"{targets.TARGETS[label](self, task):.3g}",
+            )
         ]
-        target_labels += [
-            "Gap ratio without the recipe, shared",
-            "Round 1 / best member, independent",
-            "Largest drop in 12 rounds (worst seed)",
-        ]
-        tables = [format_table("Targets", target_labels, suites.MAIN_TASKS, self.format_target)]
-        for suite in ("shared", "independent", "ablation", "twelve-rounds", "fedfisher"):
+        for suite, (tasks, rows) in suites.SUITES.items():
+            title = f"Accuracy after round 1 / round 4 / the last round: {suite}"
+            tables.append(format_table(title, rows, tasks, partial(self.format_summary, suite)))
+        format_rare = partial(self.format_summary, "shared", metric="rare_accuracy")
+        tables.append(
+            format_table("The rarest quarter of the classes", METHODS, suites.MAIN_TASKS, format_rare)
+        )
+        tables.append(format_table("Tuned settings", METHODS, suites.MAIN_TASKS, self.format_settings))
+        for task in suites.MAIN_TASKS:
             tables.append(
                 format_table(
-                    f"Balanced accuracy after the first / last round: {suite}",
-                    self.get_labels(suite),
-                    dict.fromkeys(task for name, _, task in self.results if name == suite),
-                    lambda label, task, suite=suite: self.format_rounds(suite, label, task),
+                    f"Every round: {task}",
+                    [method for method, fields in METHODS.items() if "round_count" not in fields],
+                    range(1, 13),
+                    lambda label, number, task=task: f"{self.get_curve(task, label)[number - 1]:.1f}",
                 )
             )
-        for title, labels, format_cell in (
-            (
-                "Accuracy on the rarest quarter of the classes",
-                shared_labels,
-                lambda label, task: f"{self.get_values('shared', label, task, 'rare_accuracy').mean():.1f}",
-            ),
-            (
-                "Percent of members that beat their own model",
-                shared_labels[1:],
-                lambda label, task: f"{self.compute_gaining_share(label, task):.0f}",
-            ),
-            (
-                "Change in accuracy with one bad member",
-                self.get_labels("bad-members"),
-                self.format_bad_member,
-            ),
-            (
-                "Learning rates",
-                suites.TUNED_METHODS,
-                lambda label, task: str(suites.select_learning_rate(self.cache, task, label) or "-"),
-            ),
-        ):
-            tables.append(format_table(title, labels, suites.MAIN_TASKS, format_cell))
-        screened_rounds = [
-            metrics["rejected_honest_count"]
-            for results in self.results.values()
-            for result in results or ()
-            for metrics in result["rounds"]
-            if "rejected_honest_count" in metrics
-        ]
-        tables.append(f"Honest updates rejected in {len(screened_rounds)} rounds: {sum(screened_rounds)}\n")
         return "\n".join(tables)
 
     def save_plot(self, path):
-        figure = Figure(figsize=(16, 6.5), layout="constrained")
-        grid = figure.subplots(2, len(suites.MAIN_TASKS))
-        labels = [label for label in reversed(self.get_labels("shared")) if label != "fedmerge-no-recipe"]
-        colors = {label: f"C{index}" for index, label in enumerate(labels)}
-        for suite, row in zip(("shared", "independent"), grid, strict=True):
-            row[0].set_ylabel("Balanced accuracy (%)")
-            for task, axes in zip(suites.MAIN_TASKS, row, strict=True):
-                if (suite, "fedmerge", task) not in self.results:
-                    axes.set_axis_off()
-                    continue
-                axes.set(title=f"{task}, {suite} start", xlabel="Round", xticks=range(1, 5), ylim=(0, 100))
-                for label, color in colors.items():
-                    is_reference = label in ("alone", "pooled")
-                    key = ("shared" if is_reference else suite, label, task)
-                    if self.results.get(key) is None:
-                        continue
-                    curves = self.get_curves(*key)
-                    if is_reference:
-                        axes.axhline(curves.mean(), color=color, linestyle="--", label=label)
-                        continue
-                    rounds = np.arange(curves.shape[1]) + 1
-                    axes.plot(rounds, curves.mean(axis=0), "o-", color=color, label=label, markersize=3)
-                    axes.fill_between(
-                        rounds, curves.min(0), curves.max(0), color=color, alpha=0.1, linewidth=0
+        tasks = [task for task in suites.MAIN_TASKS if any(key[0] == task for key in self.results)]
+        row_count = math.ceil((len(tasks) + 1) / 4)
+        figure = Figure(figsize=(14, 3.2 * row_count), layout="constrained")
+        lines = {}
+        for index, task in enumerate(tasks, start=1):
+            axes = figure.add_subplot(row_count, 4, index, title=task, xlabel="Round", ylim=(0, 100))
+            axes.set(ylabel="Balanced accuracy (%)", xticks=range(1, 13))
+            for color_index, label in enumerate(reversed(METHODS)):
+                with suppress(LookupError):
+                    curve = self.get_curve(task, label)
+                    style = "--" if len(curve) == 1 else ".-"
+                    (lines[label],) = axes.plot(
+                        range(1, 13), np.resize(curve, 12), style, color=f"C{color_index}"
                     )
-        grid[-1, -1].legend(*grid[0, -1].get_legend_handles_labels(), loc="center", frameon=False)
+        figure.legend(lines.values(), lines, loc="lower right", frameon=False)
         figure.savefig(path, dpi=80)
 
 
-def format_table(title, labels, tasks, format_cell):
-    lines = [f"### {title}\n", f"| | {' | '.join(tasks)} |", "| --- " * (len(tasks) + 1) + "|"]
-    for label in labels:
-        cells = []
-        for task in tasks:
-            try:
-                cells.append(format_cell(label, task))
-            except LookupError:
-                cells.append("-")
-        lines.append(f"| {label} | {' | '.join(cells)} |")
-    return "\n".join(lines) + "\n"
+def format_table(title, labels, columns, format_cell):
+    """Return a table without the rows and columns for which ``format_cell`` only raises ``LookupError``."""
+    cells = {}
+    for label, column in ((label, column) for label in labels for column in columns):
+        with suppress(LookupError):
+            cells[label, column] = format_cell(label, column)
+    columns = [column for column in columns if any((label, column) in cells for label in labels)]
+    lines = [f"### {title}\n", f"| | {' | '.join(map(str, columns))} |", "| --- " * (len(columns) + 1) + "|"]
+    for label in dict.fromkeys(label for label, _ in cells):
+        lines.append(f"| {label} | {' | '.join(cells.get((label, column), '-') for column in columns)} |")
+    return "\n".join(lines) + "\n" if cells else ""

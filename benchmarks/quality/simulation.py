@@ -1,146 +1,108 @@
-"""Executes one run in this process: members train in turn, and their models are aggregated."""
+"""Executes one run in this process: members train in turn, and a strategy aggregates their updates."""
 
-import time
-from contextlib import contextmanager
-from dataclasses import replace
+import numpy as np
 
-import torch
-from safetensors.torch import load_file
+from benchmarks.quality import baselines, metrics, training
 
-from benchmarks.quality import training
-from benchmarks.quality.tasks import TASKS, create_model, load_data
-from fedmerge.formats.tensor_file import write_tensor_file
+LATE_VERSION_COUNT = 3
+REFERENCE_ROUND_COUNT = 4
 
 
-def execute_run(run, aggregator=None, checkpoint_directory=None, trainer_type=training.Trainer):
-    """Return ``{"rounds": [metrics after each round], ...}``. ``aggregator`` replaces the run's own.
-
-    Runs of one round that differ only in their aggregation share member models in ``checkpoint_directory``.
-    """
-    start_time = time.process_time()
-    data = load_data(run.task, run.seed)
-    model = create_model(run.task, data.class_count, run.seed)
-    if run.aggregation == "pooled":
-        rounds = [train_pooled(run, data, model, trainer_type)]
-    elif run.aggregation == "alone":
-        rounds = [train_alone(run, data, model, trainer_type)]
-    else:
-        aggregator = aggregator or create_aggregator(run, data, model)
-        checkpoint_directory = checkpoint_directory if run.round_count == 1 else None
-        rounds = list(train_federated(run, data, model, trainer_type, aggregator, checkpoint_directory))
-    return {"run": run.get_overrides(), "rounds": rounds, "cpu_seconds": time.process_time() - start_time}
+def list_participants(task, data, seed, round_index):
+    """Return the base version's number for each member that uploads in the round, by member index."""
+    member_count = len(data.members)
+    generator = np.random.default_rng([seed, round_index])
+    absent_members = generator.permutation(member_count)[: round(task.absent_share * member_count)]
+    base_numbers = {index: round_index for index in range(member_count) if index not in absent_members}
+    for index in sorted(base_numbers, key=lambda index: -len(data.members[index]))[: task.late_member_count]:
+        if round_index % (LATE_VERSION_COUNT + 1) == LATE_VERSION_COUNT:
+            base_numbers[index] -= LATE_VERSION_COUNT
+        else:
+            del base_numbers[index]
+    return base_numbers
 
 
-def create_aggregator(run, data, model):
-    if run.aggregation == "average":
-        return AverageAggregator()
-    from benchmarks.quality.merging import MergeAggregator
+class Federation:
+    """Iterating executes ``run.round_count`` rounds, and yields the metrics of each."""
 
-    return MergeAggregator(run, data, model)
+    def __init__(self, run, task, data, strategy_type):
+        self.run, self.task, self.data = run, task, data
+        self.model = training.create_model(task, data.class_count, run.seed, data.test.labels.device)
+        self.strategy = strategy_type(run, data, self.model)
+        self.members = [self.strategy.create_member(index) for index in range(len(data.members))]
+        self.versions = (
+            {0: baselines.Version(training.copy_state(self.model))} if run.start == "shared" else {}
+        )
+
+    def __iter__(self):
+        return map(self.execute_round, range(self.run.round_count))
+
+    def execute_round(self, round_index):
+        base_numbers = list_participants(self.task, self.data, self.run.seed, round_index)
+        updates, states, details = {}, [], {}
+        for index, base_number in base_numbers.items():
+            updates[index] = self.train_member(index, base_number)
+            states.append(training.copy_state(self.model))
+            if not self.versions:
+                details.setdefault("member_accuracies", []).append(self.compute_accuracy(states[-1]))
+        if self.run.has_mean_comparison:
+            sample_counts = [len(self.data.members[index]) for index in updates]
+            details["plain_mean"] = self.compute_metrics(baselines.average_states(states, sample_counts))
+        late_members = [index for index, number in base_numbers.items() if number < round_index]
+        if late_members:
+            current_updates = {index: updates[index] for index in updates if index not in late_members}
+            state = self.strategy.aggregate_updates(current_updates, self.versions).state
+            details |= {"late_members": late_members, "without_late_members": self.compute_metrics(state)}
+        details["absent_members"] = [index for index in range(len(self.members)) if index not in updates]
+        version = self.publish_version(round_index + 1, updates)
+        return self.compute_metrics(version.state) | details | version.details
+
+    def train_member(self, index, base_number):
+        """Train ``self.model`` as the member ``index``, and return its update."""
+        member, samples = self.members[index], self.data.members[index]
+        seed = (self.run.seed * 100 + base_number) * 1000 + index + 1
+        if not self.versions:
+            self.model.load_state_dict(
+                training.create_model(self.task, self.data.class_count, seed).state_dict()
+            )
+        member.start_round(self.model, self.versions, base_number)
+        step_count = training.get_step_count(self.task, samples)
+        training.train_model(self.run, self.task, self.model, member, samples, step_count, seed)
+        return member.create_update(self.model)
+
+    def publish_version(self, number, updates):
+        self.versions[number] = self.strategy.aggregate_updates(updates, self.versions)
+        self.versions.pop(number - LATE_VERSION_COUNT - 2, None)
+        return self.versions[number]
+
+    def compute_metrics(self, state):
+        self.model.load_state_dict(state)
+        return metrics.compute_metrics(self.model, self.data)
+
+    def compute_accuracy(self, state):
+        self.model.load_state_dict(state)
+        return float(metrics.compute_class_accuracies(self.model, self.data).mean())
 
 
-class AverageAggregator:
-    """FedAvg: the sample-weighted mean of every tensor."""
-
-    def create_update(self, model, member_index, samples, round_index, base_state):
-        return len(samples), training.copy_state(model)
-
-    def aggregate_updates(self, updates, base_state):
-        """Return the new state dictionary, and details to record with the round's metrics."""
-        total_count = sum(count for count, _ in updates)
-        names = updates[0][1]
-        return {
-            name: sum(count / total_count * state[name] for count, state in updates) for name in names
-        }, {}
+def train_reference(run, task, data, samples, steps_per_round):
+    """Return the metrics of one model that trains on ``samples`` for the steps of four rounds."""
+    model = training.create_model(task, data.class_count, run.seed, data.test.labels.device)
+    member = baselines.RecipeMember(run, 0, samples, data.class_count)
+    member.start_round(model, {}, 0)
+    training.train_model(run, task, model, member, samples, REFERENCE_ROUND_COUNT * steps_per_round, run.seed)
+    return metrics.compute_metrics(model, data)
 
 
-def train_pooled(run, data, model, trainer_type):
-    epoch_count = run.round_count * TASKS[run.task].epoch_count
-    trainer_type(run, data.pool_members(), data.class_count).train_model(model, epoch_count, run.seed)
-    return training.compute_metrics(training.compute_test_logits(model, data), data)
+def train_pooled(run, task, data):
+    step_count = sum(training.get_step_count(task, samples) for samples in data.members)
+    yield train_reference(run, task, data, data.pool_members(), step_count)
 
 
-def train_alone(run, data, model, trainer_type):
-    """Return the best member's metrics, with each member's own model in ``own_accuracies``."""
-    task, initial_state = TASKS[run.task], training.copy_state(model)
-    epoch_count = run.round_count * task.epoch_count
-    results = []
-    for samples in data.members:
-        model.load_state_dict(initial_state)
-        trainer_type(run, samples, data.class_count).train_model(model, epoch_count, run.seed)
-        results.append(training.compute_metrics(training.compute_test_logits(model, data), data))
+def train_alone(run, task, data):
+    """Yield the best member's metrics, with each member's own model in ``own_accuracies``."""
+    results = [
+        train_reference(run, task, data, samples, training.get_step_count(task, samples))
+        for samples in data.members
+    ]
     own_accuracies = [result["own_accuracies"][index] for index, result in enumerate(results)]
-    return max(results, key=lambda result: result["accuracy"]) | {"own_accuracies": own_accuracies}
-
-
-@contextmanager
-def restore_checkpoint(model, run, member_index, directory):
-    """Yield whether a stored model was loaded; if not, store the model that the block trains."""
-    if directory is None:
-        yield False
-        return
-    key = replace(
-        run, aggregation="average", importance=None, is_aligned=True, bad_member=None
-    ).get_cache_key()
-    path = directory / f"{key}-{member_index}.safetensors"
-    if path.exists():
-        model.load_state_dict(load_file(path))
-        yield True
-    else:
-        yield False
-        write_tensor_file(path, training.convert_to_arrays(model.state_dict()))
-
-
-def train_federated(run, data, model, trainer_type, aggregator, checkpoint_directory):
-    """Yield the metrics of each round's aggregate."""
-    history = [training.copy_state(model)] if run.start == "shared" else []
-    trainers = [trainer_type(run, samples, data.class_count) for samples in data.members]
-    for round_index in range(run.round_count):
-        base_state = history[-1] if history else None
-        updates, mean_gradients, member_accuracies = [], [], []
-        for index, trainer in enumerate(trainers):
-            seed = (run.seed * 100 + round_index) * 1000 + index + 1
-            trainer.round_index = round_index
-            if history:
-                trainer.load_start_model(model, history)
-            else:
-                model.load_state_dict(create_model(run.task, data.class_count, seed).state_dict())
-            with restore_checkpoint(model, run, index, checkpoint_directory) as is_restored:
-                if not is_restored:
-                    step_size_sum = trainer.train_model(model, trainer.task.epoch_count, seed)
-            if base_state is None:
-                logits = training.compute_test_logits(model, data)
-                member_accuracies.append(float(training.compute_class_accuracies(logits, data).mean()))
-            elif run.control_variate_weight:
-                gradients = [
-                    (base_state[name] - parameter.detach()) / step_size_sum
-                    for name, parameter in model.named_parameters()
-                ]
-                if trainer.gradient_correction:
-                    torch._foreach_sub_(gradients, trainer.gradient_correction)
-                mean_gradients.append(gradients)
-            updates.append(aggregator.create_update(model, index, trainer.samples, round_index, base_state))
-        state, details = aggregator.aggregate_updates(updates, base_state)
-        model.load_state_dict(state)
-        history.append(training.copy_state(model))
-        if mean_gradients:
-            corrections = compute_scaffold_corrections(mean_gradients, data, run.control_variate_weight)
-            for trainer, correction in zip(trainers, corrections, strict=True):
-                trainer.gradient_correction = correction
-        if member_accuracies:
-            details["best_member_accuracy"] = max(member_accuracies)
-        yield training.compute_metrics(training.compute_test_logits(model, data), data) | details
-
-
-def compute_scaffold_corrections(mean_gradients, data, weight):
-    """Return c - c_k per member: c_k is its mean gradient in the round, c their sample-weighted mean."""
-    total_count = sum(len(samples) for samples in data.members)
-    shares = [len(samples) / total_count for samples in data.members]
-    global_gradients = [
-        sum(share * gradient for share, gradient in zip(shares, gradients, strict=True))
-        for gradients in zip(*mean_gradients, strict=True)
-    ]
-    return [
-        torch._foreach_mul(torch._foreach_sub(global_gradients, gradients), weight)
-        for gradients in mean_gradients
-    ]
+    yield max(results, key=lambda result: result["accuracy"]) | {"own_accuracies": own_accuracies}

@@ -1,56 +1,90 @@
-"""A task is a federated data set, an architecture, and the local training budget of one round."""
+"""A task is a federated data set, an architecture, a local training budget and a participation pattern."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import lru_cache, partial
+from dataclasses import dataclass, replace
+from functools import partial
 
 import torch
 
-from benchmarks.quality import datasets, models
+from benchmarks.quality import datasets, fine_grained, models, pretrained
 
 
 @dataclass(frozen=True)
 class Task:
+    """A member takes ``step_count`` steps in a round, or else trains for ``epoch_count`` epochs.
+
+    In each round, a random ``absent_share`` of the members does not upload. The ``late_member_count`` largest
+    members upload only in every fourth round, from a base that is three versions behind.
+    """
+
     create_data: Callable[[int], datasets.FederatedData]
     create_model: Callable[[int], torch.nn.Module]
-    epoch_count: int
     batch_size: int
-    min_learning_rate: float
+    epoch_count: int = 0
+    step_count: int = 0
+    classifier_rate_factor: float = 1.0
+    augment_inputs: Callable[[torch.Tensor], torch.Tensor] | None = None
     use_bfloat16: bool = True
     has_learning_rate_decay: bool = True
+    absent_share: float = 0.0
+    late_member_count: int = 0
 
 
+SHELF_RESNET = Task(datasets.create_shelf_data, models.create_resnet, 32, epoch_count=5)
+FINE_GRAINED_RESNET = Task(
+    fine_grained.create_fine_grained_data,
+    pretrained.create_resnet18,
+    16,
+    step_count=300,
+    classifier_rate_factor=3.0,
+    augment_inputs=fine_grained.augment_photographs,
+)
+EXCLUSIVE_PRODUCTS = replace(
+    FINE_GRAINED_RESNET,
+    create_data=partial(
+        fine_grained.create_fine_grained_data,
+        class_count=60,
+        member_count=8,
+        sample_count=3600,
+        test_count=40,
+        exclusive_count=4,
+    ),
+    step_count=100,
+)
+FEDFISHER_TASKS = {
+    f"fedfisher-{concentration}": Task(
+        partial(datasets.create_fedfisher_data, concentration=concentration),
+        models.create_lenet,
+        64,
+        epoch_count=30,
+        has_learning_rate_decay=False,
+    )
+    for concentration in (0.2, 0.1, 0.05)
+}
 TASKS = {
-    "synthetic-mlp": Task(datasets.create_synthetic_data, models.create_mlp, 10, 64, 0.025),
-    "fashion-cnn": Task(datasets.create_fashion_data, models.create_cnn, 4, 32, 0.005),
-    "shelf-resnet": Task(datasets.create_shelf_data, models.create_resnet, 5, 32, 0.0125),
-    "shelf-vit": Task(datasets.create_shelf_data, models.create_vit, 5, 32, 0.01, use_bfloat16=False),
+    "fine-grained-resnet": FINE_GRAINED_RESNET,
+    "shelf-resnet": SHELF_RESNET,
+    "synthetic-mlp": Task(datasets.create_synthetic_data, models.create_mlp, 64, epoch_count=10),
+    "fashion-cnn": Task(datasets.create_fashion_data, models.create_cnn, 32, epoch_count=4),
+    "shelf-vit": replace(SHELF_RESNET, create_model=models.create_vit, use_bfloat16=False),
+    "absent-members": replace(EXCLUSIVE_PRODUCTS, absent_share=0.25),
+    "late-members": replace(EXCLUSIVE_PRODUCTS, late_member_count=2),
+    "large-catalog": Task(
+        datasets.create_catalog_data, models.CatalogNetwork, 256, epoch_count=1, classifier_rate_factor=10.0
+    ),
     "fashion-pretrained": Task(
         partial(datasets.create_fashion_data, member_count=10, mean_size=200, test_count=2000),
-        models.PretrainedResNet,
+        pretrained.create_resnet50,
+        32,
         epoch_count=3,
-        batch_size=32,
-        min_learning_rate=0.01,
     ),
-    **{
-        f"fedfisher-{concentration}": Task(
-            partial(datasets.create_fedfisher_data, concentration=concentration),
-            models.create_lenet,
-            epoch_count=30,
-            batch_size=64,
-            min_learning_rate=0.01,
-            has_learning_rate_decay=False,
-        )
-        for concentration in (0.2, 0.1, 0.05)
-    },
+    "fine-grained-vit": replace(
+        FINE_GRAINED_RESNET,
+        create_model=pretrained.PretrainedViT,
+        batch_size=32,
+        step_count=100,
+        classifier_rate_factor=10.0,
+    ),
+    "shelf-resnet-long": replace(SHELF_RESNET, epoch_count=50),
+    **FEDFISHER_TASKS,
 }
-
-
-@lru_cache(maxsize=2)
-def load_data(task_name, seed):
-    return TASKS[task_name].create_data(seed)
-
-
-def create_model(task_name, class_count, seed):
-    torch.manual_seed(seed)
-    return TASKS[task_name].create_model(class_count)

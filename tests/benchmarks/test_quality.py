@@ -1,26 +1,158 @@
-from benchmarks.quality import suites
-from benchmarks.quality.cache import ResultCache
+import importlib
+import linecache
+from dataclasses import replace
+from functools import partial
+
+import pytest
+import torch
+
+from benchmarks.quality import baselines, datasets, fine_grained, models, simulation, suites, training, tuning
+from benchmarks.quality.cache import ResultCache, store_result
+from benchmarks.quality.fingerprints import compute_fingerprint, describe_value, read_product_code
 from benchmarks.quality.report import Report
-from benchmarks.quality.runs import METHODS, Run
+from benchmarks.quality.runs import ALGORITHMS, METHODS, Run
+from benchmarks.quality.tasks import TASKS, Task
+from fedmerge.torch import recipe
+
+SMALL_TASK = Task(
+    partial(datasets.create_synthetic_data, member_count=8, class_count=10), models.create_mlp, 64, 1
+)
 
 
-def test_merge_of_residual_networks_rejects_only_the_bad_member_and_beats_fedavg(tmp_path):
-    # Both runs have one round and the same training, so the second loads the members of the first.
-    cache = ResultCache(tmp_path, worker_count=1)
-    merge_run = Run("shelf-resnet", round_count=1, bad_member="exploded", **METHODS["fedmerge"])
-    average_run = Run("shelf-resnet", round_count=1, **METHODS["fedavg-recipe"])
-    assert cache.compute_missing([merge_run, average_run]) == 0
-    (merged,), (averaged,) = (cache.load_result(run)["rounds"] for run in (merge_run, average_run))
-    assert merged["is_bad_member_rejected"]
-    assert merged["rejected_honest_count"] == 0
-    assert merged["accuracy"] > averaged["accuracy"] + 0.1
+def execute_small_run(method, task=SMALL_TASK, **overrides):
+    fields = {"optimizer": "sgd", "learning_rate": 0.05, "round_count": 3} | METHODS[method] | overrides
+    run = Run("small", **fields)
+    return list(ALGORITHMS[run.algorithm](run, task, task.create_data(0)))
 
 
-def test_report_without_results_has_every_task_and_no_number(tmp_path):
-    report = Report(ResultCache(tmp_path, worker_count=1))
-    markdown = report.format_markdown()
-    assert all(task in markdown for task in (*suites.MAIN_TASKS, *suites.FEDFISHER_TASKS))
-    assert "| fedmerge | - | - | - | - | - |" in markdown
-    assert "±" not in markdown
+def test_merge_of_residual_networks_beats_the_plain_mean_of_its_inputs(tmp_path):
+    cache = ResultCache(tmp_path)
+    run = Run("shelf-resnet", optimizer="sgd", learning_rate=0.05, round_count=1, **METHODS["fedmerge"])
+    assert cache.compute_missing(lambda: [run]) == 0
+    (metrics,) = cache.load_rounds(run)
+    assert metrics["rejected_members"] == []
+    assert metrics["accuracy"] > metrics["plain_mean"]["accuracy"] + 0.1
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_every_method_learns(method):
+    assert execute_small_run(method)[-1]["accuracy"] > 0.3
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "learning_rate", "target"),
+    [("sgd", 0.05, "gradients"), ("adamw", 0.002, "weights")],
+)
+def test_control_variates_improve_on_fedavg(optimizer, learning_rate, target):
+    fields = {"optimizer": optimizer, "learning_rate": learning_rate, "round_count": 5}
+    task = replace(SMALL_TASK, epoch_count=3)
+    scaffold = execute_small_run("scaffold", task, correction_target=target, **fields)
+    fedavg = execute_small_run("fedavg", task, **fields)
+    assert scaffold[0] == fedavg[0]
+    assert scaffold[-1]["accuracy"] > fedavg[-1]["accuracy"]
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "adamw"])
+def test_control_variate_is_the_uncorrected_gradient(optimizer):
+    run, model = Run("small", "scaffold", optimizer, 0.1), torch.nn.Linear(2, 1, bias=False)
+    samples = datasets.Samples(torch.tensor([[0.5, -1.0]]), torch.tensor([0]))
+    server_state = {"weight": torch.ones(1, 2)}, {0: {"weight": torch.zeros(1, 2)}}
+    member = baselines.ScaffoldMember(run, 0, samples, 1)
+    member.compute_loss = lambda logits, labels: logits.mean()
+    member.start_round(model, {1: baselines.Version(training.copy_state(model), server_state)}, 1)
+    training.train_model(run, replace(SMALL_TASK, use_bfloat16=False), model, member, samples, 1, seed=0)
+    torch.testing.assert_close(member.create_update(model).statistics["weight"], samples.inputs)
+
+
+def test_baselines_train_with_the_loss_of_the_recipe():
+    samples = SMALL_TASK.create_data(0).members[0]
+    member = baselines.RecipeMember(Run("small", "fedavg", "sgd", 0.1), 0, samples, 10)
+    logits = torch.randn(len(samples), 10, generator=torch.Generator().manual_seed(0))
+    log_prior = recipe.compute_log_prior(samples.labels.bincount(minlength=10))
+    expected = recipe.compute_loss(logits, samples.labels, log_prior)
+    torch.testing.assert_close(member.compute_loss(logits, samples.labels), expected)
+    assert Run.max_gradient_norm == recipe.MAX_GRADIENT_NORM
+
+
+@pytest.mark.parametrize("method", ["scaffold", "fedmerge", "fedmerge-algorithm-1"])
+def test_absent_and_late_members_are_recorded(method):
+    absent_rounds = execute_small_run(method, replace(SMALL_TASK, absent_share=0.25))
+    assert {len(metrics["absent_members"]) for metrics in absent_rounds} == {2}
+    assert len({tuple(metrics["absent_members"]) for metrics in absent_rounds}) > 1
+    *earlier, last = execute_small_run(method, replace(SMALL_TASK, late_member_count=2), round_count=4)
+    assert len(last["late_members"]) == 2
+    assert all(metrics["absent_members"] == last["late_members"] for metrics in earlier)
+    is_late_input_used = last["accuracy"] != last["without_late_members"]["accuracy"]
+    assert is_late_input_used == (method != "fedmerge-algorithm-1")
+
+
+def test_late_members_train_from_three_versions_before_the_latest():
+    task = replace(SMALL_TASK, late_member_count=1)
+    base_numbers = simulation.list_participants(task, task.create_data(0), 0, round_index=7)
+    assert sorted(base_numbers.values()) == [4] + [7] * 7
+
+
+def test_fine_grained_data_is_seeded_and_gives_each_member_exclusive_classes():
+    create_data = partial(fine_grained.create_fine_grained_data, 0, 20, 4, 200, 1, exclusive_count=2)
+    data = create_data()
+    assert torch.equal(data.pool_members().inputs, create_data().pool_members().inputs)
+    assert ((data.class_counts == data.class_counts.sum(dim=0)).sum(dim=1) >= 2).all()
+    assert fine_grained.augment_photographs(data.test.inputs).shape == (20, 3, 56, 56)
+
+
+def test_members_stock_10_to_30_percent_of_the_large_catalog_and_together_all_of_it():
+    is_stocked = datasets.create_catalog_data(0).class_counts > 0
+    assert is_stocked.sum(dim=1)[[0, -1]].tolist() == [2000, 6000]
+    assert is_stocked.any(dim=0).sum() == 20_000
+
+
+def test_only_the_keys_of_fedmerge_runs_depend_on_the_product():
+    for name, algorithm in ALGORITHMS.items():
+        descriptions = describe_value((*TASKS.values(), algorithm), set())
+        assert (read_product_code() in descriptions) == (name == "fedmerge")
+
+
+def test_fingerprint_follows_called_code_and_ignores_other_edits(tmp_path, monkeypatch):
+    monkeypatch.setattr("benchmarks.__path__", [str(tmp_path)])
+    monkeypatch.setattr("sys.dont_write_bytecode", True)
+    source = (
+        "RATE = 1\ndef scale(x):\n    return RATE * x\ndef train():\n    return scale(2)\ndef unused(): 7\n"
+    )
+
+    def compute_edited_fingerprint(name, old, new):
+        (tmp_path / f"{name}.py").write_text(source.replace(old, new))
+        importlib.invalidate_caches()
+        linecache.clearcache()
+        return compute_fingerprint(importlib.import_module(f"benchmarks.{name}").train)
+
+    original = compute_edited_fingerprint("original", "", "")
+    assert compute_edited_fingerprint("unrelated", "7", "8") == original
+    assert (
+        compute_edited_fingerprint("documented", "(x):\n", '(x):  # Comment.\n    """Text."""\n') == original
+    )
+    assert compute_edited_fingerprint("constant", "RATE = 1", "RATE = 2") != original
+    assert compute_edited_fingerprint("function", "RATE * x", "RATE + x") != original
+
+
+def test_tuning_extends_the_grid_and_the_report_shows_the_reporting_seeds(tmp_path, monkeypatch):
+    def execute_run(run, device):
+        """AdamW at 0.064, 8 times the initial rate, is best. Reporting seeds score 0.1 less."""
+        distance = abs(torch.tensor(run.learning_rate / 0.064).log2().item()) + 3 * (run.optimizer == "sgd")
+        accuracy = 0.9 - distance / 20 - 0.1 * (run.seed in suites.REPORTING_SEEDS)
+        return [{"accuracy": accuracy}] * run.round_count
+
+    monkeypatch.setattr("benchmarks.quality.cache.execute_run", execute_run)
+    cache = ResultCache(tmp_path)
+    assert Report(cache).format_markdown().strip() == ""
+    executed_runs = []
+    list_runs = partial(suites.list_runs, cache, ["shared"], ["shelf-resnet"], ["fedavg"])
+    while missing_runs := [run for run in list_runs() if not cache.load_rounds(run)]:
+        store_result(missing_runs[0], cache.get_path(missing_runs[0]), "cpu")
+        executed_runs.append(missing_runs[0])
+    best, _ = tuning.tune_method(cache, "shelf-resnet", "fedavg")
+    assert (best.optimizer, best.learning_rate) == ("adamw", 0.064)
+    assert replace(best, learning_rate=0.128) in executed_runs
+    report = Report(cache)
+    assert "| fedavg | 80.0 / 80.0 / 80.0 ± 0.0 |" in report.format_markdown()
     report.save_plot(tmp_path / "accuracy.png")
     assert (tmp_path / "accuracy.png").read_bytes().startswith(b"\x89PNG")
