@@ -170,6 +170,7 @@ def show_spec(
         "layer_count": len(spec.layers),
         "parameter_count": sum(tensor.element_count for tensor in spec.tensors if tensor.has_importance),
         "classifier": spec.classifier,
+        "named_class_count": len(spec.class_names or ()),
         "groups": [
             {**group.model_dump(), "tensor_count": tensor_counts[group.name]} for group in spec.groups
         ],

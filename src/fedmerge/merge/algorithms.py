@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from fedmerge.errors import ConflictError
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.builder import build_guarded_graph
+from fedmerge.merge.catalog import apply_catalog
 from fedmerge.merge.graph import MergePlan, TaskGraph
 
 
@@ -56,4 +57,4 @@ def get_algorithm(version: int) -> Algorithm:
 def build_task_graph(plan: MergePlan, parameters: AveragingParameters | None = None) -> TaskGraph:
     """Return the graph of ``plan``. Benchmarks replace the algorithm's ``parameters``, for ablations."""
     algorithm = get_algorithm(plan.algorithm_version)
-    return algorithm.build_graph(plan, parameters or algorithm.parameters)
+    return apply_catalog(plan, algorithm.build_graph(plan, parameters or algorithm.parameters))

@@ -7,7 +7,7 @@ from functools import cached_property, partial
 from typing import Any
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.dtypes import Array
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest
@@ -58,7 +58,7 @@ class MergeResult:
     ``input_reports`` has an entry for the digest of each update.
     """
 
-    tensors: dict[str, Array]
+    tensors: ModelArrays
     objective: float
     unaligned_objective: float
     aligned: bool
@@ -73,8 +73,9 @@ class MergeResult:
 def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> MergeResult:
     """Assemble the results of ``graph.summary_key`` and ``graph.output_keys``, given by task key."""
     summary = results[graph.summary_key]
+    arrays = {name: results[key][name] for name, key in graph.output_keys.items()}
     return MergeResult(
-        tensors={name: results[key][name] for name, key in graph.output_keys.items()},
+        tensors=ModelArrays.from_metadata(arrays, graph.metadata, "the merged model"),
         objective=float(summary["objective"]),
         unaligned_objective=float(summary["unaligned_objective"]),
         aligned=bool(summary["aligned"]),
@@ -165,7 +166,9 @@ def prepare_merge(
             bases[base_indices[version]] = LoadedModel(spec, f"old_bases[{version}]", old_base.model)
 
     with ThreadPoolExecutor(thread_count, thread_name_prefix="validate") as pool:
-        summaries = list(pool.map(partial(_summarize_update, spec, settings.importance), loaded_updates))
+        summaries = list(
+            pool.map(partial(_summarize_update, spec, settings.importance, is_replay), loaded_updates)
+        )
     check_distinct(loaded_updates, is_replay)
     if not is_replay:
         check_common_base([item for item in loaded_updates if item.update.base_version not in old_bases])
@@ -201,10 +204,12 @@ def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping
             )
 
 
-def _summarize_update(spec: ModelSpec, importance: ImportanceKind, item: LoadedUpdate) -> InputSummary:
+def _summarize_update(
+    spec: ModelSpec, importance: ImportanceKind, is_replay: bool, item: LoadedUpdate
+) -> InputSummary:
     update = item.update
     try:
-        update.validate(spec, importance)
+        (update.validate_stored if is_replay else update.validate)(spec, importance)
     except InvalidInputError as error:
         raise InvalidInputError(error.code, f"{item.name}: {error.message}") from None
     return InputSummary(update.digest, update.sample_count, frozenset(update.arrays))

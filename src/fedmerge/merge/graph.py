@@ -5,7 +5,7 @@ A task returns the same bits wherever and however often it runs.
 """
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from fedmerge.formats.dtypes import Array
@@ -112,9 +112,11 @@ class TaskGraph:
     The result of ``summary_key`` has the 0-dimensional arrays ``objective``, ``unaligned_objective`` and
     ``aligned``. The published tensor ``name`` is entry ``name`` of the result of ``output_keys[name]``.
     ``read_reports`` turns the result of ``summary_key`` into a report for each input digest.
+    ``metadata`` is that of the model's safetensors file.
     """
 
     tasks: Mapping[str, Task]
     summary_key: str
     output_keys: Mapping[str, str]
     read_reports: Callable[[Arrays], dict[str, InputReport]] = lambda summary: {}
+    metadata: Mapping[str, str] = field(default_factory=dict)

@@ -11,10 +11,11 @@ import numpy as np
 from fedmerge.errors import IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest, read_tensor_file
+from fedmerge.formats.tensor_file import compute_model_digest, describe_array
 from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import WEIGHT_PREFIX, fit_classifier
 from fedmerge.formats.values import validate_model
 
 UpdateSource = Update | str | os.PathLike[str]
@@ -83,12 +84,15 @@ class LoadedUpdate(LoadedInput):
 class LoadedModel(LoadedInput):
     def __init__(self, spec: ModelSpec, parameter: str, source: ModelSource) -> None:
         super().__init__(parameter, source)
-        tensors = source if isinstance(source, Mapping) else read_tensor_file(source)[1]
-        self._tensors = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+        tensors = source if isinstance(source, Mapping) else ModelArrays.load(source)
+        arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+        metadata = tensors.metadata if isinstance(tensors, ModelArrays) else {}
+        self._tensors = ModelArrays.from_metadata(arrays, metadata, parameter).apply_catalog(spec)
         self.arrays = {WEIGHT_PREFIX + name: array for name, array in self._tensors.items()}
         try:
             self._digest = compute_model_digest(self._tensors)
-            validate_model(spec, self._tensors)
+            self._tensors.check_catalog(spec)
+            validate_model(fit_classifier(spec, [describe_array(*item) for item in arrays.items()]), arrays)
         except InvalidInputError as error:
             raise InvalidInputError(error.code, f"{parameter}: {error.message}") from None
 

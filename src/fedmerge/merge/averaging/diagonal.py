@@ -11,14 +11,23 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
+from fedmerge.merge.catalog import is_class_tensor, read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import list_parameter_names, read_fisher_scale
-from fedmerge.merge.kernels.averaging import WeightedMatrix, WeightedMoments
+from fedmerge.merge.kernels.averaging import (
+    PermutedMatrix,
+    WeightedMatrix,
+    WeightedMoments,
+    create_permuted_matrix,
+)
 from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.permutation import permute_tensor
 
 BLOCK_ELEMENT_COUNT = 1 << 18
 """Elements averaged at a time. Their accumulators take 8 MiB, whatever the size of the tensor."""
 
+COPIED_BATCH_SIZE = 4
+"""Members read at a time if reading copies the tensor. The batch size does not affect the result."""
 
 UNIT_SCALE = np.ones(1)
 
@@ -31,15 +40,27 @@ def average_tensor(
     merged, objective = np.empty((row_count, column_count), dtype), 0.0
     block_row_count = max(1, BLOCK_ELEMENT_COUNT // max(column_count, 1))
 
+    def create_moments(start: int) -> WeightedMoments:
+        return WeightedMoments(start, min(block_row_count, row_count - start), column_count)
+
     def average_block(start: int) -> float:
-        block = merged[start : start + block_row_count]
-        moments = WeightedMoments(start, len(block), column_count)
-        for batch in inputs.iterate_batches():
-            moments.add_batch([read_member(index) for index in batch])
+        block, moments = merged[start : start + block_row_count], accumulated.pop(start, None)
+        if moments is None:
+            moments = create_moments(start)
+            for batch in inputs.iterate_batches():
+                moments.add_batch([read_member(index) for index in batch])
         block[:] = moments.compute_mean()
         return moments.compute_objective(block)
 
     starts = range(0, row_count if column_count else 0, block_row_count)
+    accumulated: dict[int, WeightedMoments] = {}
+    if is_class_tensor(inputs.plan, name):  # Each read copies the whole tensor, so all blocks share it.
+        accumulated = {start: create_moments(start) for start in starts}
+        for first in inputs.indices[::COPIED_BATCH_SIZE]:
+            indices = inputs.indices[first : first + COPIED_BATCH_SIZE]
+            members = map_in_parallel(read_member, indices, merged.size)
+            add_batch = partial(WeightedMoments.add_batch, members=members)
+            map_in_parallel(add_batch, [*accumulated.values()], BLOCK_ELEMENT_COUNT)
     for term in map_in_parallel(average_block, starts, BLOCK_ELEMENT_COUNT):
         objective += term
     return merged, objective
@@ -55,6 +76,9 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
     def read_member(name: str, index: int) -> WeightedMatrix:
         values, fisher = inputs.read_matrix(index, name), inputs.read_matrix(index, name, FISHER_PREFIX)
         share = inputs.shares[index]
+        if (row_weights := read_row_weights(inputs.context, inputs.plan, index, name)) is not None:
+            weights = _compute_masked_weights(inputs, index, name, scales[index], damping, row_weights)
+            return WeightedMatrix(values, UNIT_SCALE, weights, np.array([share]), 0.0)
         return WeightedMatrix(values, UNIT_SCALE, fisher, np.array([share * scales[index]]), share * damping)
 
     tensors, objective = {}, 0.0
@@ -64,6 +88,18 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
         tensors[name] = merged.reshape(tensor.shape)
         objective += term
     return tensors, objective
+
+
+def _compute_masked_weights(
+    inputs: AlignedInputs, index: int, name: str, scale: float, damping: float, row_weights: Array
+) -> PermutedMatrix:
+    """Return row_weights[c] · (scale · F[c] + damping), aligned, for a tensor with one row per class."""
+    tensor = inputs.get_tensor_spec(name)
+    fisher = permute_tensor(
+        inputs.context.read_tensor(index, FISHER_PREFIX + name), tensor, inputs.permutations[index]
+    )
+    weights = (scale * fisher.reshape(len(fisher), -1).astype(np.float64) + damping) * row_weights[:, None]
+    return create_permuted_matrix(weights.reshape(get_matrix_shape(tensor)), None, None)
 
 
 def compute_weighted_mean(inputs: AlignedInputs, name: str) -> Array:

@@ -16,6 +16,7 @@ from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import discount_outliers
 from fedmerge.merge.averaging.solver import STACK_SIZE, KroneckerObjective
+from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import compute_inverse_mean
 from fedmerge.merge.kernels.floats import dot_rows
@@ -51,6 +52,9 @@ class KroneckerLayer:
             factor.add_damping(self._parameters.output_damping).scale(share)
             for factor, share in zip(normalized_outputs, inputs.shares, strict=True)
         ]
+        for index, factor in enumerate(output_factors):
+            if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
+                output_factors[index] = Factor(factor.basis, factor.diagonal * weights)
         center, elementwise_value = folded.average(
             np.array([factor.diagonal for factor in output_factors]),
             np.array([factor.diagonal for factor in input_factors]),

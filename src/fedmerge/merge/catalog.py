@@ -1,0 +1,185 @@
+"""Merges inputs whose classifiers hold different classes, by presenting each in the order of the catalog.
+
+An update names its rows, and may hold any subset of the catalog in any order. A base model, or an update
+from before the classes had names, holds a prefix of it. Tasks read every such tensor with one row per class
+of the spec. A row that an input lacks has zero importance, and ``read_row_weights`` removes its damping.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.catalog import find_rows
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.model_file import build_model_metadata
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import decode_row_names
+from fedmerge.formats.update_schema import (
+    CLASS_COUNTS_KEY,
+    CLASS_MEANS_KEY,
+    CLASS_NAMES_KEY,
+    FISHER_PREFIX,
+    WEIGHT_PREFIX,
+    get_kronecker_keys,
+)
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
+from fedmerge.merge.kernels.floats import sum_rows
+
+ABSENT_ROW_WEIGHT = 2.0**-60
+"""It vanishes in rounding beside any held row, and keeps the mean of a row that no input holds defined."""
+
+_ROWS_KEY = "catalog/rows"  # Not stored: for each class, the input's row, or -1.
+
+
+def is_class_tensor(plan: MergePlan, name: str | None) -> bool:
+    """Return whether reading tensor ``name`` may reorder, and therefore copy, an input's rows."""
+    return plan.spec.class_names is not None and name in plan.spec.class_tensor_names
+
+
+def read_row_weights(context: TaskContext, plan: MergePlan, index: int, name: str | None) -> Array | None:
+    """Return the float64 factor (C,) of an input's weight in each row of tensor ``name``, or None for 1."""
+    if not is_class_tensor(plan, name):
+        return None
+    is_held = context.read_tensor(index, _ROWS_KEY) >= 0
+    return None if is_held.all() else np.where(is_held, 1.0, ABSENT_ROW_WEIGHT)
+
+
+def _list_class_axes(spec: ModelSpec) -> dict[str, int]:
+    """Return the axis that indexes the classes, for each tensor key that has one."""
+    factors = get_kronecker_keys(str(spec.classifier))
+    keys = [prefix + name for prefix in (WEIGHT_PREFIX, FISHER_PREFIX) for name in spec.class_tensor_names]
+    keys += [factors.output_diagonal, CLASS_COUNTS_KEY, CLASS_MEANS_KEY]
+    return dict.fromkeys(keys, 0) | {factors.output_basis: 1}
+
+
+def _compute_mean_row(array: Array) -> Array:
+    matrix = array.reshape(len(array), -1).astype(np.float64)
+    mean: Array = (sum_rows(matrix) / len(matrix)).reshape(array.shape[1:]).astype(array.dtype)
+    return mean
+
+
+class _Catalog:
+    """The rows of a plan's inputs. They are a function of the inputs, so all tasks share one cache."""
+
+    def __init__(self, plan: MergePlan) -> None:
+        self.plan, self.class_names = plan, plan.spec.class_names or ()
+        self.axes = _list_class_axes(plan.spec)
+        self._rows: dict[int, Array] = {}
+
+    def get_row_source(self, index: int) -> TensorReference:
+        """Return the tensor that tells which classes an input holds."""
+        is_named = index >= 0 and CLASS_NAMES_KEY in self.plan.inputs[index].keys
+        weight_key = WEIGHT_PREFIX + self.plan.spec.class_tensor_names[0]
+        return TensorReference(index, CLASS_NAMES_KEY if is_named else weight_key)
+
+    def get_fill_index(self, index: int) -> int | None:
+        """Return the base model whose rows stand in for those that input ``index`` lacks."""
+        base_index = self.plan.get_base_index(index)
+        return BASE_INDEX if base_index is None and self.plan.has_base else base_index
+
+    def read_rows(self, context: TaskContext, index: int) -> Array:
+        if index not in self._rows:
+            source = self.get_row_source(index)
+            array = context.read_tensor(*source)
+            names = (
+                decode_row_names(array) if source.key == CLASS_NAMES_KEY else self.class_names[: len(array)]
+            )
+            self._rows[index] = np.array(find_rows(self.class_names, names))
+        return self._rows[index]
+
+
+@dataclass(frozen=True)
+class _CatalogReader:
+    """A task's context in catalog order.
+
+    An absent weight row is that of the input's base, so that the input's norm and its distance from the base
+    are those of a member that left the row unchanged. For alignment it is 0, which favours no permutation.
+    """
+
+    catalog: _Catalog
+    context: TaskContext
+    is_alignment: bool = False
+
+    def get_result(self, task_key: str) -> Arrays:
+        return self.context.get_result(task_key)
+
+    def read_tensor(self, input_index: int, key: str) -> Array:
+        if key == _ROWS_KEY:
+            return self.catalog.read_rows(self.context, input_index)
+        array, axis = self.context.read_tensor(input_index, key), self.catalog.axes.get(key)
+        if axis is None:
+            return array
+        rows = self.catalog.read_rows(self.context, input_index)
+        if np.array_equal(rows, np.arange(array.shape[axis])):
+            return array
+        is_absent = rows < 0
+        # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
+        ordered = array.take(np.where(is_absent, np.arange(rows.size) % array.shape[axis], rows), axis)
+        if not is_absent.any():
+            return ordered
+        if input_index < 0:
+            ordered[is_absent] = _compute_mean_row(array)
+        elif self.is_alignment or not key.startswith(WEIGHT_PREFIX):
+            np.moveaxis(ordered, axis, 0)[is_absent] = 0
+        elif (base_index := self.catalog.get_fill_index(input_index)) is not None:
+            ordered[is_absent] = self.read_tensor(base_index, key)[is_absent]
+        return ordered
+
+
+def _run_task(catalog: _Catalog, task: Task, context: TaskContext) -> Arrays:
+    return task.function(_CatalogReader(catalog, context, is_alignment=task.key.startswith("align/")))
+
+
+def _wrap_task(catalog: _Catalog, task: Task) -> Task:
+    class_reads = [read for read in task.reads if read.key in catalog.axes]
+    if not class_reads:
+        return task
+    reads = [*task.reads]
+    for index, key in class_reads:
+        reads.append(catalog.get_row_source(index))
+        base_index = catalog.get_fill_index(index) if index >= 0 and key.startswith(WEIGHT_PREFIX) else None
+        if base_index is not None:
+            reads += [TensorReference(base_index, key), catalog.get_row_source(base_index)]
+    return replace(task, function=partial(_run_task, catalog, task), reads=tuple(dict.fromkeys(reads)))
+
+
+def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: TaskContext) -> Arrays:
+    """A class that no input holds keeps the base's row, or else starts as the mean of the merged rows."""
+    plan = catalog.plan
+    is_held = np.any([catalog.read_rows(context, index) >= 0 for index in range(len(plan.inputs))], axis=0)
+    tensors = {name: context.get_result(key)[name] for name, key in task_keys.items()}
+    if is_held.all():
+        return tensors
+    for name, merged in tensors.items():
+        tensors[name] = filled = merged.copy()
+        filled[~is_held] = _compute_mean_row(merged[is_held])
+        if plan.has_base:
+            base = context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)
+            kept_rows = np.flatnonzero(~is_held[: len(base)])
+            filled[kept_rows] = base[kept_rows]
+    return tensors
+
+
+def apply_catalog(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
+    """Return ``graph`` for inputs in their own class orders. A spec without class names changes nothing."""
+    spec = plan.spec
+    if spec.class_names is None:
+        return graph
+    catalog = _Catalog(plan)
+    task_keys = {name: graph.output_keys[name] for name in spec.class_tensor_names}
+    reads = [catalog.get_row_source(index) for index in range(len(plan.inputs))]
+    reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in task_keys if plan.has_base]
+    fill = Task(
+        "catalog/fill",
+        partial(_fill_absent_rows, catalog, task_keys),
+        tuple(reads),
+        tuple(dict.fromkeys(task_keys.values())),
+    )
+    return replace(
+        graph,
+        tasks={key: _wrap_task(catalog, task) for key, task in graph.tasks.items()} | {fill.key: fill},
+        output_keys={**graph.output_keys, **dict.fromkeys(task_keys, fill.key)},
+        metadata=build_model_metadata(spec.class_names, spec.class_tensor_names),
+    )
