@@ -2,14 +2,18 @@
 
 Each member has its own TLS connection. It uploads, long-polls its upload, and downloads the version.
 One event loop drives all members, so that the nodes and not the members use the machine.
+With --polls-per-second, another process requests the status as the first member, and ignores Retry-After.
 """
 
 import argparse
 import asyncio
 import hashlib
+import multiprocessing
 import ssl
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import aiohttp
@@ -26,6 +30,9 @@ from fedmerge.protocol.routes import ROUTES
 from fedmerge.system import raise_open_file_limit
 
 SPEC = create_mlp_spec([32, 32, 10])
+MAX_POLL_SECONDS = 300
+POLL_CONNECTION_COUNT = 32
+POLL_WARMUP_SECONDS = 3
 
 
 def create_update(seed, base_version):
@@ -44,7 +51,7 @@ async def run_member(credentials, url, context, update, start_delay):
         path = route.format_path(federation=credentials.federation, **parameters)
         while True:
             async with session.request(route.method, path, data=body, params=query) as response:
-                if response.status != 503:
+                if response.status not in (429, 503):
                     assert response.ok, await response.text()
                     return await (
                         response.json() if response.content_type == "application/json" else response.read()
@@ -94,6 +101,34 @@ async def run_round(members, base_version, window_seconds):
     )
 
 
+async def poll_status(credentials, polls_per_second, stop_path):
+    """Poll one node until ``stop_path`` exists. Return the count of each status, and the 200s' latencies."""
+    url = credentials.endpoints[1] + ROUTES["get_status"].format_path(federation=credentials.federation)
+    context = ssl.create_default_context(cadata=credentials.ca_certificate)
+    counts, latencies, start_time = Counter(), [], time.monotonic()
+    indices = iter(range(MAX_POLL_SECONDS * polls_per_second))
+
+    async def send_requests():
+        for index in indices:
+            await asyncio.sleep(start_time + index / polls_per_second - time.monotonic())
+            if stop_path.exists():
+                return
+            send_time = time.monotonic()
+            async with session.get(url, ssl=context) as response:
+                await response.read()
+            counts[response.status] += 1
+            if response.ok:
+                latencies.append(time.monotonic() - send_time)
+
+    async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {credentials.token}"}) as session:
+        await asyncio.gather(*(send_requests() for _ in range(POLL_CONNECTION_COUNT)))
+    return counts, latencies
+
+
+def run_poller(*arguments):
+    return uvloop.run(poll_status(*arguments))
+
+
 def get_cpu_seconds(cluster):
     return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in cluster.nodes.values())
 
@@ -104,11 +139,13 @@ def main():
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--metadata", choices=["sqlite", "etcd"], default="etcd")
     parser.add_argument("--window-seconds", type=float, default=0, help="the time in which uploads start")
+    parser.add_argument("--polls-per-second", type=int, default=0)
     arguments = parser.parse_args()
     raise_open_file_limit()
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(Path(directory, "cluster"), 3, arguments.metadata, 2) as cluster,
+        ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor,
     ):
         operator = OperatorClient(cluster.operator_config_path)
         names = [f"member-{index:04}" for index in range(arguments.members)]
@@ -124,6 +161,9 @@ def main():
             realignment_count=0,
         )
         members = [Credentials.load(path) for path in paths.values()]
+        stop_path = Path(directory, "stop")
+        poller = executor.submit(run_poller, members[0], arguments.polls_per_second, stop_path)
+        time.sleep(POLL_WARMUP_SECONDS)
         for base_version in range(arguments.rounds):
             cpu_seconds = get_cpu_seconds(cluster)
             starts, acknowledgements, publications = np.transpose(
@@ -131,12 +171,17 @@ def main():
             )
             median, tail = np.quantile(acknowledgements - starts, [0.5, 0.99])
             print(
-                f"round {base_version + 1}: acknowledgement {median:.2f} s median, {tail:.2f} s at 99%; "
+                f"round {base_version + 1}: {publications.max() - starts.min():.2f} s; "
+                f"acknowledgement {median:.2f} s median, {tail:.2f} s at 99%; "
                 f"first sight of the version {publications.min() - acknowledgements.max():.2f} s after the "
                 f"last acknowledgement, all within {np.ptp(publications):.2f} s more; "
                 f"node CPU {get_cpu_seconds(cluster) - cpu_seconds:.1f} s",
                 flush=True,
             )
+        stop_path.touch()
+        counts, latencies = poller.result()
+        if latencies:
+            print(f"polls by status: {dict(counts)}; median latency {1000 * np.median(latencies):.1f} ms")
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Generic, TypeVar
 
 from fedmerge.metadata.store import Entry, Guard, Listing, MetadataStore, Write
@@ -50,8 +51,8 @@ class BatchingStore(MetadataStore):
 
     def __init__(self, store: MetadataStore) -> None:
         self._store = store
-        self._batcher = ReadBatcher(self._read_entries)
-        self._confirming_batcher = ReadBatcher(self._confirm_entries)
+        self._batcher = ReadBatcher(partial(_read_entries, store.get_many))
+        self._confirming_batcher = ReadBatcher(partial(_read_entries, store.get_many_confirmed))
 
     async def get(self, key: str) -> Entry | None:
         return (await self._batcher.submit_request(key))[key]
@@ -61,6 +62,9 @@ class BatchingStore(MetadataStore):
 
     async def get_many(self, keys: Sequence[str]) -> list[Entry | None]:
         return await self._store.get_many(keys)
+
+    async def get_many_confirmed(self, keys: Sequence[str]) -> list[Entry | None]:
+        return await self._store.get_many_confirmed(keys)
 
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:
         return await self._store.list_prefix(prefix, after_revision=after_revision)
@@ -74,14 +78,12 @@ class BatchingStore(MetadataStore):
     async def close(self) -> None:
         await self._store.close()
 
-    async def _confirm_entries(self, keys: Sequence[str]) -> dict[str, Entry | None]:
-        unique_keys = list(set(keys))
-        entries = await asyncio.gather(*map(self._store.get_confirmed, unique_keys))
-        return dict(zip(unique_keys, entries, strict=True))
 
-    async def _read_entries(self, keys: Sequence[str]) -> dict[str, Entry | None]:
-        unique_keys = list(set(keys))
-        entries: list[Entry | None] = []
-        for start in range(0, len(unique_keys), _MAX_BATCH_KEY_COUNT):
-            entries += await self._store.get_many(unique_keys[start : start + _MAX_BATCH_KEY_COUNT])
-        return dict(zip(unique_keys, entries, strict=True))
+async def _read_entries(
+    get_many: Callable[[Sequence[str]], Awaitable[list[Entry | None]]], keys: Sequence[str]
+) -> dict[str, Entry | None]:
+    unique_keys = list(set(keys))
+    entries: list[Entry | None] = []
+    for start in range(0, len(unique_keys), _MAX_BATCH_KEY_COUNT):
+        entries += await get_many(unique_keys[start : start + _MAX_BATCH_KEY_COUNT])
+    return dict(zip(unique_keys, entries, strict=True))

@@ -36,23 +36,42 @@ class EtcdStore(MetadataStore):
     def __init__(self, gateway: EtcdGateway) -> None:
         self._gateway = gateway
         self._idle_slots: list[tuple[str, int]] = []
+        self._known_revision = 0  # The highest revision in any response.
 
     async def get_many(self, keys: Sequence[str]) -> list[Entry | None]:
-        reads = [{"request_range": {"key": _encode_base64(key)}} for key in keys]
-        if not reads:
-            return []
-        response = await self._gateway.call("/v3/kv/txn", {"success": reads})
-        return [next(iter(_decode_entries(item["response_range"])), None) for item in response["responses"]]
+        return await self._read_keys(keys, is_confirmed=False)
 
-    async def get_confirmed(self, key: str) -> Entry | None:
-        # After a process pause, etcd's ReadIndex can return stale data (etcd issue 20418). A transaction with
-        # a write goes through the log instead, and deleting an absent key creates no revision.
-        operations = [
-            {"request_range": {"key": _encode_base64(key)}},
-            _encode_write(Delete(f"{INTERNAL_PREFIX}absent")),
-        ]
+    async def get_many_confirmed(self, keys: Sequence[str]) -> list[Entry | None]:
+        return await self._read_keys(keys, is_confirmed=True)
+
+    async def _read_keys(self, keys: Sequence[str], is_confirmed: bool) -> list[Entry | None]:
+        if not keys:
+            return []
+        ranges, _ = await self._read_ranges([{"key": _encode_base64(key)} for key in keys], is_confirmed)
+        return [next(iter(_decode_entries(response)), None) for response in ranges]
+
+    async def _read_ranges(
+        self, requests: Sequence[dict[str, Any]], is_confirmed: bool
+    ) -> tuple[list[dict[str, Any]], int]:
+        """Return the responses and their revision, which is at least any that was known before the call.
+
+        After a process pause, etcd's ReadIndex can return stale data (etcd issue 20418). A transaction with
+        a write goes through the log instead, and deleting an absent key creates no revision.
+        """
+        min_revision = self._known_revision
+        operations = [{"request_range": request} for request in requests]
+        if is_confirmed:
+            operations.append(_encode_write(Delete(f"{INTERNAL_PREFIX}absent")))
         response = await self._gateway.call("/v3/kv/txn", {"success": operations})
-        return next(iter(_decode_entries(response["responses"][0]["response_range"])), None)
+        revision = self._record_revision(response)
+        if revision < min_revision and not is_confirmed:
+            return await self._read_ranges(requests, is_confirmed=True)
+        return [item["response_range"] for item in response["responses"][: len(requests)]], revision
+
+    def _record_revision(self, response: dict[str, Any]) -> int:
+        revision = int(response["header"]["revision"])
+        self._known_revision = max(self._known_revision, revision)
+        return revision
 
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:
         while True:
@@ -73,8 +92,8 @@ class EtcdStore(MetadataStore):
                 "revision": revision,
                 "min_mod_revision": after_revision + 1 if after_revision else 0,
             }
-            page = await self._gateway.call("/v3/kv/range", request)
-            revision = revision or int(page["header"]["revision"])
+            (page,), current_revision = await self._read_ranges([request], is_confirmed=False)
+            revision = revision or current_revision
             entries += _decode_entries(page)
             if not page.get("more"):
                 return Listing(tuple(entries), revision)
@@ -94,9 +113,10 @@ class EtcdStore(MetadataStore):
                 raise
             # Only a slot with a known outcome is used again: a pending attempt could still write any other.
             self._idle_slots.append((slot, version + 1))
+        revision = self._record_revision(response)
         if response.get("succeeded"):
             was_applied = response["responses"][0]["response_txn"].get("succeeded")
-            return int(response["header"]["revision"]) if was_applied else None
+            return revision if was_applied else None
         (outcome,) = _decode_entries(response["responses"][0]["response_range"])
         return outcome.revision if outcome.value == _APPLIED else None
 

@@ -1,4 +1,8 @@
-"""The interface of the metadata store. Every operation is linearizable.
+"""The interface of the metadata store.
+
+Commits and confirmed reads are linearizable. Other reads rely on etcd for that, and some of its releases fail
+after a process pause. But no read is older than an earlier result of the same store object, so one confirmed
+read makes the following reads current too.
 
 The store has one revision counter, which increases with every write. A lost race is a
 return value (``commit`` returns ``None``); an unreachable store is an ``UnavailableError``.
@@ -96,8 +100,11 @@ class MetadataStore(ABC):
         """Read up to ``MAX_TRANSACTION_OPERATIONS`` keys at one revision, in the order of ``keys``."""
 
     async def get_confirmed(self, key: str) -> Entry | None:
-        """Like ``get``, but ordered by the mechanism that orders commits. It can cost as much as one."""
-        return await self.get(key)
+        return (await self.get_many_confirmed([key]))[0]
+
+    async def get_many_confirmed(self, keys: Sequence[str]) -> list[Entry | None]:
+        """Like ``get_many``, but ordered by the mechanism that orders commits. It can cost as much as one."""
+        return await self.get_many(keys)
 
     @abstractmethod
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:

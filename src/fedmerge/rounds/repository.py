@@ -125,11 +125,10 @@ class Repository(Reader):
         self._commit_permits = asyncio.Semaphore(_MAX_CONCURRENT_COMMIT_COUNT)
         self._get_view = lru_cache(_CACHED_PREFIX_COUNT)(partial(_PrefixView, store))
 
-    async def read_confirmed_federation(self, name: str) -> Federation:
-        """For an answer that no later transaction checks. ``name`` must exist."""
+    async def find_confirmed_federation(self, name: str) -> Federation | None:
+        """Neither the result nor any later read misses a commit that completed before the call."""
         entry = await self.store.get_confirmed(FEDERATION_PREFIX + name)
-        assert entry is not None, "a federation is never deleted"
-        return _decode_federation(entry.value)
+        return None if entry is None else _decode_federation(entry.value)
 
     async def read_entry(self, path: str) -> Entry | None:
         return await self.store.get(path)

@@ -36,7 +36,7 @@ class Call:
         self._start_time = time.monotonic()
 
     async def authenticate_caller(self) -> None:
-        """Check the token against a linearizable read, so that a revocation applies on every node at once."""
+        """Check the token against a confirmed read, so that a revocation applies on every node at once."""
         if self._route.access == "public":
             return
         scheme, _, token = self.request.headers.get("Authorization", "").partition(" ")
@@ -50,7 +50,9 @@ class Call:
                 raise AuthenticationError("invalid_token", message)
             return
         is_operator = hmac.compare_digest(token_hash, self.node.config.operator_token_hash)
-        federation = await self.node.repository.find_federation(name) if name else None
+        # The operator's routes without a federation read too, because that makes their later reads current.
+        repository = self.node.repository
+        federation = await repository.find_confirmed_federation(name or "") if name or is_operator else None
         if not is_operator:
             owners = await self.node.get_token_owners(name, federation.token_generation) if federation else {}
             if token_hash not in owners:

@@ -42,7 +42,6 @@ async def get_latest_version(call: Call) -> LatestVersion:
         return federation.latest_version is not None and federation.latest_version.number > query.newer_than
 
     await call.wait_until(has_newer_version, query.wait)
-    call.federation = await call.node.repository.read_confirmed_federation(call.federation.name)
     latest = call.federation.latest_version
     return LatestVersion(version=await _describe_version(call, latest.number) if latest else None)
 
