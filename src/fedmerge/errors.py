@@ -70,3 +70,9 @@ class UnavailableError(FedmergeError):
     def __init__(self, code: str, message: str, retry_after_seconds: float = 1.0) -> None:
         super().__init__(code, message)
         self.retry_after_seconds = retry_after_seconds
+
+
+class RateLimitedError(UnavailableError):
+    """The caller is above its request rate. The request was not executed."""
+
+    http_status = 429

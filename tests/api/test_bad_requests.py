@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 import psutil
 import pytest
 
-from fedmerge.node.api.application import MAX_MEMBER_REQUEST_COUNT
+from fedmerge.node.api.throttling import MAX_MEMBER_REQUEST_COUNT
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.protocol.tokens import hash_token
 from tests.api.federation import SPEC, create_update, get_error

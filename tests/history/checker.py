@@ -225,7 +225,7 @@ def _check_privacy(history):
     for event in history.events:
         if "probe" in event.arguments:
             refusals = (401,) if event.arguments["probe"] == "revoked_token" else (401, 403, 404)
-            if event.status not in (0, 503, *refusals):
+            if event.status not in (0, 429, 503, *refusals):
                 yield f"The {event.arguments['probe']} probe {event.operation} got the status {event.status}"
         if event.actor == "operator":
             continue

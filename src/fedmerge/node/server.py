@@ -2,10 +2,8 @@
 
 import gc
 import shutil
-import ssl
 import sys
-from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack
 from functools import partial
 
 from aiohttp import web
@@ -17,11 +15,9 @@ from fedmerge.node.config import NodeConfig
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Election
 from fedmerge.node.coordinator.service import coordinate_cluster
+from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.logs import log_event
 
-_LISTEN_BACKLOG = 4096
-_READ_BUFFER_BYTES = 2**18  # A connection whose request waits for memory buffers up to twice this much.
-_CLOSE_TIMEOUT_SECONDS = 0.25
 # The default of 700 allocations makes a burst of requests run full collections (journal/control-plane.md).
 _GARBAGE_COLLECTION_THRESHOLD = 20_000
 # After each system call, the event loop waits this long for a merge thread to release the GIL.
@@ -49,7 +45,7 @@ async def run_node(config: NodeConfig) -> None:
             service.add_routes(internal_app)
         peer_context = config.tls.create_peer_server_context()
         await stack.enter_async_context(
-            _serve_application(internal_app, config, config.peer_port, peer_context)
+            serve_application(internal_app, config.bind_address, config.peer_port, peer_context)
         )
         for service in services:
             stack.push_async_callback(service.close)
@@ -58,28 +54,7 @@ async def run_node(config: NodeConfig) -> None:
         api = Api(node)
         api_context = config.tls.create_api_context()
         await stack.enter_async_context(
-            _serve_application(api.application, config, config.api_port, api_context)
+            serve_application(api.application, config.bind_address, config.api_port, api_context)
         )
         stack.push_async_callback(api.finish_requests)
         await Election(node, partial(coordinate_cluster, node)).run_election()
-
-
-@asynccontextmanager
-async def _serve_application(
-    application: web.Application, config: NodeConfig, port: int, ssl_context: ssl.SSLContext
-) -> AsyncIterator[None]:
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        auto_decompress=False,  # Size limits apply to the bytes that are sent.
-        read_bufsize=_READ_BUFFER_BYTES,
-        shutdown_timeout=_CLOSE_TIMEOUT_SECONDS,
-    )
-    await runner.setup()
-    try:
-        await web.TCPSite(
-            runner, config.bind_address, port, ssl_context=ssl_context, backlog=_LISTEN_BACKLOG
-        ).start()
-        yield
-    finally:
-        await runner.cleanup()

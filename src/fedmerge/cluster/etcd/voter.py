@@ -34,6 +34,7 @@ from fedmerge.formats.files import sync_directory, write_file_durably
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.listener import serve_application
 
 logger = logging.getLogger(__name__)
 
@@ -72,17 +73,13 @@ class Voter:
     async def run(self) -> NoReturn:
         application = web.Application()
         application.router.add_get(_REPORT_PATH, self._handle_report)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        try:
-            port = URL(derive_admission_url(self._url)).port
-            context = self._config.tls.create_peer_server_context()
-            await web.TCPSite(runner, self._config.bind_address, port, ssl_context=context).start()
+        port = URL(derive_admission_url(self._url)).port
+        assert port is not None
+        context = self._config.tls.create_peer_server_context()
+        async with serve_application(application, self._config.bind_address, port, context):
             while True:
                 await self._run_member(await self._wait_for_admission())
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
-        finally:
-            await runner.cleanup()
 
     async def _handle_report(self, request: web.Request) -> web.Response:
         if not self._is_reporting:

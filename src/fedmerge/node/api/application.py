@@ -3,9 +3,8 @@
 import asyncio
 import logging
 import math
-from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from aiohttp import web
@@ -15,14 +14,13 @@ from fedmerge.errors import AuthenticationError, FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.node.api import cluster, federations, monitoring, nodes, uploads, versions
 from fedmerge.node.api.call import Call
+from fedmerge.node.api.throttling import MemberThrottle
 from fedmerge.node.context import NodeContext
 from fedmerge.node.dashboard import add_dashboard_routes
 from fedmerge.protocol.messages import MISSED_ROUND_HEADER, ErrorDetail, ErrorResponse
 from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 
 logger = logging.getLogger(__name__)
-
-MAX_MEMBER_REQUEST_COUNT = 64
 
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _HANDLER_MODULES = (cluster, federations, monitoring, nodes, uploads, versions)
@@ -35,7 +33,7 @@ class Api:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._request_count = 0
-        self._member_request_counts: Counter[tuple[str, str] | None] = Counter()
+        self._throttle = MemberThrottle()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
         self.application = web.Application(middlewares=[node.counters.count_request, self._encode_errors])
@@ -65,25 +63,13 @@ class Api:
         if route.name != "get_health":
             self._node.watcher.check_running()
         call = request[_CALL_KEY] = Call(self._node, route, request)
-        await call.authenticate_caller()
-        with self._count_member_request(call):
+        is_exempt = route.access in ("public", "metrics") or call.is_operator
+        with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
+            await call.authenticate_caller()
             result = await handler(call)
         if isinstance(result, Schema):
             return web.json_response(text=result.model_dump_json())
         return web.Response(status=204) if result is None else result
-
-    @contextmanager
-    def _count_member_request(self, call: Call) -> Iterator[None]:
-        """Each request holds a read buffer, so one member's requests must not grow without a bound."""
-        key = None if call.member is None else (call.federation.name, call.member)
-        if key is not None and self._member_request_counts[key] >= MAX_MEMBER_REQUEST_COUNT:
-            message = f"The member already has {MAX_MEMBER_REQUEST_COUNT} requests in progress on this node."
-            raise UnavailableError("too_many_requests", message)
-        self._member_request_counts[key] += 1
-        try:
-            yield
-        finally:
-            self._member_request_counts[key] -= 1
 
     @web.middleware
     async def _encode_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -32,6 +32,9 @@ class Call:
         self.node = node
         self.request = request
         self.member: str | None = None
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        self.token_hash = hash_token(token.strip()) if scheme.lower() == "bearer" else ""
+        self.is_operator = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
         self._route = route
         self._start_time = time.monotonic()
 
@@ -39,17 +42,16 @@ class Call:
         """Check the token against a confirmed read, so that a revocation applies on every node at once."""
         if self._route.access == "public":
             return
-        scheme, _, token = self.request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
+        if not self.token_hash:
             raise AuthenticationError("invalid_token", "The request has no 'Authorization: Bearer' header.")
-        token_hash, name = hash_token(token.strip()), self.request.match_info.get("federation")
+        token_hash, is_operator = self.token_hash, self.is_operator
+        name = self.request.match_info.get("federation")
         if self._route.access == "metrics":
             metrics_token = derive_metrics_token(self.node.config.operator_token_hash)
             if not hmac.compare_digest(token_hash, hash_token(metrics_token)):
                 message = "The token is not the metrics token that `fedmerge prometheus-config` writes."
                 raise AuthenticationError("invalid_token", message)
             return
-        is_operator = hmac.compare_digest(token_hash, self.node.config.operator_token_hash)
         # The operator's routes without a federation read too, because that makes their later reads current.
         repository = self.node.repository
         federation = await repository.find_confirmed_federation(name or "") if name or is_operator else None

@@ -1,0 +1,68 @@
+"""Limits on one member's requests to one node. See journal/request-limits.md."""
+
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import lru_cache
+
+from fedmerge.errors import RateLimitedError, UnavailableError
+from fedmerge.protocol.routes import Route
+
+MAX_MEMBER_REQUEST_COUNT = 64
+
+_MAX_BUCKET_COUNT = 2**16
+
+
+@dataclass(frozen=True)
+class RateLimit:
+    subject: str
+    requests_per_second: int
+    burst_count: int
+
+
+DOCUMENT_LIMIT = RateLimit("requests", 20, 200)
+# A file takes one request per chunk or range, so this limit is above what a member's link carries.
+TRANSFER_LIMIT = RateLimit("chunk and file requests", 200, 2000)
+
+
+class _TokenBucket:
+    def __init__(self, limit: RateLimit) -> None:
+        self._limit = limit
+        self._balance = float(limit.burst_count)
+        self._update_time = time.monotonic()
+
+    def charge_request(self) -> None:
+        limit, now = self._limit, time.monotonic()
+        refill = (now - self._update_time) * limit.requests_per_second
+        self._balance, self._update_time = min(self._balance + refill, limit.burst_count), now
+        if self._balance < 1:
+            raise RateLimitedError(
+                "rate_limited",
+                f"The token exceeds {limit.requests_per_second} {limit.subject} per second on this node. "
+                "To wait for a change, use the wait parameter instead of polling.",
+            )
+        self._balance -= 1
+
+
+class MemberThrottle:
+    def __init__(self) -> None:
+        self._get_bucket = lru_cache(_MAX_BUCKET_COUNT)(lambda token_hash, limit: _TokenBucket(limit))
+        self._request_counts: Counter[str] = Counter()
+
+    @contextmanager
+    def admit_request(self, token_hash: str, route: Route) -> Iterator[None]:
+        """The limits apply to a token, valid or not, so that a refusal needs no metadata read."""
+        is_transfer = bytes in (route.request, route.response)
+        self._get_bucket(token_hash, TRANSFER_LIMIT if is_transfer else DOCUMENT_LIMIT).charge_request()
+        if self._request_counts[token_hash] >= MAX_MEMBER_REQUEST_COUNT:  # Each holds a read buffer.
+            message = f"The member already has {MAX_MEMBER_REQUEST_COUNT} requests in progress on this node."
+            raise UnavailableError("too_many_requests", message)
+        self._request_counts[token_hash] += 1
+        try:
+            yield
+        finally:
+            self._request_counts[token_hash] -= 1
+            if not self._request_counts[token_hash]:
+                del self._request_counts[token_hash]

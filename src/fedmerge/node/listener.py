@@ -1,0 +1,136 @@
+"""A TLS listener for an aiohttp application, with timeouts and limits on its connections.
+
+It accepts the sockets itself, because the event loop's server shows a connection only after its handshake.
+Nothing limits the duration of a request: a body is limited by silence, in the code that reads it.
+"""
+
+import asyncio
+import logging
+import resource
+import socket
+import ssl
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import NoReturn
+
+from aiohttp import web
+
+from fedmerge.concurrency import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTION_COUNT = 16_384
+# For the TLS handshake, and from then or from a response until the next request's headers are complete.
+IDLE_TIMEOUT_SECONDS = 30.0
+
+_LIMIT_FRACTION = 0.75  # Connections per file descriptor, and the connections of one address per connection.
+_SEND_TIMEOUT_MILLISECONDS = 60_000  # For sent bytes that the client does not read or acknowledge.
+_LISTEN_BACKLOG = 4096
+_ACCEPT_BATCH_COUNT = 64
+_ACCEPT_RETRY_SECONDS = 0.1
+_SWEEP_INTERVAL_SECONDS = 0.5
+_READ_BUFFER_BYTES = 2**18  # A connection whose request waits for memory buffers up to twice this much.
+_CLOSE_TIMEOUT_SECONDS = 0.25
+
+
+@asynccontextmanager
+async def serve_application(
+    application: web.Application, address: str, port: int, ssl_context: ssl.SSLContext
+) -> AsyncIterator[None]:
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        auto_decompress=False,  # Size limits apply to the bytes that are sent.
+        keepalive_timeout=IDLE_TIMEOUT_SECONDS,
+        read_bufsize=_READ_BUFFER_BYTES,
+        shutdown_timeout=_CLOSE_TIMEOUT_SECONDS,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    try:
+        with _create_socket(address, port) as server_socket:
+            listener = _Listener(server_socket, runner.server, ssl_context)
+            try:
+                yield
+            finally:
+                await listener.close()
+    finally:
+        await runner.cleanup()
+
+
+def _create_socket(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    server_socket = socket.create_server((address, port), family=family, backlog=_LISTEN_BACKLOG)
+    server_socket.setblocking(False)
+    # Accepted sockets inherit this option.
+    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SEND_TIMEOUT_MILLISECONDS)
+    return server_socket
+
+
+class _Listener:
+    """Closes a connection above a limit at once, before it costs a handshake."""
+
+    def __init__(self, server_socket: socket.socket, server: web.Server, ssl_context: ssl.SSLContext) -> None:
+        self._socket = server_socket
+        self._server = server
+        self._ssl_context = ssl_context
+        self._loop = asyncio.get_running_loop()
+        file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_count = min(MAX_CONNECTION_COUNT, int(_LIMIT_FRACTION * file_limit))
+        self._max_address_count = int(_LIMIT_FRACTION * self._max_count)
+        self._addresses: dict[socket.socket, str] = {}
+        self._address_counts: Counter[str] = Counter()
+        self._is_refusing = False
+        self._tasks: set[asyncio.Task[None]] = {
+            asyncio.create_task(self._accept_connections()),
+            asyncio.create_task(self._sweep_connections()),
+        }
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+
+    async def _accept_connections(self) -> NoReturn:
+        while True:
+            try:
+                self._admit_connection(*await self._loop.sock_accept(self._socket))
+                # With one accept per iteration of a busy event loop, a burst of members would wait.
+                for _ in range(_ACCEPT_BATCH_COUNT):
+                    self._admit_connection(*self._socket.accept())
+            except (BlockingIOError, ConnectionAbortedError):
+                pass
+            except OSError as error:
+                logger.warning("Accepting a connection failed: %s", error)
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    def _admit_connection(self, connection: socket.socket, peer: tuple[str, int]) -> None:
+        address = peer[0]
+        address_count = self._address_counts[address]
+        if len(self._addresses) >= self._max_count or address_count >= self._max_address_count:
+            if not self._is_refusing:
+                message = "Refusing connections: %s has %d of the %d that are open"
+                logger.warning(message, address, address_count, len(self._addresses))
+            self._is_refusing = True
+            connection.close()
+            return
+        self._addresses[connection] = address
+        self._address_counts[address] += 1
+        task = asyncio.create_task(self._start_tls(connection))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _start_tls(self, connection: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(
+                self._server, connection, ssl=self._ssl_context, ssl_handshake_timeout=IDLE_TIMEOUT_SECONDS
+            )
+        except OSError as error:
+            logger.debug("A TLS handshake failed: %s", error)
+
+    async def _sweep_connections(self) -> NoReturn:
+        """A transport closes its socket when the connection ends, and offers no callback for that."""
+        while True:
+            await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
+            self._addresses = {key: value for key, value in self._addresses.items() if key.fileno() >= 0}
+            self._address_counts = Counter(self._addresses.values())
+            self._is_refusing = False
