@@ -25,7 +25,7 @@ sed -n '/BEGIN CERTIFICATE/,/END CERTIFICATE/p' <<<"$config" >"$work_directory/c
 echo "Authorization: Bearer $(read_setting token)" >"$work_directory/headers"
 
 # send_request PATH [CURL_OPTION...] writes the response body to $response_path. Every route is idempotent,
-# so the request moves to the next node unless it succeeds or is refused with a 4xx status.
+# so the request moves to the next node unless it succeeds or is refused with a 4xx status other than 429.
 send_request() {
     local path=$1 status
     shift
@@ -37,6 +37,7 @@ send_request() {
                 "$@" "$endpoint/v1/federations/$federation/$path") || continue
             case $status in
                 2??) return 0 ;;
+                429) ;;
                 4??) cat "$response_path" >&2 && echo >&2 && return 1 ;;
             esac
         done
