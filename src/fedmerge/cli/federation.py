@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmerge.cli.connect import create_client, create_operator_client
+from fedmerge.cli.member_list import read_member_list
 from fedmerge.cli.options import (
     ConfigOption,
     FederationOption,
@@ -51,7 +52,7 @@ def _read_members(members: str | None, members_file: Path | None) -> list[str]:
     if members is not None and members_file is None:
         return split_names(members)
     if members_file is not None and members is None:
-        return split_names(members_file.read_text(encoding="utf-8-sig", errors="replace"))
+        return read_member_list(members_file)
     raise InvalidInputError("invalid_arguments", "Pass exactly one of --members and --members-file.")
 
 
@@ -73,7 +74,7 @@ def create_federation(
     config: ConfigOption,
     members: Annotated[str | None, typer.Option(metavar="A,B,...", help="Member names.")] = None,
     members_file: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Member names, separated by lines or commas.")
+        Path | None, typer.Option(metavar="FILE", help="UTF-8 list of names, or CSV with a name column.")
     ] = None,
     initial_model: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Safetensors model to publish as version 0.")

@@ -11,6 +11,7 @@ from typing import Self
 
 from fedmerge.client.cache import evict_unused_models, reserve_model_path
 from fedmerge.client.download import download_model
+from fedmerge.client.files import STATE_DIRECTORY_VARIABLE, translate_state_errors
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
@@ -34,8 +35,6 @@ from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import messages
 from fedmerge.protocol.operator_messages import FederationList
-
-STATE_DIRECTORY_VARIABLE = "FEDMERGE_STATE_DIRECTORY"
 
 
 def iterate_long_polls(timeout: float | None, subject: str) -> Iterator[tuple[float, RetryTimer]]:
@@ -170,10 +169,13 @@ class BaseClient:
         which keeps the four models returned last, and any other for a day after its last return.
         """
         info = self._fetch_version_info(operator.index(self.get_version() if version is None else version))
+        if output_path:
+            download_model(self.transport, info, Path(output_path), on_progress)
+            return Path(output_path)
         cache_directory = self._state_directory / "models"
-        path = Path(output_path or reserve_model_path(cache_directory, info.model_digest))
-        download_model(self.transport, info, path, on_progress)
-        if not output_path:
+        with translate_state_errors():
+            path = reserve_model_path(cache_directory, info.model_digest)
+            download_model(self.transport, info, path, on_progress)
             evict_unused_models(cache_directory)
         return path
 

@@ -16,6 +16,7 @@ import urllib3
 from pydantic import ValidationError
 
 from fedmerge import errors
+from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.protocol.messages import ErrorResponse
 
 Result = TypeVar("Result")
@@ -111,29 +112,46 @@ def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
     return context
 
 
+def _create_pool_manager(context: ssl.SSLContext, proxy: urllib3.util.Url | None) -> urllib3.PoolManager:
+    options: dict[str, Any] = {
+        "ssl_context": context,
+        "maxsize": _POOL_SIZE,
+        "retries": False,
+        "socket_options": [
+            (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+            *(
+                (socket.IPPROTO_TCP, getattr(socket, name), value)
+                for name, value in _TCP_OPTIONS.items()
+                if hasattr(socket, name)
+            ),
+        ],
+    }
+    if proxy is None:
+        return urllib3.PoolManager(**options)
+    if (
+        proxy.scheme == "https"
+    ):  # The node's TLS then runs inside the proxy's, whose socket is the one to monitor.
+        proxy_context = options["proxy_ssl_context"] = ssl.create_default_context()
+        proxy_context.sslsocket_class = _MonitoredSocket
+    return urllib3.ProxyManager(
+        f"{proxy.scheme}://{proxy.netloc}", proxy_headers=create_proxy_headers(proxy), **options
+    )
+
+
 class Endpoint:
     """The connections to one node."""
 
     def __init__(self, url: str, context: ssl.SSLContext) -> None:
         self.url = url.rstrip("/")
         try:
-            self._pool = urllib3.connection_from_url(
-                self.url,
-                ssl_context=context,
-                maxsize=_POOL_SIZE,
-                retries=False,
-                socket_options=[
-                    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
-                    *(
-                        (socket.IPPROTO_TCP, getattr(socket, name), value)
-                        for name, value in _TCP_OPTIONS.items()
-                        if hasattr(socket, name)
-                    ),
-                ],
-            )
+            proxy = find_proxy(urllib3.util.parse_url(self.url))
+            self._pool = _create_pool_manager(context, proxy).connection_from_url(self.url)
         except urllib3.exceptions.LocationValueError:
             message = f"endpoints in the credentials file holds the invalid URL {url!r}."
             raise errors.InvalidInputError("invalid_credentials", message) from None
+        self._route = self.url + (
+            f" through the proxy {proxy.netloc} (HTTPS_PROXY, NO_PROXY)" if proxy else ""
+        )
         self.last_response_time = -float("inf")
 
     @contextmanager
@@ -189,11 +207,15 @@ class Endpoint:
 
     def _translate_error(self, error: urllib3.exceptions.HTTPError) -> ConnectionFailedError:
         cause = error.__cause__ or error.args[-1]
-        if isinstance(cause, ssl.SSLCertVerificationError):
+        if isinstance(cause, ssl.SSLCertVerificationError) and not isinstance(
+            error, urllib3.exceptions.ProxyError
+        ):
             return ConnectionFailedError(
                 "untrusted_certificate",
-                f"The certificate of {self.url} does not verify against ca_certificate in the credentials "
+                f"The certificate of {self._route} does not verify against ca_certificate in the credentials "
                 f"file: {cause.verify_message}.",
             )
         reason = getattr(cause, "strerror", None) or cause
-        return ConnectionFailedError("cluster_unreachable", f"The connection to {self.url} failed: {reason}.")
+        return ConnectionFailedError(
+            "cluster_unreachable", f"The connection to {self._route} failed: {reason}."
+        )

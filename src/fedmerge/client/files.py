@@ -6,6 +6,23 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from fedmerge.errors import FedmergeError
+
+STATE_DIRECTORY_VARIABLE = "FEDMERGE_STATE_DIRECTORY"
+
+
+@contextmanager
+def translate_state_errors() -> Iterator[None]:
+    """Report a failed access to the state directory with the way to choose another one."""
+    try:
+        yield
+    except OSError as error:
+        raise FedmergeError(
+            "state_directory_unusable",
+            f"Cannot use the state directory: {error}. Set {STATE_DIRECTORY_VARIABLE}, or the client's "
+            "state_directory, to a writable directory that persists between rounds.",
+        ) from error
+
 
 def get_partial_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.partial")

@@ -78,7 +78,7 @@ class RetryTimeoutError(UnavailableError):
 
 
 class Transport:
-    """Thread-safe access to the endpoints in ``credentials``. No other address is ever contacted."""
+    """Thread-safe access to the endpoints in ``credentials``. Only they and a proxy are contacted."""
 
     def __init__(
         self, credentials: Credentials, retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS

@@ -4,8 +4,6 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
-import numpy as np
-
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
@@ -15,11 +13,10 @@ from fedmerge.client.transfer import (
 )
 from fedmerge.client.transport import RetryTimer, Transport, logger, parse_response
 from fedmerge.errors import ConflictError, FedmergeError
+from fedmerge.formats.initial_model import serialize_initial_model
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import describe_array, read_tensor_file
 from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import validate_model_entries
 from fedmerge.protocol.messages import ChunkTarget, Receipt, UploadStatus
 from fedmerge.protocol.operator_messages import StagedModel
 
@@ -125,16 +122,16 @@ def upload_initial_model(
     transport: Transport, spec: ModelSpec, path: Path, on_progress: ProgressCallback | None
 ) -> str:
     """Send a model file in one request, and return the id under which a new federation can adopt it."""
-    # The cluster repeats this check, but only after the whole transfer.
-    validate_model_entries(spec, [describe_array(*item) for item in read_tensor_file(path)[1].items()])
+    # The cluster validates the tensors too, but only after the whole transfer.
+    parts = serialize_initial_model(spec, path)
+    byte_count = sum(map(len, parts))
     timer = RetryTimer(transport.retry_timeout_seconds)
-    content = np.memmap(path, np.uint8, "r").data
     responses = []
 
     def send_model(report_amount: Callable[[int], None]) -> None:
-        headers, body = _create_binary_headers(len(content)), _iterate_slices([content], report_amount)
+        headers, body = _create_binary_headers(byte_count), _iterate_slices(parts, report_amount)
         with transport.open_response("stage_model", {}, timer, headers=headers, body=body) as response:
             responses.append(response.read())
 
-    transfer_parts([send_model], timer, on_progress, 0, len(content), max_stream_count=1)
+    transfer_parts([send_model], timer, on_progress, 0, byte_count, max_stream_count=1)
     return parse_response(responses[-1], StagedModel).model_id

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedmerge.client.files import get_partial_path, lock_partial_file
+from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
@@ -42,6 +42,7 @@ class VersionHistory:
         self._path = path
         self._fetch_manifest = fetch_manifest
 
+    @translate_state_errors()
     def get_highest_version(self) -> int | None:
         return max(self._read_digests(), default=None)
 
@@ -55,6 +56,7 @@ class VersionHistory:
                 f"If the operator confirms a restore from a backup, delete {self._path}.",
             )
 
+    @translate_state_errors()
     def record_manifest(self, manifest: Manifest) -> None:
         """Link ``manifest`` to the known run, fetching the manifests in between, and persist the result."""
         if self._read_digests().get(manifest.version) == manifest.digest:

@@ -1,4 +1,4 @@
-"""Crash-safe replacement of files."""
+"""Reading text files, and the crash-safe replacement of files."""
 
 import os
 import secrets
@@ -6,6 +6,20 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
+
+from fedmerge.errors import InvalidInputError
+
+
+def read_text_file(path: str | os.PathLike[str], code: str, source: str) -> str:
+    """Decode UTF-8 with an optional BOM, or raise ``InvalidInputError(code)`` that names ``source``."""
+    try:
+        return Path(path).read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(
+            code,
+            f"{source} is not UTF-8 (invalid byte at offset {error.start}). Save it with the encoding UTF-8, "
+            "not UTF-16 or ANSI.",
+        ) from None
 
 
 @contextmanager

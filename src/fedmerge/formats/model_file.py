@@ -19,6 +19,10 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import ArraysWithMetadata, read_tensor_file
 
+SAVE_MODEL_HINT = (
+    "Load the checkpoint into the model and write it with fedmerge.torch.save_model, which keeps the "
+    "tensor names and dtypes of the spec."
+)
 _CLASS_NAMES_FIELD = "class_names"
 _CLASS_TENSORS_FIELD = "class_tensors"
 
@@ -48,8 +52,18 @@ class ModelArrays(ArraysWithMetadata):
     @classmethod
     def load(cls, path: str | os.PathLike[str], source: str | None = None) -> Self:
         """Memory-map a model file. Error messages call it ``source``, by default its path."""
-        metadata, arrays = read_tensor_file(path, source)
-        return cls.from_metadata(arrays, metadata, source or os.fspath(path))
+        source = source or os.fspath(path)
+        try:
+            metadata, arrays = read_tensor_file(path, source)
+        except IsADirectoryError:
+            code, problem = "invalid_file", "a directory"
+        except InvalidInputError as error:
+            if error.code != "not_an_update":
+                raise
+            code, problem = error.code, "a pickle or zip file"
+        else:
+            return cls.from_metadata(arrays, metadata, source)
+        raise InvalidInputError(code, f"{source} is {problem}, not a safetensors file. {SAVE_MODEL_HINT}")
 
     @classmethod
     def from_metadata(cls, arrays: Mapping[str, Array], metadata: Mapping[str, str], source: str) -> Self:

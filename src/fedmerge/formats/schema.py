@@ -21,6 +21,7 @@ from pydantic import (
 )
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.files import read_text_file
 
 Identifier = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$")]
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
@@ -70,8 +71,8 @@ class Schema(BaseModel):
     def read_toml_file(cls, path: Path, code: str, source: str) -> Self:
         """Like ``parse_document``, for a TOML file."""
         try:
-            document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        except ValueError as error:
+            document = tomllib.loads(read_text_file(path, code, source))
+        except tomllib.TOMLDecodeError as error:
             raise InvalidInputError(code, f"{source} is not UTF-8 TOML: {error}") from None
         return cls.parse_document(document, code, source)
 

@@ -14,6 +14,7 @@ from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, mode
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import parse_class_names, validate_class_names
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
+from fedmerge.formats.files import read_text_file
 from fedmerge.formats.schema import Schema, StoredDocument
 
 MAX_TENSOR_COUNT = 4096
@@ -176,8 +177,9 @@ class ModelSpec(StoredDocument):
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
-        text = Path(path).read_text(encoding="utf-8-sig", errors="replace")
-        return cls.parse_document(text, "invalid_spec", f"The spec file {path}")
+        source = f"The spec file {path}"
+        text = read_text_file(path, "invalid_spec", source)
+        return cls.parse_document(text, "invalid_spec", source)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         Path(path).write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")

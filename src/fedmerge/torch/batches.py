@@ -55,7 +55,7 @@ class Batch:
 
     def get_class_indices(self) -> Array:
         """Return int64 [N]. One-hot and soft labels give their most probable class."""
-        labels = self.labels.detach().cpu().reshape(len(self), -1)
+        labels = self.labels.detach().cpu().reshape(len(self), -1).double()
         return (labels.argmax(dim=1) if labels.shape[1] > 1 else labels[:, 0].round()).long().numpy()
 
 

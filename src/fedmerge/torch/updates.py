@@ -1,6 +1,7 @@
 """Creating a member's update from its trained model and its data."""
 
 import math
+import os
 from collections.abc import Iterable, Mapping
 from itertools import chain
 from typing import Any, Protocol, get_args
@@ -11,6 +12,7 @@ from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
@@ -145,7 +147,10 @@ def create_update(
     _validate_arrays(spec, importance_arrays)
     base_digest = getattr(base_version, "model_digest", None)
     if base_digest is None and base_version is not None and base_arrays is not None:
-        base_digest = _compute_base_digest(base_arrays, arrays)
+        if isinstance(base_model, str | os.PathLike):
+            base_digest = compute_file_digest(base_model)
+        elif version_number:  # An initial model keeps its own file layout, which arrays do not reveal.
+            base_digest = _compute_base_digest(base_arrays, arrays)
     return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
 
 

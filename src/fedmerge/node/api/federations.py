@@ -7,6 +7,7 @@ from itertools import accumulate
 
 from fedmerge.concurrency import run_for_each
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.formats.values import validate_model
@@ -70,7 +71,7 @@ async def stage_model(call: Call) -> StagedModel:
         return StagedModel(model_id=model.object_id, model_digest=digest)
 
     async with spool_tensor_file(call.request, node.spool_directory, limits.MAX_MODEL_BYTES) as path:
-        await asyncio.to_thread(read_tensor_file, path, "The initial model")
+        await asyncio.to_thread(ModelArrays.load, path, "The initial model")
         return await node.repository.run_transaction(store_model)
 
 

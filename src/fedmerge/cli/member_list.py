@@ -1,0 +1,77 @@
+"""The file of ``--members-file``: a typed list of names, or a spreadsheet's export."""
+
+import csv
+import re
+from pathlib import Path
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.files import read_text_file
+
+_NAME_HEADER = re.compile(r"(member[ _-]?)?names?|members?", re.IGNORECASE)
+# A header that is taken for a member makes every round wait for its deadline.
+_OTHER_HEADER = re.compile(
+    r"((member|chain|client|participant|partner|site|store|retailer|company|organi[sz]ation|user)s?[ _-]?)?"
+    r"(names?|ids?)?|column ?1",
+    re.IGNORECASE,
+)
+_ADVICE = "Put the header 'name' above the column of names, or pass them with --members."
+
+
+def read_member_list(path: Path) -> list[str]:
+    """Return the column with the header ``name`` or ``member``, or every cell of a file without a header."""
+    source = f"The members file {path}"
+    rows = _read_rows(path, source)
+    header_row = next((index for index, row in enumerate(rows[:-1]) if _find_name_columns(row)), None)
+    if header_row is not None:
+        return _select_column(rows, header_row, source)
+    rows = [[cell for cell in row if cell] for row in rows]
+    if len(rows) > 1 and _resembles_header(rows):
+        raise InvalidInputError(
+            "invalid_members_file",
+            f"{source} starts with {rows[0][0]!r:.80}, which may be a header. {_ADVICE}",
+        )
+    if len(rows) > 2 and all(1 < len(row) < len(rows) for row in rows):
+        raise InvalidInputError(
+            "invalid_members_file", f"{source} is a table without a known header. {_ADVICE}"
+        )
+    if not rows:
+        raise InvalidInputError("invalid_members_file", f"{source} holds no name.")
+    return [name for row in rows for name in row]
+
+
+def _read_rows(path: Path, source: str) -> list[list[str]]:
+    """Return the non-empty rows. No name holds a comma, a semicolon or a tab, so each separates cells."""
+    text = re.sub("[;\t]", ",", read_text_file(path, "invalid_members_file", source))
+    try:
+        rows = list(csv.reader(text.splitlines(keepends=True), skipinitialspace=True))
+    except csv.Error as error:
+        raise InvalidInputError("invalid_members_file", f"{source} is not CSV: {error}.") from None
+    rows = [[cell.strip() for cell in row] for row in rows]
+    return [row for row in rows if any(row) and not row[0].startswith(("# ", "sep="))]
+
+
+def _find_name_columns(row: list[str]) -> list[int]:
+    return [index for index, cell in enumerate(row) if _NAME_HEADER.fullmatch(cell)]
+
+
+def _select_column(rows: list[list[str]], header_row: int, source: str) -> list[str]:
+    header, columns = rows[header_row], _find_name_columns(rows[header_row])
+    if header_row > 0 or len(columns) > 1:
+        raise InvalidInputError(
+            "invalid_members_file",
+            f"{source} has the header {header[columns[-1]]!r}; expected one such header, in the first row.",
+        )
+    for row in rows[1:]:
+        if any(row[len(header) :]) or not any(row[columns[0] : columns[0] + 1]):
+            raise InvalidInputError(
+                "invalid_members_file",
+                f"{source} has the row {','.join(row)!r:.80}; expected one name under the header "
+                f"{header[columns[0]]!r}.",
+            )
+    return [row[columns[0]] for row in rows[1:]]
+
+
+def _resembles_header(rows: list[list[str]]) -> bool:
+    """Return whether the first row holds a usual column title, or is the only one with a capital letter."""
+    has_capitals = [any(cell != cell.lower() for cell in row) for row in rows]
+    return any(map(_OTHER_HEADER.fullmatch, rows[0])) or (has_capitals[0] and not any(has_capitals[1:]))
