@@ -1,7 +1,7 @@
 """Deriving a model's spec: trace it, find the permutation groups, and prove them."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Mapping
 from typing import Any
 
 from torch import nn
@@ -14,7 +14,6 @@ from fedmerge.torch.tracing import trace_model
 from fedmerge.torch.unit_rules import UnitFlow
 from fedmerge.torch.units import Axes, UnitPartition
 
-_PROOF_FAILURE_REASON = "permuting the units changed the model's output"
 _PRODUCING_KINDS = ("linear", "convolution", "grouped_convolution")
 
 
@@ -44,7 +43,7 @@ def derive_spec(model: nn.Module, example_input: Any) -> ModelSpec:
                 reason = f"the example input does not reach {tensor.name!r}, which may share these units"
                 flow.freeze_lengths(tensor.shape, reason)
         partition = flow.partition_units(axis for tensor_axes in axes.values() for axis in tensor_axes)
-        spec = _add_groups(layout, axes, partition, ())
+        spec = _add_groups(layout, axes, partition, {})
         invalid_groups = find_invalid_groups(root, spec, example_input)
         return _add_groups(layout, axes, partition, invalid_groups) if invalid_groups else spec
 
@@ -74,7 +73,7 @@ def _name_groups(layout: ModelSpec, axes: dict[str, Axes], partition: UnitPartit
 
 
 def _add_groups(
-    layout: ModelSpec, axes: dict[str, Axes], partition: UnitPartition, invalid_groups: Collection[str]
+    layout: ModelSpec, axes: dict[str, Axes], partition: UnitPartition, invalid_groups: Mapping[str, str]
 ) -> ModelSpec:
     all_names = _name_groups(layout, axes, partition)
     names = {label: name for label, name in all_names.items() if name not in invalid_groups}
@@ -85,7 +84,7 @@ def _add_groups(
         )
         tensors.append(tensor.model_copy(update={"axes": segments if any(segments) else ()}))
     frozen_groups = [
-        FrozenGroup(name=name, size=partition.sizes[label], reason=_PROOF_FAILURE_REASON)
+        FrozenGroup(name=name, size=partition.sizes[label], reason=invalid_groups[name])
         for label, name in all_names.items()
         if name in invalid_groups
     ]

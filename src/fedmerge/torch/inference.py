@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
+from torch.ao.quantization import FakeQuantizeBase
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
@@ -80,8 +81,11 @@ def run_model(
             model.named_parameters(remove_duplicate=False), model.named_buffers(remove_duplicate=False)
         )
         replacements = {id(tensor): substitutes[name] for name, tensor in tensors if name in substitutes}
+    for module in model.modules():
+        if isinstance(module, FakeQuantizeBase):  # Its observer would recalibrate in eval mode too.
+            replacements[id(module.observer_enabled)] = module.observer_enabled.new_zeros(1)
     if mode is not None:
-        mode.mark_sample_tensors(tree_leaves(arguments))
+        mode.mark_sources(tree_leaves(arguments))
     with preserve_attributes(model, replacements), mode or nullcontext():
         output = model(*args, **kwargs)
     return extract_logits(output)

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.ao.quantization import PerChannelMinMaxObserver
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
@@ -107,6 +108,11 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
                 raise InvalidInputError(
                     "unsupported_model",
                     f"Module {name or 'model'!r} is compiled with TorchScript; pass the original nn.Module.",
+                )
+            if isinstance(module, PerChannelMinMaxObserver) and module.min_val.numel() == 0:
+                raise InvalidInputError(
+                    "unsupported_model",
+                    f"The buffers of observer {name!r} have no shape yet; run one batch after prepare_qat.",
                 )
         device = get_first_parameter(root).device
         devices = {parameter.device.index for parameter in root.parameters() if parameter.is_cuda}

@@ -7,9 +7,9 @@ training mode, whichever mode their models are in.
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
-from torch import Tensor, nn
-from torch.ao.quantization import FakeQuantizeBase
+from torch import nn
 
+from fedmerge.torch.operations import OperationMode
 from fedmerge.torch.snapshots import TensorSnapshot
 
 
@@ -38,37 +38,34 @@ def set_evaluation_mode(model: nn.Module, snapshots: Mapping[int, TensorSnapshot
     A module that derives tensors from its parameters in ``train`` stays in training mode, without its
     children. Otherwise its parameters would get no gradient, and could not be substituted.
     """
-    if any(map(has_custom_modes, model.modules())):
-        model.train()
-        changed_in_training = _find_changed_tensors(model, snapshots)
+    if not any(map(has_custom_modes, model.modules())):
         model.eval()
-        changed_in_evaluation = _find_changed_tensors(model, snapshots)
-        for module in dict.fromkeys((changed_in_training | changed_in_evaluation).values()):
+        return
+    tracker = OperationMode()
+    tracker.mark_sources(model.parameters())
+
+    def find_changes(module: nn.Module, owner: nn.Module) -> Iterator[tuple[int, nn.Module]]:
+        """Yield each changed parameter or derived tensor, with the innermost custom module around it."""
+        owner = module if has_custom_modes(module) else owner
+        for value in (*module._parameters.values(), *module._buffers.values(), *vars(module).values()):
+            snapshot = snapshots.get(id(value))
+            is_derived = isinstance(value, nn.Parameter) or tracker.depends_on_sources(value)
+            if is_derived and (snapshot is None or snapshot.has_changed()):
+                yield id(value), owner
+        for child in module.children():
+            yield from find_changes(child, owner)
+
+    def switch_mode(is_training: bool) -> dict[int, nn.Module]:
+        with tracker:
+            model.train(is_training)
+        return dict(find_changes(model, model))
+
+    training_changes, evaluation_changes = switch_mode(True), switch_mode(False)
+    owners = set((training_changes | evaluation_changes).values())
+    for module in model.modules():  # Parents come first, because they set the mode of their children.
+        if module in owners:
             module.train()
             for child in module.children():
                 child.eval()
-        for key in changed_in_evaluation.keys() - changed_in_training.keys():
-            if key in snapshots:  # Adding and subtracting an adapter rounds.
-                snapshots[key].restore_values()
-    else:
-        model.eval()
-    for module in model.modules():
-        if isinstance(module, FakeQuantizeBase):  # Its observer ignores the mode.
-            module.disable_observer()
-
-
-def _find_changed_tensors(
-    module: nn.Module, snapshots: Mapping[int, TensorSnapshot], owner: nn.Module | None = None
-) -> dict[int, nn.Module]:
-    """Map the id of each new or changed tensor to the innermost module with a custom ``train`` around it."""
-    owner = module if has_custom_modes(module) else owner
-    owners = {}
-    for tensor in (*module._parameters.values(), *module._buffers.values(), *vars(module).values()):
-        # Scalars and integer tensors are settings of a mode, such as a dropout rate.
-        if owner is None or not (isinstance(tensor, Tensor) and tensor.is_floating_point() and tensor.ndim):
-            continue
-        if id(tensor) not in snapshots or snapshots[id(tensor)].has_changed():
-            owners[id(tensor)] = owner
-    for child in module.children():
-        owners.update(_find_changed_tensors(child, snapshots, owner))
-    return owners
+    for key in (evaluation_changes.keys() - training_changes.keys()) & snapshots.keys():
+        snapshots[key].restore_values()  # Adding and subtracting an adapter rounds.

@@ -64,12 +64,15 @@ class OperationMode(TorchFunctionMode):
 
     def __init__(self) -> None:
         super().__init__()
-        self._sample_tensors: WeakValueDictionary[int, Tensor] = WeakValueDictionary()
+        self._dependents: WeakValueDictionary[int, Tensor] = WeakValueDictionary()
 
-    def mark_sample_tensors(self, values: Iterable[Any]) -> None:
-        """Record that the tensors in ``values`` depend on the model's input, unlike its weights."""
+    def mark_sources(self, values: Iterable[Any]) -> None:
+        """Track the tensors in ``values``, such as a model's inputs, and all that are computed from them."""
         for tensor in list_tensors(values):
-            self._sample_tensors[id(tensor)] = tensor
+            self._dependents[id(tensor)] = tensor
+
+    def depends_on_sources(self, value: Any) -> bool:
+        return id(value) in self._dependents
 
     def handle_call(self, call: Call) -> Any:
         return call.run()
@@ -81,18 +84,16 @@ class OperationMode(TorchFunctionMode):
         if not args and "input" in kwargs:
             args = (kwargs.pop("input"),)
         call = Call(_get_operation_name(func), func, args, kwargs)
-        reads_samples = any(
-            id(tensor) in self._sample_tensors for tensor in list_tensors((*args, *kwargs.values()))
-        )
+        is_dependent = any(map(self.depends_on_sources, list_tensors((*args, *kwargs.values()))))
         if call.name == "multi_head_attention_forward":
             result = self._decompose_attention(call)
-        elif call.name == "batch_norm" and reads_samples and _uses_batch_statistics(call):
+        elif call.name == "batch_norm" and is_dependent and _uses_batch_statistics(call):
             result = self.handle_call(_detach_batch_statistics(call))
         else:
             result = self.handle_call(call)
         # A conversion such as weight.to(inputs) reads no value of its second argument.
-        if reads_samples and (call.name not in ("to", "type_as") or id(args[0]) in self._sample_tensors):
-            self.mark_sample_tensors(args[:1] if call.name == "setitem" else (result,))
+        if is_dependent and (call.name not in ("to", "type_as") or self.depends_on_sources(args[0])):
+            self.mark_sources(args[:1] if call.name == "setitem" else (result,))
         return result
 
     def _invoke(self, function: Callable[..., Any], *args: Any) -> Any:

@@ -62,14 +62,14 @@ def permute_tensor(spec: TensorSpec, tensor: Tensor, permutations: Mapping[str, 
     return tensor
 
 
-def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -> set[str]:
-    """Return the groups whose permutation changes the output of the isolated ``model``.
+def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -> dict[str, str]:
+    """Return the groups whose permutation may change the output of the isolated ``model``, with the reason.
 
     The model runs in float64 on random tensors, so the result does not depend on its weights. A correct spec
     costs two forward passes; otherwise bisection finds the failing groups.
     """
     if not spec.groups:
-        return set()
+        return {}
     generator = torch.Generator().manual_seed(0)
     device = get_first_parameter(model).device
     device = device if device.type == "cuda" else torch.device("cpu")  # Not every accelerator has float64.
@@ -101,7 +101,12 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
         }
         return run_model(model, tree_map_only(Tensor, torch.clone, arguments), _Float64Mode(), permuted)
 
-    expected = compute_output(())
+    try:
+        expected = compute_output(())
+    except torch.OutOfMemoryError:
+        raise
+    except RuntimeError as error:  # For example, fake quantization exists only in float32.
+        return dict.fromkeys(spec.group_sizes, f"the numerical check cannot run in float64: {error}")
     tolerance = RELATIVE_TOLERANCE * expected.abs().max()
 
     def find_failures(groups: Sequence[str]) -> set[str]:
@@ -112,4 +117,6 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
         middle = len(groups) // 2
         return (find_failures(groups[:middle]) | find_failures(groups[middle:])) or set(groups)
 
-    return find_failures(list(spec.group_sizes))
+    return dict.fromkeys(
+        find_failures(list(spec.group_sizes)), "permuting the units changed the model's output"
+    )
