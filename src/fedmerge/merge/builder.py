@@ -1,9 +1,10 @@
 """The whole merge as a task graph: alignment, two candidates per component, and the guard.
 
-    align/*  ->  aligned/<component>  --+->  guard  ->  publish/<component>
-               unaligned/<component>  --+
+    align/*  ->  influence  -+->  aligned/<component>  --+->  guard  ->  publish/<component>
+                             +-> unaligned/<component> --+
 
-The unaligned tasks have no dependency, so they use the cores that alignment leaves idle.
+Without a base, or without influence bounds, the unaligned tasks do not wait for alignment, and use the cores
+that it leaves idle.
 """
 
 import math
@@ -25,8 +26,15 @@ from fedmerge.merge.averaging.components import (
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TaskGraph
+from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext, TaskGraph
 from fedmerge.merge.importance import has_kronecker_factors
+from fedmerge.merge.influence.tasks import (
+    INFLUENCE_KEY,
+    SubsetContext,
+    accept_all_inputs,
+    build_influence_tasks,
+    read_input_reports,
+)
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
@@ -40,24 +48,30 @@ KRONECKER_COST = 3e-8
 def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> TaskGraph:
     alignment = build_alignment(plan, parameters) if parameters.align else None
     parameters = parameters if plan.has_base else parameters.adapt_to_missing_base()
-    shares = normalize_weights(compute_size_weights(plan, parameters))
+    components = list_components(plan.spec, parameters)
+    influence_tasks = []
+    if parameters.bound_influence:
+        influence_tasks = build_influence_tasks(plan, parameters, alignment, components)
+    influence_keys = tuple(task.key for task in influence_tasks[-1:])
     candidate_tasks, publish_tasks = [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
-    for component in list_components(plan.spec, parameters):
+    for component in components:
         tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
         is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
         element_cost = KRONECKER_COST if is_kronecker else DIAGONAL_COST
-        merge = partial(_merge_candidate, plan, parameters, shares, component)
+        merge = partial(_merge_candidate, plan, parameters, component)
         unaligned = Task(
             f"unaligned/{component.name}",
             partial(merge, None),
             list_component_reads(plan, parameters, component),
-            cost_seconds=element_cost * len(shares) * sum(tensor.element_count for tensor in tensors),
+            influence_keys,
+            element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
         )
         candidates = [unaligned]
         if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):
             key = f"aligned/{component.name}"
+            dependencies += influence_keys
             candidates.append(
                 replace(unaligned, key=key, function=partial(merge, alignment), dependencies=dependencies)
             )
@@ -75,35 +89,49 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         )
         publish_tasks.append(publish)
         output_keys |= dict.fromkeys(sources, publish.key)
-    guard = Task(GUARD_KEY, partial(_apply_guard, objective_keys), dependencies=tuple(objective_keys))
-    tasks = (*(alignment.tasks if alignment else ()), *candidate_tasks, guard, *publish_tasks)
+    guard = Task(
+        GUARD_KEY,
+        partial(_apply_guard, plan, parameters, objective_keys),
+        dependencies=(*objective_keys, *influence_keys),
+    )
+    tasks = (
+        *(alignment.tasks if alignment else ()),
+        *influence_tasks,
+        *candidate_tasks,
+        guard,
+        *publish_tasks,
+    )
     return TaskGraph(
         {task.key: task for task in tasks},
         GUARD_KEY,
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
-        lambda summary: {item.digest: InputReport() for item in plan.inputs},
+        partial(read_input_reports, plan),
     )
 
 
 def _merge_candidate(
     plan: MergePlan,
     parameters: AveragingParameters,
-    shares: Sequence[float],
     component: Component,
     alignment: Alignment | None,
     context: TaskContext,
 ) -> Arrays:
     """Return ``objective`` and ``weight/<name>``, or nothing if the result equals the unaligned one."""
+    all_factors = _read_influence(context, plan, parameters)["weight_factors"]
+    indices = np.flatnonzero(all_factors).tolist()
+    factors = all_factors[indices].tolist()
     groups = get_tensor_groups(plan.spec.tensors_by_name[name] for name in component.tensor_names)
     permutations = [
-        alignment.read_permutations(context, index, groups) if alignment else {}
-        for index in range(len(shares))
+        alignment.read_permutations(context, index, groups) if alignment else {} for index in indices
     ]
     if alignment and all(is_identity(p) for by_group in permutations for p in by_group.values()):
         return {}
-    inputs = AlignedInputs(context, plan, parameters, shares, permutations)
+    plan = replace(plan, inputs=tuple(plan.inputs[index] for index in indices))
+    weights = compute_size_weights(plan, parameters)
+    shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
+    inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations)
     if needs_equal_shares(inputs, component):
-        inputs = replace(inputs, shares=normalize_weights([1.0] * len(shares)))
+        inputs = replace(inputs, shares=normalize_weights(factors))
     tensors, objective = merge_component(inputs, component)
     computed = (array for name, array in tensors.items() if plan.spec.tensors_by_name[name].role != "buffer")
     if not (math.isfinite(objective) and all(np.isfinite(array).all() for array in computed)):
@@ -117,6 +145,10 @@ def _merge_candidate(
     }
 
 
+def _read_influence(context: TaskContext, plan: MergePlan, parameters: AveragingParameters) -> Arrays:
+    return context.get_result(INFLUENCE_KEY) if parameters.bound_influence else accept_all_inputs(plan)
+
+
 def _get_candidate(context: TaskContext, keys: Sequence[str], is_aligned: bool) -> Arrays:
     return (is_aligned and context.get_result(keys[-1])) or context.get_result(keys[0])
 
@@ -128,7 +160,9 @@ def _read_objectives(keys: Sequence[str], context: TaskContext) -> Arrays:
     }
 
 
-def _apply_guard(keys: Sequence[str], context: TaskContext) -> Arrays:
+def _apply_guard(
+    plan: MergePlan, parameters: AveragingParameters, keys: Sequence[str], context: TaskContext
+) -> Arrays:
     """Choose the aligned candidate only if its J, after rounding to the spec's dtypes, is strictly lower."""
     results = [context.get_result(key) for key in keys]
     unaligned, aligned = (math.fsum(float(r[kind]) for r in results) for kind in ("unaligned", "aligned"))
@@ -136,6 +170,7 @@ def _apply_guard(keys: Sequence[str], context: TaskContext) -> Arrays:
         "objective": np.array(min(aligned, unaligned)),
         "unaligned_objective": np.array(unaligned),
         "aligned": np.array(aligned < unaligned),
+        **_read_influence(context, plan, parameters),
     }
 
 

@@ -44,7 +44,7 @@ class ClassStatistics(NamedTuple):
         return dot_all(self.frequencies, dot_rows(self.means, self.means)) + self.covariance.compute_trace()
 
 
-def _read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:
+def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:
     assert layer.weight is not None
     counts, means, basis, diagonal = (inputs.context.read_tensor(index, key) for key in CLASSIFIER_KEYS)
     classes = np.flatnonzero(counts > 0)
@@ -62,7 +62,7 @@ def _pool_class_statistics(
 ) -> ClassStatistics | None:
     """The pooled covariance includes the scatter of the members' class means around the pooled ones."""
     indices = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)})
-    read_member = partial(_read_class_statistics, inputs, layer)
+    read_member = partial(read_class_statistics, inputs, layer)
     assert layer.weight is not None
     element_count = inputs.get_tensor_spec(layer.weight).element_count
     members = dict(zip(indices, map_in_parallel(read_member, indices, element_count), strict=True))

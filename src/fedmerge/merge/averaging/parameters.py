@@ -19,6 +19,8 @@ class AveragingParameters:
 
     use_size_classes: bool = False
     """Shares depend on a sample count only through its size class, and lie within a factor of 4."""
+    bound_influence: bool = False
+    """Discount or reject an input that is implausible beside the base and the other inputs."""
     use_buffer_rules: bool = False
     """Apply ``buffers.py``, and give equal shares wherever the other inputs' values are public."""
 

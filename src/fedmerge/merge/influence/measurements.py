@@ -1,0 +1,125 @@
+"""The evidence about each input: one streaming pass over its weights, and a test of its labels."""
+
+import math
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.batch_norm import get_statistic_names
+from fedmerge.merge.averaging.classifier import list_classifier_reads, read_class_statistics
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.graph import BASE_INDEX, MergePlan
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, sum_floats
+from fedmerge.merge.parallel import map_in_parallel
+
+MAX_TESTED_CLASS_COUNT = 512
+"""The label test takes evenly spaced classes of a larger catalog, so that its cost is bounded."""
+
+NORM, BASE_NORM, DISTANCE, BASE_DISTANCE = range(4)
+"""The columns of a measurement: the root mean squares of w, of its base b, of w - b, and of b minus the
+plan's base. The last three are 0 for an input without a base."""
+
+_BLOCK_ELEMENT_COUNT = 1 << 16  # Both sums over a block read it from the cache.
+_MAX_SQUARE_SUM = 1e76
+
+
+def list_base_indices(plan: MergePlan) -> list[int]:
+    indices = {plan.get_base_index(index) for index in range(len(plan.inputs))}
+    return sorted(
+        {index for index in indices if index is not None} | ({BASE_INDEX} if plan.has_base else set())
+    )
+
+
+def measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
+    """Return the float64 measurements (K, 4) of the aligned tensors ``names``, taken as one vector."""
+    plan = inputs.plan
+    sums = np.zeros((len(plan.inputs), 4))
+    for name in names:
+        sums += _sum_squares(inputs, name)
+    return np.sqrt(sums / sum(inputs.get_tensor_spec(name).element_count for name in names))
+
+
+def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
+    plan = inputs.plan
+    bases = {
+        index: inputs.context.read_tensor(index, WEIGHT_PREFIX + name).astype(np.float32, copy=False).ravel()
+        for index in list_base_indices(plan)
+    }
+    base_sums = {index: _compare_vectors(base, bases.get(BASE_INDEX)) for index, base in bases.items()}
+
+    def sum_input_squares(index: int) -> tuple[float, ...]:
+        values, base_index = inputs.read_float32_matrix(index, name).ravel(), plan.get_base_index(index)
+        if base_index is None:
+            return _compare_vectors(values, None)[0], 0.0, 0.0, 0.0
+        norm, distance = _compare_vectors(values, bases[base_index])
+        return norm, base_sums[base_index][0], distance, base_sums[base_index][1]
+
+    return np.array(
+        map_in_parallel(sum_input_squares, inputs.indices, inputs.get_tensor_spec(name).element_count)
+    )
+
+
+def _compare_vectors(values: Array, reference: Array | None) -> tuple[float, float]:
+    """Return ‖values‖² and ‖values - reference‖², saturated, for float32 vectors."""
+    norm = distance = 0.0
+    with np.errstate(over="ignore", invalid="ignore"):
+        for start in range(0, values.size, _BLOCK_ELEMENT_COUNT):
+            block = values[start : start + _BLOCK_ELEMENT_COUNT]
+            norm += dot_all(block, block)
+            if reference is not None:
+                difference = block - reference[start : start + _BLOCK_ELEMENT_COUNT]
+                distance += dot_all(difference, difference)
+    return float(np.fmin(norm, _MAX_SQUARE_SUM)), float(np.fmin(distance, _MAX_SQUARE_SUM))
+
+
+def measure_running_statistics(inputs: AlignedInputs, layer: LayerSpec) -> Array:
+    """Return the measurements (K, 4) of one number: the root mean square activation √mean(μ² + var)."""
+
+    def measure_activation(index: int) -> float:
+        keys = (WEIGHT_PREFIX + name for name in get_statistic_names(layer))
+        mean, variance = (inputs.context.read_tensor(index, key).astype(np.float64) for key in keys)
+        return math.sqrt(min((dot_all(mean, mean) + sum_floats(variance)) / mean.size, _MAX_SQUARE_SUM))
+
+    plan = inputs.plan
+    base_norms = {index: measure_activation(index) for index in list_base_indices(plan)}
+    measurements = np.zeros((len(plan.inputs), 4))
+    for index, row in enumerate(measurements):
+        row[NORM] = measure_activation(index)
+        if (base_index := plan.get_base_index(index)) is not None:
+            row[BASE_NORM], row[DISTANCE] = base_norms[base_index], abs(row[NORM] - base_norms[base_index])
+    return measurements
+
+
+def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
+    """Return int8 (K, classes): 1 where the classifier of an input's base assigns the input's mean feature of
+    a class to that class, -1 where it assigns another, and 0 where there is no such mean or no base."""
+    assert layer.weight is not None
+    plan, class_count = inputs.plan, inputs.get_tensor_spec(layer.weight).shape[0]
+    stride = -(-class_count // MAX_TESTED_CLASS_COUNT)
+
+    def read_rows(base_index: int, name: str) -> Array:
+        return inputs.context.read_tensor(base_index, WEIGHT_PREFIX + name)[::stride].astype(np.float32)
+
+    classifiers = {
+        index: (read_rows(index, layer.weight).T.copy(), read_rows(index, layer.bias) if layer.bias else 0)
+        for index in list_base_indices(plan)
+    }
+    outcomes = np.zeros((len(plan.inputs), -(-class_count // stride)), np.int8)
+
+    def classify_input(index: int) -> None:
+        if (base_index := plan.get_base_index(index)) is None:
+            return
+        statistics = read_class_statistics(inputs, layer, index)
+        is_tested = statistics.classes % stride == 0
+        if is_tested.any():
+            weight, bias = classifiers[base_index]
+            logits = multiply_matrices(statistics.means[is_tested].astype(np.float32), weight) + bias
+            labels = statistics.classes[is_tested] // stride
+            outcomes[index, labels] = np.where(logits.argmax(axis=1) == labels, 1, -1)
+
+    indices = sorted({read.input_index for read in list_classifier_reads(plan, layer)})
+    map_in_parallel(classify_input, indices, inputs.get_tensor_spec(layer.weight).element_count)
+    return outcomes

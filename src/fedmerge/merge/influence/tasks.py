@@ -1,0 +1,149 @@
+"""The tasks that yield the weight factors, and the view of the plan without its rejected inputs.
+
+align/*  ->  influence/<layer>  ->  influence
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.alignment import Alignment
+from fedmerge.merge.averaging.batch_norm import has_statistics
+from fedmerge.merge.averaging.classifier import list_classifier_reads
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.importance import list_parameter_names
+from fedmerge.merge.influence.measurements import (
+    classify_class_means,
+    list_base_indices,
+    measure_parameters,
+    measure_running_statistics,
+)
+from fedmerge.merge.influence.verdicts import Evidence, create_report, judge_inputs
+from fedmerge.merge.permutation import get_tensor_groups
+
+INFLUENCE_KEY = "influence"
+"""The task whose result has ``weight_factors`` and ``faults``, each with one entry per input."""
+
+_SECONDS_PER_ELEMENT = 1e-9
+
+
+def build_influence_tasks(
+    plan: MergePlan,
+    parameters: AveragingParameters,
+    alignment: Alignment | None,
+    components: Sequence[Component],
+) -> list[Task]:
+    """Return one task per component with layers, and the task ``INFLUENCE_KEY`` last."""
+    base_indices = list_base_indices(plan)
+    # Without a base only norms are compared, which no permutation changes, so nothing waits for alignment.
+    alignment = alignment if base_indices else None
+    tasks = []
+    for component in (component for component in components if component.layers):
+        tensors = [plan.spec.tensors_by_name[n] for layer in component.layers for n in layer.tensor_names]
+        groups = get_tensor_groups(tensors)
+        indices = (*base_indices, *range(len(plan.inputs)))
+        reads = [TensorReference(index, WEIGHT_PREFIX + t.name) for t in tensors for index in indices]
+        if base_indices:
+            reads += list_classifier_reads(plan, component.layers[0])
+        task = Task(
+            f"{INFLUENCE_KEY}/{component.name}",
+            partial(_measure_layers, plan, parameters, alignment, groups, component.layers),
+            tuple(reads),
+            alignment.get_dependencies(groups) if alignment else (),
+            _SECONDS_PER_ELEMENT * len(indices) * sum(tensor.element_count for tensor in tensors),
+        )
+        tasks.append(task)
+    keys = tuple(task.key for task in tasks)
+    return [*tasks, Task(INFLUENCE_KEY, partial(_compute_weight_factors, plan, keys), dependencies=keys)]
+
+
+def accept_all_inputs(plan: MergePlan) -> Arrays:
+    """Return the result of ``INFLUENCE_KEY`` that discounts nothing."""
+    return {"weight_factors": np.ones(len(plan.inputs)), "faults": np.zeros(len(plan.inputs), np.int8)}
+
+
+def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
+    """Return the reports in a result of ``INFLUENCE_KEY``, by digest."""
+    verdicts = zip(plan.inputs, result["weight_factors"].tolist(), result["faults"].tolist(), strict=True)
+    return {summary.digest: create_report(factor, fault) for summary, factor, fault in verdicts}
+
+
+@dataclass(frozen=True)
+class SubsetContext:
+    """Presents the inputs ``indices`` of ``context`` as the inputs 0, 1, 2 and so on."""
+
+    context: TaskContext
+    indices: Sequence[int]
+
+    def read_tensor(self, input_index: int, key: str) -> Array:
+        return self.context.read_tensor(input_index if input_index < 0 else self.indices[input_index], key)
+
+    def get_result(self, task_key: str) -> Arrays:
+        return self.context.get_result(task_key)
+
+
+def _measure_layers(
+    plan: MergePlan,
+    parameters: AveragingParameters,
+    alignment: Alignment | None,
+    groups: Sequence[str],
+    layers: Sequence[LayerSpec],
+    context: TaskContext,
+) -> Arrays:
+    """Return ``measurements`` (n, K, 4), the ``sizes`` (n,) and ``ranks`` (n,) of what was measured, and
+    perhaps ``label_outcomes``. A rank is the largest number of axes; running statistics have -1."""
+    input_count = len(plan.inputs)
+    permutations = [
+        alignment.read_permutations(context, index, groups) if alignment else {}
+        for index in range(input_count)
+    ]
+    inputs = AlignedInputs(context, plan, parameters, [1 / input_count] * input_count, permutations)
+    measurements, sizes, ranks = [], [], []
+    result: Arrays = {}
+    for layer in layers:
+        tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
+        if tensors := [tensor for tensor in tensors if tensor.element_count]:
+            measurements.append(measure_parameters(inputs, [tensor.name for tensor in tensors]))
+            sizes.append(sum(tensor.element_count for tensor in tensors))
+            ranks.append(max(len(tensor.shape) for tensor in tensors))
+            if list_base_indices(plan) and list_classifier_reads(plan, layer):
+                result["label_outcomes"] = classify_class_means(inputs, layer)
+        if has_statistics(plan.spec, layer) and inputs.get_tensor_spec(layer.tensor_names[0]).element_count:
+            measurements.append(measure_running_statistics(inputs, layer))
+            sizes.append(1)
+            ranks.append(-1)
+    return result | {
+        "measurements": np.array(measurements).reshape(-1, input_count, 4),
+        "sizes": np.array(sizes, np.int64),
+        "ranks": np.array(ranks, np.int64),
+    }
+
+
+def _compute_weight_factors(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Arrays:
+    results, input_count = [context.get_result(key) for key in keys], len(plan.inputs)
+    if not any((result["ranks"] >= 0).any() for result in results):
+        return accept_all_inputs(plan)
+    measurements, sizes, ranks = (
+        np.concatenate([result[name] for result in results]) for name in ("measurements", "sizes", "ranks")
+    )
+    outcomes = (result["label_outcomes"] for result in results if "label_outcomes" in result)
+    is_matrix = ranks >= min(ranks.max(), 2)
+    evidence = Evidence(
+        measurements,
+        measurements[is_matrix],
+        sizes[is_matrix],
+        next(outcomes, np.zeros((input_count, 0), np.int8)),
+    )
+    factors, faults = judge_inputs(plan, evidence)
+    if not factors.any():
+        raise InvalidInputError("merge_overflow", "Every update has exploded values or is otherwise faulty.")
+    return {"weight_factors": factors, "faults": faults}

@@ -1,0 +1,210 @@
+"""From measurements to each input's weight factor. journal/influence-bounds.md explains the limits.
+
+Every rule computes an *excess*: a measurement divided by what the other inputs and the base make plausible.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import IntEnum
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.graph import InputReport, MergePlan
+from fedmerge.merge.influence.measurements import BASE_DISTANCE, BASE_NORM, DISTANCE, NORM
+from fedmerge.merge.kernels.floats import sum_rows
+
+MIN_WEIGHT_FACTOR = 1 / 16
+"""An input is rejected rather than discounted further, because it would count toward the quorum in vain."""
+
+MIN_LAYER_SCALE = 0.01
+"""Added to a layer's root mean square, so that a layer that starts at 0 has a scale."""
+
+FREE_CHANGE = 0.02
+MAX_CHANGE_RATIO = 1.3
+SIZE_ALLOWANCES = (1.0, 1.3, 1.7, 2.2, 2.9, 3.7, 4.8, 6.3, 8.2)
+"""How much further an input may move than one with 2⁰, 2¹, 2², ... times fewer samples."""
+NOVELTY_ALLOWANCE = 8.0
+MIN_REJECTED_CHANGE, MIN_REJECTED_EXCESS = 0.5, 4.0
+HALF_SUSPECT_GROWTH, ALL_SUSPECT_GROWTH = 2.0, 10.0
+
+MAX_LAYER_EXCESS, MIN_REJECTED_LAYER_EXCESS = 3.0, 12.0
+MAX_UNRELATED_COSINE, MIN_RELATED_COSINE = 0.3, 0.7
+MIN_LABEL_AGREEMENT, MAX_REJECTED_LABEL_AGREEMENT = 0.5, 0.1
+MIN_PEER_LABEL_ACCURACY = 0.9
+
+
+class Fault(IntEnum):
+    """Of faults with equal factors, the first is reported."""
+
+    NONE = 0
+    RANDOM = 1
+    NORM = 2
+    LABELS = 3
+    DISTANCE = 4
+
+
+_FAULT_DESCRIPTIONS = {
+    Fault.DISTANCE: (
+        "outlier_distance",
+        "The update's weights are much further from its base model than those of the other inputs. Check the "
+        "learning rate, and that training started from the declared base_version.",
+    ),
+    Fault.NORM: (
+        "outlier_norm",
+        "The parameters or running statistics of a layer are far larger than those of the base model and "
+        "of the other inputs. Check for diverged training and for the scaling of the training inputs.",
+    ),
+    Fault.RANDOM: (
+        "outlier_random",
+        "The update's weights are unrelated to its base model, unlike those of the other inputs. Load the "
+        "base model before training, and upload the trained model.",
+    ),
+    Fault.LABELS: (
+        "outlier_labels",
+        "The base model assigns the update's classes to other labels, although it recognises those classes "
+        "in the other inputs. Check that the label order is that of the catalog.",
+    ),
+}
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """Float64 measurements (K, 4) stacked on a first axis, and the outcomes of ``classify_class_means``.
+
+    ``layers`` has each layer's parameters and running statistics. ``matrices`` has the layers whose change
+    stands for the model's, and ``matrix_sizes`` their element counts.
+    """
+
+    layers: Array
+    matrices: Array
+    matrix_sizes: Array
+    label_outcomes: Array
+
+
+def create_report(weight_factor: float, fault: int) -> InputReport:
+    if fault == Fault.NONE:
+        return InputReport()
+    code, message = _FAULT_DESCRIPTIONS[Fault(fault)]
+    return InputReport(weight_factor, None if weight_factor else code, message)
+
+
+def judge_inputs(plan: MergePlan, evidence: Evidence) -> tuple[Array, Array]:
+    """Return each input's float64 weight factor, and the ``Fault`` that set it as int8."""
+    has_base = np.array([plan.get_base_index(index) is not None for index in range(len(plan.inputs))])
+    # Rounded to powers of 2, so that no factor reveals more of a sample count.
+    sizes = np.array([summary.sample_count.bit_length() for summary in plan.inputs])
+    verdicts = [[(1.0, Fault.NONE)] for _ in plan.inputs]
+    for index, excess in enumerate(_compute_layer_excesses(evidence.layers, has_base, sizes)):
+        is_rejected = excess > MIN_REJECTED_LAYER_EXCESS
+        verdicts[index].append((0.0 if is_rejected else _discount(excess / MAX_LAYER_EXCESS), Fault.NORM))
+
+    is_current = has_base & [not (summary.age or summary.is_carried) for summary in plan.inputs]
+    movements = _Movements(evidence, sizes)
+    labels = _LabelTest(evidence.label_outcomes)
+    for index in np.flatnonzero(has_base).tolist():
+        # Earlier rounds moved further, so their inputs are peers only where current ones are too few.
+        is_peer = (is_current if is_current.sum() - is_current[index] >= 2 else has_base).copy()
+        is_peer[index] = False
+        if is_peer.any():
+            verdicts[index].append(
+                movements.judge_input(index, is_peer, labels.compute_novelty(index, is_peer))
+            )
+            verdicts[index].append(labels.judge_input(index, is_peer))
+    factors, faults = zip(*(min(options) for options in verdicts), strict=True)
+    return np.array(factors), np.array(faults, np.int8)
+
+
+def _discount(excess: float) -> float:
+    """Return excess⁻⁴, rounded up to a power of 2 between ``MIN_WEIGHT_FACTOR`` and 1."""
+    square = min(max(excess, 1.0), 16.0) * min(max(excess, 1.0), 16.0)
+    return max(math.ldexp(1.0, 1 - math.frexp(square * square)[1]), MIN_WEIGHT_FACTOR)
+
+
+def _get_size_allowances(size_differences: Array) -> Array:
+    allowances: Array = np.array(SIZE_ALLOWANCES)[np.clip(size_differences, 0, len(SIZE_ALLOWANCES) - 1)]
+    return allowances
+
+
+def _get_low_median(values: Array) -> Array:
+    median: Array = np.sort(values, axis=-1)[..., (values.shape[-1] - 1) // 2]
+    return median
+
+
+def _get_high_median(values: Array) -> Array:
+    median: Array = np.sort(values, axis=-1)[..., values.shape[-1] // 2]
+    return median
+
+
+def _compute_layer_excesses(layers: Array, has_base: Array, sizes: Array) -> Array:
+    """Return max over layers of ‖w‖ / (‖b‖ + a typical distance); without a base b, ‖w‖ / the median norm."""
+    limits = np.repeat(_get_high_median(layers[..., NORM])[:, None], len(sizes), axis=1)
+    if has_base.any():
+        allowances = _get_size_allowances(sizes - _get_low_median(sizes))
+        distances = _get_low_median(layers[:, has_base, DISTANCE])[:, None] * allowances
+        limits = np.where(has_base, layers[..., BASE_NORM] + distances, limits)
+    excesses: Array = (layers[..., NORM] / (limits + MIN_LAYER_SCALE)).max(axis=0, initial=0)
+    return excesses
+
+
+class _Movements:
+    """How each input differs from its base: means over the layers, relative to the base's norm."""
+
+    def __init__(self, evidence: Evidence, sizes: Array) -> None:
+        matrices, self._sizes = evidence.matrices, sizes
+        means = sum_rows(matrices / (matrices[..., BASE_NORM, None] + MIN_LAYER_SCALE)) / len(matrices)
+        self._changes, self._growths = means[:, DISTANCE], means[:, NORM]
+        self._base_changes = means[:, BASE_DISTANCE]
+        norms, base_norms, distances = (matrices[..., column] for column in (NORM, BASE_NORM, DISTANCE))
+        products = 2 * norms * base_norms
+        cosines = (norms * norms + base_norms * base_norms - distances * distances) / np.maximum(
+            products, 1e-300
+        )
+        weights = evidence.matrix_sizes[:, None] / evidence.matrix_sizes.sum()
+        self._cosines = sum_rows(np.where(products > 0, np.clip(cosines, -1, 1), 0.0) * weights)
+
+    def judge_input(self, index: int, is_peer: Array, novelty: float) -> tuple[float, Fault]:
+        change, growth = self._changes[index], self._growths[index]
+        allowed = self._changes[is_peer] * _get_size_allowances(self._sizes[index] - self._sizes[is_peer])
+        # Peers that hardly trained look like the honest minority of an exploded majority, but for the growth.
+        if growth > ALL_SUSPECT_GROWTH:
+            typical = allowed.min()
+        elif growth > HALF_SUSPECT_GROWTH and allowed.size > 2:
+            typical = _get_low_median(allowed)
+        else:
+            typical = _get_high_median(allowed)
+        parts = (typical * math.sqrt(1 + NOVELTY_ALLOWANCE * novelty), self._base_changes[index], FREE_CHANGE)
+        excess = change / (MAX_CHANGE_RATIO * math.sqrt(math.fsum(part * part for part in parts)))
+        is_unrelated = self._cosines[index] < MAX_UNRELATED_COSINE and growth < HALF_SUSPECT_GROWTH
+        if is_unrelated and _get_low_median(self._cosines[is_peer]) > MIN_RELATED_COSINE:
+            return 0.0, Fault.RANDOM
+        if excess > MIN_REJECTED_EXCESS and change > MIN_REJECTED_CHANGE:
+            return 0.0, Fault.DISTANCE
+        return _discount(excess), Fault.DISTANCE
+
+
+class _LabelTest:
+    """Compares an input's outcomes with those of its peers on the same classes."""
+
+    def __init__(self, outcomes: Array) -> None:
+        self._outcomes = outcomes
+
+    def _count_peer_outcomes(self, index: int, is_peer: Array) -> tuple[Array, Array, Array]:
+        """Return, for the input's classes, whether it is right, and how many peers are right and hold it."""
+        own = self._outcomes[index]
+        peers = self._outcomes[np.ix_(is_peer, own != 0)]
+        return own[own != 0] > 0, (peers > 0).sum(axis=0), (peers != 0).sum(axis=0)
+
+    def compute_novelty(self, index: int, is_peer: Array) -> float:
+        """Return the fraction of the input's classes that the base recognises in no input."""
+        is_right, right_counts, _ = self._count_peer_outcomes(index, is_peer)
+        return int((~is_right & (right_counts == 0)).sum()) / max(is_right.size, 1)
+
+    def judge_input(self, index: int, is_peer: Array) -> tuple[float, Fault]:
+        """The agreement is (right + 1) / (count + 1), over the classes that the base recognises in peers."""
+        is_right, right_counts, peer_counts = self._count_peer_outcomes(index, is_peer)
+        is_known = (right_counts > 0) & (right_counts >= MIN_PEER_LABEL_ACCURACY * peer_counts)
+        agreement = (int(is_right[is_known].sum()) + 1) / (int(is_known.sum()) + 1)
+        if agreement <= MAX_REJECTED_LABEL_AGREEMENT:
+            return 0.0, Fault.LABELS
+        return _discount(MIN_LABEL_AGREEMENT / agreement), Fault.LABELS
