@@ -8,20 +8,27 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedmerge.errors import ConflictError
+from fedmerge.formats.settings import ImportanceKind
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.builder import build_guarded_graph
 from fedmerge.merge.catalog import apply_catalog
 from fedmerge.merge.graph import MergePlan, TaskGraph
+from fedmerge.merge.memory import MemoryEstimate, estimate_guarded_merge
 
 
 @dataclass(frozen=True)
 class Algorithm:
     """``accepts_carried_inputs`` permits ``InputSummary.is_carried``, and ``accepts_old_bases`` permits an
-    ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults."""
+    ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults.
+
+    ``estimate_memory`` takes the spec, the importance kind and the number of inputs.
+    """
 
     version: int
     build_graph: Callable[[MergePlan, AveragingParameters], TaskGraph]
     parameters: AveragingParameters
+    estimate_memory: Callable[[ModelSpec, ImportanceKind, int], MemoryEstimate] = estimate_guarded_merge
     accepts_carried_inputs: bool = False
     accepts_old_bases: bool = False
 

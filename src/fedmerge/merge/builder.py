@@ -35,6 +35,7 @@ from fedmerge.merge.influence.tasks import (
     build_influence_tasks,
     read_input_reports,
 )
+from fedmerge.merge.memory import estimate_component_bytes
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
@@ -67,6 +68,9 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
             list_component_reads(plan, parameters, component),
             influence_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
+            memory_bytes=estimate_component_bytes(
+                plan.spec, plan.settings.importance, len(plan.inputs), component
+            ),
         )
         candidates = [unaligned]
         if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):

@@ -91,7 +91,7 @@ class Task:
     """A pure function that releases the GIL for its heavy work, and runs in a ``parallel.TaskPool``.
 
     ``reads`` and ``dependencies`` are upper bounds; a task need not request all of them. ``cost_seconds``
-    (on one core) is an estimate that guides scheduling and never affects the result.
+    (on one core) and ``memory_bytes`` are estimates that guide scheduling and never affect the result.
 
     ``condition_key`` names a dependency. If that task's result is empty, ``function`` returns an empty result
     too, so an executor may record that without running it.
@@ -103,6 +103,7 @@ class Task:
     dependencies: tuple[str, ...] = ()
     cost_seconds: float = 0.0
     condition_key: str | None = None
+    memory_bytes: int = 0
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,7 @@ from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, Locations
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
+from fedmerge.merge.memory import estimate_matching_bytes
 from fedmerge.merge.permutation import get_tensor_groups
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
@@ -143,6 +144,7 @@ class _Schedule:
                 _list_weight_reads(inputs[::-1], (attachment.tensor for attachment in step.attachments)),
                 tuple(inspection_keys[step.group]),
                 step.cost_seconds,
+                memory_bytes=estimate_matching_bytes(step.size),
             )
             self.tasks.append(task)
         self.tasks.append(Task(MOVABLE_KEY, partial(functions.merge_results, keys), dependencies=keys))
@@ -234,6 +236,7 @@ class _Schedule:
             reads,
             self._list_dependencies(locations, dependencies),
             cost_seconds=len(inputs) * sum(step.cost_seconds for step in steps),
+            memory_bytes=estimate_matching_bytes(max(step.size for step in steps)),
         )
         self._add_conditional_task(task, movable_key)
         for row, input_index in enumerate(inputs):

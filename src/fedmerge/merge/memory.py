@@ -1,0 +1,63 @@
+"""Estimates of a merge's anonymous memory. They decide admission and concurrency, and never affect a result.
+
+``python -m benchmarks.merge.memory`` compares them with measured peaks.
+"""
+
+import math
+from typing import NamedTuple
+
+from fedmerge.formats.dtypes import NUMPY_DTYPES
+from fedmerge.formats.settings import ImportanceKind
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.averaging.components import Component, list_components
+
+# Two candidates, and on the coordinator the collected result and its file.
+_MODEL_COPY_COUNT = 4
+_COST_BYTES_PER_UNIT_PAIR = 4.2
+_DIAGONAL_BYTES_PER_ELEMENT = 8
+_KRONECKER_BYTES_PER_ELEMENT = 52
+# For each input and each row or column of a weight, with the SDK's factors of rank 32.
+_FACTOR_BYTES_PER_UNIT = 1400
+# For each input and each element of the classifier, if a member has samples of half of the classes.
+_CLASS_STATISTICS_BYTES_PER_ELEMENT = 4
+
+
+class MemoryEstimate(NamedTuple):
+    """``result_bytes`` can accumulate on one node. ``task_subject`` names the largest task."""
+
+    result_bytes: int
+    task_bytes: int
+    task_subject: str
+
+
+def estimate_matching_bytes(unit_count: int) -> int:
+    """Return the size of the (units, units) cost matrix and the solver's vectors."""
+    return math.ceil(_COST_BYTES_PER_UNIT_PAIR * unit_count**2)
+
+
+def estimate_component_bytes(
+    spec: ModelSpec, importance: ImportanceKind, input_count: int, component: Component
+) -> int:
+    element_count = sum(spec.tensors_by_name[name].element_count for name in component.tensor_names)
+    for layer in component.layers:
+        if importance == "kronecker" and layer.supports_kronecker and layer.weight is not None:
+            shape = spec.tensors_by_name[layer.weight].shape
+            input_bytes = _FACTOR_BYTES_PER_UNIT * (shape[0] + math.prod(shape[1:]))
+            if layer.name == spec.classifier:
+                input_bytes += _CLASS_STATISTICS_BYTES_PER_ELEMENT * element_count
+            return _KRONECKER_BYTES_PER_ELEMENT * element_count + input_count * input_bytes
+    return _DIAGONAL_BYTES_PER_ELEMENT * element_count
+
+
+def estimate_guarded_merge(spec: ModelSpec, importance: ImportanceKind, input_count: int) -> MemoryEstimate:
+    tasks = [
+        (estimate_component_bytes(spec, importance, input_count, component), f"averaging {component.name!r}")
+        for component in list_components(spec)
+    ]
+    tasks += [
+        (estimate_matching_bytes(group.size), f"aligning the {group.size:,} units of group {group.name!r}")
+        for group in spec.groups
+        if input_count > 1
+    ]
+    model_bytes = sum(tensor.element_count * NUMPY_DTYPES[tensor.dtype].itemsize for tensor in spec.tensors)
+    return MemoryEstimate(_MODEL_COPY_COUNT * model_bytes, *max(tasks))
