@@ -1,4 +1,5 @@
 import hashlib
+from functools import partial
 
 import numpy as np
 import pytest
@@ -203,11 +204,10 @@ def test_prune_deletes_inputs_and_keeps_models_and_receipts(create_federation, s
     assert federation.operator.prune_inputs(1) == 1
 
     assert get_error(federation.send("start_replay", version=1)) == (409, "inputs_pruned")
-    assert get_error(federation.send("download_update", upload_id=receipt.upload_id)) == (
-        409,
-        "inputs_pruned",
-    )
+    download = partial(federation.send, "download_update", upload_id=receipt.upload_id)
+    assert get_error(download("a")) == (409, "inputs_pruned")
     wait_until(lambda: not list_replicas(), "the replicas to be deleted")
+    assert get_error(download()) == (409, "inputs_pruned")
     assert federation.upload("a")["a"] == receipt
     assert hashlib.sha256(federation.send("download_model", version=1).data).hexdigest() == first.model_digest
     assert federation.operator.replay_on_cluster(2) == second.model_digest

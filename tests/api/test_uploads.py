@@ -137,12 +137,12 @@ def test_bad_update_is_refused_shown_in_the_status_and_can_be_corrected(
     assert federation.upload("a")["a"].round == 1
 
 
-def test_base_version_may_be_one_behind_but_not_two(create_federation):
+def test_base_version_of_this_week_is_accepted(create_federation):
     federation = create_federation()
     federation.publish_round(0)
     federation.publish_round(10)
-    assert get_error(federation.start_upload("a", create_update(20, 0))) == (422, "base_version_too_old")
-    assert federation.members["a"].upload(create_update(20, 1)).round == 3
+    assert federation.members["a"].upload(create_update(20, 0)).round == 3
+    assert federation.members["b"].upload(create_update(21, 1)).round == 3
 
 
 def test_stored_upload_downloads_as_its_file_in_any_range(create_federation, tmp_path):

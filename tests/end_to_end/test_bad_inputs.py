@@ -123,15 +123,16 @@ def test_first_update_of_a_round_stands(create_federation, importance):
 
 
 @pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
-def test_base_version_may_be_one_behind_and_no_more(create_federation, importance):
+def test_base_version_must_exist_and_follow_the_last_rollback(create_federation, importance):
     federation = create_federation(importance=importance)
     client = federation.clients["member-00"]
     federation.run_round()
+    federation.operator.roll_back(1, round_number=2)
     federation.run_round()
 
     assert_refused("base_version_too_old", "base_version 0", client.upload, federation.create_update(1))
-    assert_refused("unknown_base_version", "base_version 3", client.upload, federation.create_update(1, 3))
-    assert client.upload(federation.create_update(1, base_version=1)).round == 3
+    assert_refused("unknown_base_version", "base_version 4", client.upload, federation.create_update(1, 4))
+    assert client.upload(federation.create_update(1, base_version=2)).round == 4
 
 
 @pytest.mark.parametrize("importance", IMPORTANCE_KINDS)

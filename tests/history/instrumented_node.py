@@ -91,10 +91,10 @@ def install_holds(control_directory):
 
         return prepare_and_hold
 
-    async def merge_with_hold(node, federation_name, round_number, *arguments):
-        *_, activities, activity_id = arguments
+    async def merge_with_hold(node, federation_name, request, activities, activity_id):
+        round_number = (await node.repository.read_federation(federation_name)).round.number
         _merge_hold.set((find_hold(federation_name, "merge", round_number), activities, activity_id))
-        return await merge_round(node, federation_name, round_number, *arguments)
+        return await merge_on_cluster(node, federation_name, request, activities, activity_id)
 
     async def read_message_with_hold(stream):
         message = await read_message(stream)
@@ -113,8 +113,8 @@ def install_holds(control_directory):
         )
 
     run_transaction, Repository.run_transaction = Repository.run_transaction, run_without_cancellation
-    merge_round, read_message = rounds.merge_round, channel.read_message
-    rounds.merge_round, channel.read_message = merge_with_hold, read_message_with_hold
+    merge_on_cluster, read_message = rounds.merge_on_cluster, channel.read_message
+    rounds.merge_on_cluster, channel.read_message = merge_with_hold, read_message_with_hold
     progression.screen_and_seal_round = hold_transaction(
         progression.screen_and_seal_round, "seal", "round_sealed"
     )

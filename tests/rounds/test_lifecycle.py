@@ -28,10 +28,7 @@ def create_federation(max_rounds_per_week=4):
 
 
 def publish_round(federation, now):
-    reference = UploadReference(upload_id="u", digest=DIGEST)
-    fields = lifecycle.describe_inputs(
-        federation, [Participation(member=name, accepted=reference) for name in "ba"]
-    )
+    fields = {"inputs": [{"member": name, "digest": DIGEST} for name in "ab"]}
     return lifecycle.publish_round(
         federation, lifecycle.create_manifest(federation, DIGEST, now, **fields), now
     )

@@ -13,8 +13,8 @@ from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import build_resume_command, derive_peer_url, run_member
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION
 from fedmerge.errors import FedmergeError
-from fedmerge.formats.settings import ALGORITHM_VERSION
 from fedmerge.membership.records import build_record_writes, read_node_records
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.store import Put
 from fedmerge.node.config import NodeConfig
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, NODE_COUNT, create_update
@@ -102,7 +102,7 @@ def assert_open_round_publishes(operator, stored, directory):
 
 @pytest.mark.parametrize("backend", ["sqlite", "etcd"])
 def test_first_and_current_formats_have_an_archive(backend):
-    for storage_version, algorithm_version in ((1, 1), (STORAGE_FORMAT_VERSION, ALGORITHM_VERSION)):
+    for storage_version, algorithm_version in ((1, 1), (STORAGE_FORMAT_VERSION, NEWEST_ALGORITHM_VERSION)):
         name = f"storage-{storage_version}-algorithm-{algorithm_version}-{backend}.tar.xz"
         assert ARCHIVE_DIRECTORY / name in ARCHIVE_PATHS
 

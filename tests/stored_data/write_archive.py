@@ -1,6 +1,6 @@
 """Writes this release's archives for test_stored_data.py: ``python -m tests.stored_data.write_archive``.
 
-Run it once for each release that changes ``STORAGE_FORMAT_VERSION`` or ``ALGORITHM_VERSION``. It never
+Run it once for each release that changes ``STORAGE_FORMAT_VERSION`` or ``NEWEST_ALGORITHM_VERSION``. It never
 replaces an archive, because every later release must read the existing ones.
 """
 
@@ -14,9 +14,9 @@ import numpy as np
 from fedmerge import Update
 from fedmerge.cluster.storage_format import STORAGE_FORMAT_VERSION
 from fedmerge.formats.dtypes import NUMPY_DTYPES
-from fedmerge.formats.settings import ALGORITHM_VERSION
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import list_expected_tensors
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from tests.support.cluster import FaultCluster
 from tests.support.federations import SMALL_SPEC, create_random_update, start_federation
 
@@ -83,7 +83,7 @@ def write_archive(backend, directory):
         ]
     root = cluster.data_directory
     (root / "expected.json").write_text(json.dumps({"backend": backend, "federations": federations}))
-    name = f"storage-{STORAGE_FORMAT_VERSION}-algorithm-{ALGORITHM_VERSION}-{backend}.tar.xz"
+    name = f"storage-{STORAGE_FORMAT_VERSION}-algorithm-{NEWEST_ALGORITHM_VERSION}-{backend}.tar.xz"
     with tarfile.open(ARCHIVE_DIRECTORY / name, "x:xz") as archive:
         for pattern in _STORED_PATTERNS:
             for path in sorted(root.glob(pattern)):

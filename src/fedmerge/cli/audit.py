@@ -33,21 +33,20 @@ def _export_version(client: "OperatorClient", version: int, output_directory: Pa
 
 def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> str:
     from fedmerge.formats.tensor_file import compute_model_digest
-    from fedmerge.merge.api import merge_updates
+    from fedmerge.merge.api import run_merge_request
 
     raise_open_file_limit()
     manifest = export.load_merge_manifest()
-    manifest.check_replayable()
+    request = export.load_request(manifest)
     with show_progress("Merging") as on_progress:
         export.check_model(manifest)
-        result = merge_updates(
-            export.load_spec(manifest),
-            export.load_inputs(manifest),
-            base_model=export.load_base_model(manifest),
-            thread_count=thread_count,
-            settings=manifest.settings,
-            algorithm_version=manifest.algorithm_version,
-            on_progress=on_progress,
+        result = run_merge_request(
+            request,
+            export.load_specs(request),
+            export.load_inputs(request),
+            export.load_base_paths(request),
+            thread_count,
+            on_progress,
         )
         return compute_model_digest(result.tensors)
 

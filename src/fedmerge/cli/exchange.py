@@ -74,7 +74,11 @@ def show_manifest(
     as_json: JsonOption = False,
 ) -> None:
     """Show the inputs, the objective and the digests of a version."""
-    print_document(create_client(config, federation).get_version(version).manifest, as_json)
+    manifest = create_client(config, federation).get_version(version).manifest
+    # The stored manifest has sorted keys, and omits carried_inputs when there are none.
+    stored: dict[str, object] = {"carried_inputs": [], **manifest.model_dump(mode="json")}
+    fields = [field for field in type(manifest).model_fields if field in stored]
+    print_result(dict.fromkeys(fields) | stored, as_json)
 
 
 app.add_typer(evaluation_app, name="evaluation")

@@ -82,7 +82,7 @@ class BaseClient:
         self._state_root = Path(
             state_directory or os.environ.get(STATE_DIRECTORY_VARIABLE) or Path(config).parent / ".fedmerge"
         ).absolute()
-        self._spec: ModelSpec | None = None
+        self._specs: dict[str, ModelSpec] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -115,10 +115,18 @@ class BaseClient:
         """Return the members and the settings, including the importance kind that updates must hold."""
         return self._fetch("get_federation", messages.FederationInfo)
 
-    def get_spec(self) -> ModelSpec:
-        if self._spec is None:
-            self._spec = self._fetch("get_spec", ModelSpec)
-        return self._spec
+    def get_spec(self, digest: str | None = None) -> ModelSpec:
+        """Return the federation's current spec, or the one with ``digest``."""
+        digest = digest or self.get_federation().spec_digest
+        if digest not in self._specs:
+            spec = self.transport.fetch_document(
+                "get_spec", ModelSpec, query={"digest": digest}, federation=self.federation
+            )
+            if spec.digest != digest:
+                message = f"The cluster sent a spec with the digest {spec.digest}; expected {digest}."
+                raise IntegrityError("digest_mismatch", message)
+            self._specs[digest] = spec
+        return self._specs[digest]
 
     def get_status(self) -> messages.RoundStatus:
         highest_version = self._history.get_highest_version()

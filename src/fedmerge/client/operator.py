@@ -97,7 +97,7 @@ class OperatorClient(BaseClient):
                 model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
                 request = request.model_copy(update={"initial_model_id": model_id})
             self.transport.fetch_document("create_federation", FederationInfo, request)
-        self._federation, self._spec = name, spec
+        self._federation = name
         return paths
 
     def change_federation(
@@ -206,9 +206,10 @@ class OperatorClient(BaseClient):
         chain = [exported.manifest]
         chain += [self.get_version(number).manifest for number in range(version - 1, inputs.version - 1, -1)]
         export = ExportDirectory(output_directory)
-        export.write_documents(self.get_spec(), chain)
-        if chain[-1].base_version is not None:
-            self.download_model(chain[-1].base_version, export.base_path)
+        request = inputs.request
+        export.write_documents(request, {key: self.get_spec(key) for key in request.spec_digests}, chain)
+        for model in request.models:
+            self.download_model(model.version, export.get_base_path(request, model))
         self.download_model(exported, export.model_path)
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)

@@ -96,7 +96,7 @@ class Transport:
         response_type: type[Document],
         request: Schema | None = None,
         *,
-        query: Mapping[str, float] | None = None,
+        query: Mapping[str, float | str] | None = None,
         timer: RetryTimer | None = None,
         **path_parameters: str | int,
     ) -> Document:
@@ -109,7 +109,7 @@ class Transport:
         route_name: str,
         request: Schema | None = None,
         *,
-        query: Mapping[str, float] | None = None,
+        query: Mapping[str, float | str] | None = None,
         timer: RetryTimer | None = None,
         **path_parameters: str | int,
     ) -> bytes:
@@ -133,7 +133,7 @@ class Transport:
         path_parameters: Mapping[str, str | int],
         timer: RetryTimer,
         *,
-        query: Mapping[str, float] | None = None,
+        query: Mapping[str, float | str] | None = None,
         headers: Mapping[str, str] | None = None,
         body: Body = None,
         preferred_urls: Collection[str] = (),

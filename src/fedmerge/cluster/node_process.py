@@ -18,7 +18,7 @@ from fedmerge.cluster.backup import RESTORE_MARKER_KEY
 from fedmerge.cluster.etcd.supervisor import supervise_etcd
 from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.logs import configure_logging
-from fedmerge.cluster.storage_format import ensure_directory_format, ensure_store_format
+from fedmerge.cluster.storage_format import check_directory_format, ensure_formats
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
@@ -40,7 +40,7 @@ def run_node_process(
     raise_open_file_limit()
     load_disk_id(config.data_directory)
     with lock_directory(config.data_directory):
-        ensure_directory_format(config.data_directory)
+        check_directory_format(config.data_directory)
         try:
             uvloop.run(_run_services(config, lost_urls, metadata_only))
         except NodeRetiredError as error:
@@ -88,7 +88,7 @@ async def _run_server(config: NodeConfig) -> None:
         while True:
             try:
                 if await store.get(RESTORE_MARKER_KEY) is None:
-                    await ensure_store_format(store)
+                    await ensure_formats(store, config)
                     break
                 logger.warning("Waiting for `fedmerge cluster restore` to finish")
             except UnavailableError as error:

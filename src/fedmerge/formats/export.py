@@ -1,21 +1,24 @@
 """An exported version: a directory with everything that a replay needs, and no reference to a cluster."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
-from fedmerge.formats.dtypes import Array
-from fedmerge.formats.manifest import Manifest, compute_document_digest
-from fedmerge.formats.schema import encode_canonical_json
+from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.merge_request import MergeRequest, ModelReference
+from fedmerge.formats.schema import StoredDocument
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.formats.update import Update
+
+Document = TypeVar("Document", bound=StoredDocument)
 
 
 class ExportDirectory:
-    """The files of an export. Each ``load_`` method checks what it reads against the manifest.
+    """The files of an export. Each ``load_`` method checks what it reads against the manifest,
+    directly or through the merge request.
 
     A rollback has no inputs of its own. Its export holds those of the version that it restores, and
     ``history/<version>.json`` links ``manifest.json`` to that version's manifest.
@@ -24,6 +27,7 @@ class ExportDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
         self.manifest_path = self.path / "manifest.json"
+        self.request_path = self.path / "request.json"
         self.spec_path = self.path / "spec.json"
         self.model_path = self.path / "model.safetensors"
         self.base_path = self.path / "base.safetensors"
@@ -31,9 +35,14 @@ class ExportDirectory:
     def get_input_path(self, member: str) -> Path:
         return self.path / "inputs" / f"{member}.safetensors"
 
-    def write_documents(self, spec: ModelSpec, manifests: Sequence[Manifest]) -> None:
-        """Write the spec and a chain of manifests, newest first, to a new directory or to the same export."""
-        content = encode_canonical_json(manifests[0])
+    def get_base_path(self, request: MergeRequest, model: ModelReference) -> Path:
+        return self.base_path if model == request.base else self.path / f"base-{model.version}.safetensors"
+
+    def write_documents(
+        self, request: MergeRequest, specs: Mapping[str, ModelSpec], manifests: Sequence[Manifest]
+    ) -> None:
+        """Write to a new directory or to the same export. ``manifests`` is a chain, newest first."""
+        content = manifests[0].content
         is_resumed = self.manifest_path.exists() and self.manifest_path.read_bytes() == content
         if not is_resumed and self.path.exists() and any(self.path.iterdir()):
             raise ConflictError(
@@ -43,10 +52,12 @@ class ExportDirectory:
         self.path.mkdir(parents=True, exist_ok=True)
         self.manifest_path.write_bytes(content)
         (self.path / "inputs").mkdir(mode=0o700, exist_ok=True)  # Members' updates are confidential.
-        spec.save(self.spec_path)
+        self.request_path.write_bytes(request.content)
+        for digest, spec in specs.items():
+            self._get_spec_path(request, digest).write_bytes(spec.content)
         for manifest in manifests[1:]:
             self._get_history_path(manifest.version).parent.mkdir(exist_ok=True)
-            self._get_history_path(manifest.version).write_bytes(encode_canonical_json(manifest))
+            self._get_history_path(manifest.version).write_bytes(manifest.content)
 
     def load_manifest(self) -> Manifest:
         return _load_manifest(self.manifest_path)
@@ -71,25 +82,43 @@ class ExportDirectory:
             )
         return manifest
 
-    def load_spec(self, manifest: Manifest) -> ModelSpec:
-        spec = ModelSpec.load(self.spec_path)
-        _check_digest(self.spec_path, compute_document_digest(spec), manifest.spec_digest)
-        return spec
+    def load_request(self, manifest: Manifest) -> MergeRequest:
+        """Return the merge request of ``manifest``, which ``load_merge_manifest`` returned."""
+        if manifest.algorithm_version == 1 and not self.request_path.exists():  # Release 0.1.0 wrote none.
+            return MergeRequest.from_manifest(manifest)
+        request = _load_document(MergeRequest, self.request_path, "invalid_manifest")
+        for field, value in request.describe_manifest_fields().items():
+            if getattr(manifest, field) != value:
+                message = f"{self.request_path} differs from the manifest in {field}."
+                raise IntegrityError("digest_mismatch", message)
+        return request
 
-    def load_inputs(self, manifest: Manifest) -> list[Update]:
-        updates = [Update.load(self.get_input_path(item.member)) for item in manifest.inputs]
-        for item, update in zip(manifest.inputs, updates, strict=True):
+    def load_specs(self, request: MergeRequest) -> dict[str, ModelSpec]:
+        specs = {}
+        for digest in request.spec_digests:
+            path = self._get_spec_path(request, digest)
+            specs[digest] = _load_document(ModelSpec, path, "invalid_spec")
+            _check_digest(path, specs[digest].digest, digest)
+        return specs
+
+    def load_inputs(self, request: MergeRequest) -> list[Update]:
+        updates = [Update.load(self.get_input_path(item.member)) for item in request.inputs]
+        for item, update in zip(request.inputs, updates, strict=True):
             _check_digest(self.get_input_path(item.member), update.digest, item.digest)
         return updates
 
-    def load_base_model(self, manifest: Manifest) -> dict[str, Array] | None:
-        if manifest.base_digest is None:
-            return None
-        _check_digest(self.base_path, compute_file_digest(self.base_path), manifest.base_digest)
-        return read_tensor_file(self.base_path)[1]
+    def load_base_paths(self, request: MergeRequest) -> dict[int, Path]:
+        """Return the verified file of each base model, by version."""
+        paths = {model.version: self.get_base_path(request, model) for model in request.models}
+        for model in request.models:
+            _check_digest(paths[model.version], compute_file_digest(paths[model.version]), model.model_digest)
+        return paths
 
     def check_model(self, manifest: Manifest) -> None:
         _check_digest(self.model_path, compute_file_digest(self.model_path), manifest.model_digest)
+
+    def _get_spec_path(self, request: MergeRequest, digest: str) -> Path:
+        return self.spec_path if digest == request.spec_digest else self.path / f"spec-{digest}.json"
 
     def _get_history_path(self, version: int) -> Path:
         return self.path / "history" / f"{version}.json"
@@ -103,4 +132,8 @@ def _check_digest(subject: Path | str, actual: str, expected: str | None) -> Non
 
 
 def _load_manifest(path: Path) -> Manifest:
-    return Manifest.parse_document(path.read_bytes(), "invalid_manifest", f"The manifest file {path}")
+    return _load_document(Manifest, path, "invalid_manifest")
+
+
+def _load_document(document_type: type[Document], path: Path, code: str) -> Document:
+    return document_type.parse_document(path.read_bytes(), code, f"The file {path}", is_stored=True)

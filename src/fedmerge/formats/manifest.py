@@ -3,11 +3,10 @@
 import hashlib
 from typing import Literal
 
-from pydantic import AwareDatetime, NonNegativeInt
+from pydantic import AwareDatetime, Field, NonNegativeInt
 
-from fedmerge.errors import ConflictError
 from fedmerge.formats.schema import Digest, Identifier, Schema, StoredDocument, encode_canonical_json
-from fedmerge.formats.settings import ALGORITHM_VERSION, MergeSettings
+from fedmerge.formats.settings import MergeSettings
 
 
 class ManifestInput(Schema):
@@ -27,10 +26,13 @@ class Manifest(StoredDocument):
 
     ``parent_digest`` is the ``digest`` of the previous manifest, and ``base_digest`` the model digest of
     ``base_version``. The initial model (version 0, round 0) and a rollback (``restores_version``) have no
-    inputs and no objectives.
+    inputs and no objectives. ``carried_inputs`` are earlier updates of absent members that the merge used.
+
+    ``format_version`` is 2 from a federation's first manifest with a field that release 0.1.0 lacks. Readers
+    of format 2 preserve unknown fields, so further optional fields do not change it.
     """
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
     federation: Identifier
     version: NonNegativeInt
     round: NonNegativeInt
@@ -43,6 +45,7 @@ class Manifest(StoredDocument):
     restores_version: NonNegativeInt | None = None
     quorum: NonNegativeInt = 0
     inputs: tuple[ManifestInput, ...] = ()
+    carried_inputs: tuple[ManifestInput, ...] = Field(default=(), exclude_if=lambda inputs: not inputs)
     missing_members: tuple[Identifier, ...] = ()
     rejected_uploads: tuple[ManifestRejection, ...] = ()
     objective: float | None = None
@@ -51,16 +54,7 @@ class Manifest(StoredDocument):
     settings: MergeSettings
     algorithm_version: int
 
-    def check_replayable(self) -> None:
-        """Raise ``ConflictError`` unless this release implements the merge of this version."""
-        if self.algorithm_version != ALGORITHM_VERSION:
-            raise ConflictError(
-                "unsupported_algorithm_version",
-                f"Version {self.version} has algorithm_version {self.algorithm_version}; this release "
-                f"of fedmerge implements {ALGORITHM_VERSION}.",
-            )
-
 
 def compute_document_digest(document: Schema) -> str:
-    """Return the SHA-256 of the canonical JSON of a manifest or a spec."""
+    """Return the SHA-256 of the canonical JSON of ``document``."""
     return hashlib.sha256(encode_canonical_json(document)).hexdigest()

@@ -9,7 +9,6 @@ from fedmerge.formats.schema import StoredDocument
 ImportanceKind = Literal["diagonal", "kronecker"]
 
 DEFAULT_IMPORTANCE: ImportanceKind = "kronecker"
-ALGORITHM_VERSION = 1
 
 
 class MergeSettings(StoredDocument):

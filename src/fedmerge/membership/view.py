@@ -31,7 +31,7 @@ from fedmerge.metadata.store import KeyUnchanged, MetadataStore
 
 logger = logging.getLogger(__name__)
 
-_HEARTBEAT_PATH = "/internal/heartbeat"
+HEARTBEAT_PATH = "/internal/heartbeat"
 _HEARTBEAT_INTERVAL_SECONDS = 0.4
 _SILENCE_STEP_SECONDS = 0.1
 _MAX_SILENT_STEP_COUNT = 15
@@ -69,7 +69,7 @@ class Membership:
         self._refresher: asyncio.Task[None] | None = None
 
     def add_routes(self, internal_app: web.Application) -> None:
-        internal_app.router.add_get(_HEARTBEAT_PATH, self._handle_heartbeat)
+        internal_app.router.add_get(HEARTBEAT_PATH, self._handle_heartbeat)
 
     async def start(self) -> None:
         """Register this node, waiting for the metadata store. The internal API should already listen."""
@@ -184,7 +184,7 @@ class Membership:
 
         The time is counted in steps, so that a stall of this node's own event loop is one step.
         """
-        request = asyncio.create_task(self._peers.request_bytes(node, "GET", _HEARTBEAT_PATH))
+        request = asyncio.create_task(self._peers.request_bytes(node, "GET", HEARTBEAT_PATH))
         silent_step_count = 0
         try:
             while silent_step_count < _MAX_SILENT_STEP_COUNT:

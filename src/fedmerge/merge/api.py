@@ -1,30 +1,30 @@
 """The merge as one call: updates in, the merged model out."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.graph import (
-    BASE_INDEX,
     Arrays,
     InputReport,
     InputSummary,
     MergePlan,
     TaskGraph,
-    get_canonical_sort_key,
 )
 from fedmerge.merge.local_executor import (
     ProgressCallback,
     run_task_graph,
 )
+from fedmerge.merge.request import create_plan, get_models_by_index
 from fedmerge.merge.sources import (
     LoadedInput,
     LoadedInputReader,
@@ -109,10 +109,7 @@ def merge_updates(
     Raise ``InvalidInputError`` if an update or the base does not fit ``spec``, an update is listed twice,
     or its declared base is not the given one. Raise ``IntegrityError`` if an input changes during the call.
     """
-    if thread_count is None:
-        thread_count = get_core_count()
-    if thread_count < 1:
-        raise InvalidInputError("invalid_argument", f"thread_count is {thread_count}; expected at least 1.")
+    thread_count = _resolve_thread_count(thread_count)
     plan, reader = prepare_merge(
         spec,
         updates,
@@ -124,10 +121,34 @@ def merge_updates(
         carried_updates=carried_updates,
         old_bases=old_bases,
     )
-    graph = build_task_graph(plan)
-    with reader.detect_changes(thread_count):
-        results = run_task_graph(graph, reader, thread_count, on_progress)
-    return create_merge_result(graph, results)
+    return _run_plan(plan, reader, thread_count, on_progress)
+
+
+def run_merge_request(
+    request: MergeRequest,
+    specs: Mapping[str, ModelSpec],
+    updates: Sequence[UpdateSource],
+    base_models: Mapping[int, ModelSource],
+    thread_count: int | None = None,
+    on_progress: ProgressCallback | None = None,
+) -> MergeResult:
+    """Merge a stored ``request``. The caller has checked the other arguments against its digests.
+
+    ``specs`` is keyed by digest, ``base_models`` by version, and ``updates`` follows ``request.inputs``.
+    """
+    thread_count = _resolve_thread_count(thread_count)
+    get_algorithm(request.algorithm_version)  # Refuses a newer one before the inputs are read.
+    loaded_updates = load_updates("updates", updates)
+    input_specs = [specs[item.spec_digest] for item in request.inputs]
+    summaries = _summarize_updates(
+        input_specs, request.settings.importance, loaded_updates, thread_count, is_replay=True
+    )
+    bases = {
+        index: LoadedModel(specs[model.spec_digest], f"Version {model.version}", base_models[model.version])
+        for index, model in get_models_by_index(request).items()
+    }
+    plan, reader = _plan_request(request, specs[request.spec_digest], loaded_updates, summaries, bases)
+    return _run_plan(plan, reader, thread_count, on_progress)
 
 
 def prepare_merge(
@@ -158,35 +179,75 @@ def prepare_merge(
     if realignment_count is not None:
         document["realignment_count"] = realignment_count
     settings = MergeSettings.parse_document(document, "invalid_argument", "A merge setting")
-    bases = {} if base_model is None else {BASE_INDEX: LoadedModel(spec, "base_model", base_model)}
-    base_indices = {}
-    for version, old_base in old_bases.items():
-        if old_base.model is not None:
-            base_indices[version] = min(bases, default=BASE_INDEX) - 1
-            bases[base_indices[version]] = LoadedModel(spec, f"old_bases[{version}]", old_base.model)
-
-    with ThreadPoolExecutor(thread_count, thread_name_prefix="validate") as pool:
-        summaries = list(
-            pool.map(partial(_summarize_update, spec, settings.importance, is_replay), loaded_updates)
-        )
+    base = None if base_model is None else LoadedModel(spec, "base_model", base_model)
+    old_models = {
+        version: LoadedModel(spec, f"old_bases[{version}]", old_base.model)
+        for version, old_base in old_bases.items()
+        if old_base.model is not None
+    }
+    input_specs = [spec] * len(loaded_updates)
+    summaries = _summarize_updates(input_specs, settings.importance, loaded_updates, thread_count, is_replay)
     check_distinct(loaded_updates, is_replay)
     if not is_replay:
         check_common_base([item for item in loaded_updates if item.update.base_version not in old_bases])
+    inputs = []
     for index, item in enumerate(loaded_updates):
-        summary = replace(summaries[index], is_carried=index >= first_carried_index)
-        if (version := item.update.base_version) in old_bases:
-            summary = replace(summary, age=old_bases[version].age, base_index=base_indices.get(version))
-        if summary.base_index is not None:
-            check_base(item, bases.get(summary.base_index), is_replay)
-        summaries[index] = summary
-    order = sorted(range(len(summaries)), key=lambda index: get_canonical_sort_key(summaries[index]))
-    loaded_inputs: dict[int, LoadedInput] = {
-        **bases,
-        **dict(enumerate(loaded_updates[index] for index in order)),
-    }
-    inputs = tuple(summaries[index] for index in order)
-    plan = MergePlan(spec, settings, inputs, base_model is not None, algorithm_version)
-    return plan, LoadedInputReader(loaded_inputs)
+        version = item.update.base_version
+        own_base = old_models.get(version) if version in old_bases else base
+        if own_base is not None or version not in old_bases:
+            check_base(item, own_base, is_replay)
+        inputs.append(
+            RequestInput(
+                kind="carried" if index >= first_carried_index else "current",
+                member=f"input-{index}",
+                digest=item.update.digest,
+                spec_digest=spec.digest,
+                base_version=version,
+                base_digest=own_base.digest if own_base else None,
+                age=old_bases[version].age if version in old_bases else 0,
+            )
+        )
+
+    def describe_model(version: int, model: LoadedModel) -> ModelReference:
+        return ModelReference(version=version, model_digest=model.digest, spec_digest=spec.digest)
+
+    request = MergeRequest(
+        algorithm_version=algorithm_version,
+        spec_digest=spec.digest,
+        settings=settings,
+        base=describe_model(max(item.base_version + item.age for item in inputs), base) if base else None,
+        old_bases=tuple(describe_model(version, model) for version, model in old_models.items()),
+        inputs=tuple(inputs),
+    )
+    bases = dict(zip(get_models_by_index(request), filter(None, [base, *old_models.values()]), strict=True))
+    return _plan_request(request, spec, loaded_updates, summaries, bases)
+
+
+def _plan_request(
+    request: MergeRequest,
+    spec: ModelSpec,
+    updates: Sequence[LoadedUpdate],
+    summaries: Sequence[InputSummary],
+    bases: Mapping[int, LoadedModel],
+) -> tuple[MergePlan, LoadedInputReader]:
+    plan, order = create_plan(request, spec, summaries)
+    inputs: dict[int, LoadedInput] = {**bases, **dict(enumerate(updates[position] for position in order))}
+    return plan, LoadedInputReader(inputs)
+
+
+def _run_plan(
+    plan: MergePlan, reader: LoadedInputReader, thread_count: int, on_progress: ProgressCallback | None
+) -> MergeResult:
+    graph = build_task_graph(plan)
+    with reader.detect_changes(thread_count):
+        results = run_task_graph(graph, reader, thread_count, on_progress)
+    return create_merge_result(graph, results)
+
+
+def _resolve_thread_count(thread_count: int | None) -> int:
+    if thread_count is not None and thread_count < 1:
+        raise InvalidInputError("invalid_argument", f"thread_count is {thread_count}; expected at least 1.")
+    return thread_count or get_core_count()
 
 
 def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping[int, OldBase]) -> None:
@@ -204,8 +265,19 @@ def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping
             )
 
 
+def _summarize_updates(
+    specs: Sequence[ModelSpec],
+    importance: ImportanceKind,
+    updates: Sequence[LoadedUpdate],
+    thread_count: int,
+    is_replay: bool,
+) -> list[InputSummary]:
+    with ThreadPoolExecutor(thread_count, thread_name_prefix="validate") as pool:
+        return list(pool.map(partial(_summarize_update, importance, is_replay), specs, updates))
+
+
 def _summarize_update(
-    spec: ModelSpec, importance: ImportanceKind, is_replay: bool, item: LoadedUpdate
+    importance: ImportanceKind, is_replay: bool, spec: ModelSpec, item: LoadedUpdate
 ) -> InputSummary:
     update = item.update
     try:

@@ -90,7 +90,7 @@ class LoadedModel(LoadedInput):
         self._tensors = ModelArrays.from_metadata(arrays, metadata, parameter).apply_catalog(spec)
         self.arrays = {WEIGHT_PREFIX + name: array for name, array in self._tensors.items()}
         try:
-            self._digest = compute_model_digest(self._tensors)
+            self.digest = compute_model_digest(self._tensors)
             self._tensors.check_catalog(spec)
             validate_model(fit_classifier(spec, [describe_array(*item) for item in arrays.items()]), arrays)
         except InvalidInputError as error:
@@ -98,14 +98,14 @@ class LoadedModel(LoadedInput):
 
     def has_digest(self, digest: str) -> bool:
         """An initial model is published in its own file layout, so the file's digest counts too."""
-        return digest == self._digest or digest == self._file_digest
+        return digest == self.digest or digest == self._file_digest
 
     @cached_property
     def _file_digest(self) -> str | None:
         return None if self.path is None else compute_file_digest(self.path)
 
     def _has_original_content(self) -> bool:
-        return compute_model_digest(self._tensors) == self._digest
+        return compute_model_digest(self._tensors) == self.digest
 
 
 class LoadedInputReader:

@@ -10,6 +10,7 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.config import NodeConfig
@@ -43,9 +44,10 @@ class NodeContext:
         self.counters = NodeCounters()
         # A renewed file takes effect at the next start, so the expiry is read only now.
         self.certificate_expires_at = config.tls.read_expiry_time()
-        self.membership = Membership(
-            store, peers, config.create_node_record(), config.data_directory, self.certificate_expires_at
+        record = config.create_node_record().model_copy(
+            update={"algorithm_version": NEWEST_ALGORITHM_VERSION}
         )
+        self.membership = Membership(store, peers, record, config.data_directory, self.certificate_expires_at)
         self.storage = StorageService(
             config.name, config.data_directory / "chunks", store, self.membership, peers
         )
@@ -74,10 +76,12 @@ class NodeContext:
     def list_node_urls(self, names: list[str]) -> tuple[str, ...]:
         return tuple(node.url for node in map(self.membership.get_node, names) if node is not None)
 
-    async def _read_spec(self, federation_name: str) -> ModelSpec:
-        spec = await self.repository.read_record(FederationKeys(federation_name).spec)
-        assert spec is not None
-        return spec
+    async def _read_spec(self, federation_name: str, digest: str) -> ModelSpec:
+        key, message = (
+            FederationKeys(federation_name).get_spec_key(digest),
+            f"No spec has the digest {digest}.",
+        )
+        return await self.repository.require_record(key, "spec_not_found", message)
 
     async def _read_token_owners(self, federation_name: str, generation: int) -> Mapping[str, str]:
         """Return the members by token hash, as of ``generation`` or later."""
@@ -95,11 +99,12 @@ class NodeContext:
         return await self.storage.get_object((await self.get_version(federation_name, number)).object_id)
 
     async def _read_upload_plan(self, federation_name: str, upload_id: str) -> UploadPlan:
-        spec, upload, descriptor = await asyncio.gather(
-            self.get_spec(federation_name),
+        federation, upload, descriptor = await asyncio.gather(
+            self.repository.read_federation(federation_name),
             uploads.read_upload(self.repository, federation_name, upload_id),
             self.read_descriptor(federation_name, upload_id),
         )
+        spec = await self.get_spec(federation_name, federation.get_upload_spec_digest(upload))
         return plan_upload(
             upload_id, spec, descriptor, placement_seed=federation_name, member_index=upload.member_index
         )

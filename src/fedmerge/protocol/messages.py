@@ -49,6 +49,12 @@ class StatusQuery(WaitQuery):
     """The node holds the request until the current round accepts uploads."""
 
 
+class SpecQuery(Schema):
+    """``digest`` selects an earlier spec of the federation, such as the one that a manifest names."""
+
+    digest: Digest | None = None
+
+
 class FederationInfo(Schema):
     """``members``, ``quorum`` and ``deadline_seconds`` are the values for the next round that opens."""
 

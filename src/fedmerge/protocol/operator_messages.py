@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 from pydantic import AwareDatetime, Field, JsonValue, NonNegativeInt, PositiveInt, StringConstraints
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.schema import Digest, Identifier, Schema
+from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.formats.schema import Digest, Identifier, Schema, StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.messages import (
@@ -111,13 +112,17 @@ class VersionInput(Schema):
 
 
 class VersionInputs(Schema):
-    """``version`` is the version that merged the inputs: the restored one, if a rollback was requested."""
+    """``version`` is the version that merged the inputs: the restored one, if a rollback was requested.
+
+    ``inputs`` lists the uploads of ``request``, the carried ones included.
+    """
 
     version: int
     inputs: tuple[VersionInput, ...]
+    request: MergeRequest
 
 
-class ReplayStatus(Schema):
+class ReplayStatus(StoredRecord):
     """``model_digest`` is the recomputed digest, set when the state is ``finished``."""
 
     replay_id: str

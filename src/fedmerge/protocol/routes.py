@@ -57,7 +57,8 @@ _ROUTES = (
     Route("get_federation", "GET", _FEDERATION, "member_or_operator",
           "Get the settings and the members.", response=messages.FederationInfo),
     Route("get_spec", "GET", _FEDERATION + "/spec", "member_or_operator",
-          "Get the model spec.", response=ModelSpec),
+          "Get the model spec as canonical JSON. Its SHA-256 is the spec_digest.",
+          response=ModelSpec, query=messages.SpecQuery),
     Route("get_status", "GET", _FEDERATION + "/status", "member_or_operator",
           "Get the current round.", response=messages.RoundStatus, query=messages.StatusQuery),
 
@@ -148,7 +149,7 @@ _ROUTES = (
           "Delete the inputs of published versions. Models, manifests and receipts stay.",
           request=operator_messages.Prune, response=operator_messages.PruneResult),
     Route("list_inputs", "GET", _VERSION + "/inputs", "operator",
-          "List the uploads that a version merged; 409 inputs_pruned after a prune.",
+          "Get the merge request of a version; 409 inputs_pruned after a prune.",
           response=operator_messages.VersionInputs),
     Route("start_replay", "POST", _VERSION + "/replay", "operator",
           "Recompute a version on the cluster, unless a replay of it is running.",

@@ -63,7 +63,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
     federation = Federation(
         name=request.name,
         creation_digest=creation_digest,
-        spec_digest=compute_document_digest(request.spec),
+        spec_digest=request.spec.digest,
         settings=request.settings,
         max_rounds_per_week=request.max_rounds_per_week,
         members=members,
@@ -83,7 +83,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
         )
         transaction.delete_record(get_staged_model_key(request.initial_model_id))
     federation = lifecycle.open_round_if_allowed(federation, transaction.now)
-    transaction.put_record(keys.spec, request.spec)
+    transaction.put_record(keys.get_spec_key(request.spec.digest), request.spec)
     transaction.put_record(keys.tokens, TokenTable(generation=0, members_by_token_hash=members_by_token_hash))
     transaction.add_audit_entry(
         "federation_created", request.name, member_count=len(members), quorum=request.quorum
@@ -201,7 +201,12 @@ async def roll_back(transaction: Transaction, name: str, request: Rollback) -> i
     lifecycle.check_current_round(federation, request.round)
     restored = await read_version(transaction, name, request.version)
     manifest = lifecycle.create_manifest(
-        federation, restored.manifest.model_digest, transaction.now, restores_version=request.version
+        federation,
+        restored.manifest.model_digest,
+        transaction.now,
+        restores_version=request.version,
+        spec_digest=restored.manifest.spec_digest,
+        algorithm_version=restored.manifest.algorithm_version,
     )
     message = f"The operator cancelled round {request.round} and restored version {request.version}."
     reason = _describe_action("round_cancelled", message, request.reason)

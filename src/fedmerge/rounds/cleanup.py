@@ -3,8 +3,8 @@
 from functools import partial
 
 from fedmerge.rounds import uploads
-from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.keys import STAGED_MODEL_PREFIX, FederationKeys, get_staged_model_key
+from fedmerge.rounds.pruning import delete_pruned_inputs
 from fedmerge.rounds.records import CleanupCursor, Federation
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.catalog import build_deletion
@@ -18,9 +18,8 @@ async def clean_up_federation(repository: Repository, name: str) -> None:
     for number in range(cursor.round + 1, federation.round.number):
         await _clean_up_round(repository, federation, number)
         cursor = await _save_cursor(repository, name, cursor.model_copy(update={"round": number}))
-    for number in range(cursor.pruned_version + 1, federation.pruned_through_version + 1):
-        await _prune_version(repository, name, number)
-        cursor = await _save_cursor(repository, name, cursor.model_copy(update={"pruned_version": number}))
+    if (advanced := await delete_pruned_inputs(repository, federation, cursor)) != cursor:
+        await _save_cursor(repository, name, advanced)
 
 
 async def delete_expired_models(repository: Repository) -> None:
@@ -53,18 +52,6 @@ async def _clean_up_round(repository: Repository, federation: Federation, number
         for reference in (*participation.pending, participation.accepted if outcome.reason else None):
             if reference is not None:
                 await repository.run_transaction(partial(delete_if_rejected, upload_id=reference.upload_id))
-
-
-async def _prune_version(repository: Repository, name: str, number: int) -> None:
-    async def delete_input(transaction: Transaction, upload_id: str) -> None:
-        uploads.delete_upload_data(transaction, name, upload_id)
-
-    version = await read_version(repository, name, number)
-    for participation in await repository.list_participations(name, version.manifest.round):
-        if participation.accepted is not None:
-            await repository.run_transaction(
-                partial(delete_input, upload_id=participation.accepted.upload_id)
-            )
 
 
 async def _save_cursor(repository: Repository, name: str, cursor: CleanupCursor) -> CleanupCursor:

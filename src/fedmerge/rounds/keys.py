@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.messages import Evaluation
@@ -14,6 +15,9 @@ from fedmerge.rounds import records
 
 Record = TypeVar("Record", bound=Schema)
 
+STORAGE_FORMAT_VERSION = 2
+
+LEASE_PATH = "coordinator"
 FEDERATION_PREFIX = "federations/"
 AUDIT_PREFIX = "audit/"
 OUTBOX_PREFIX = "outbox/"
@@ -58,7 +62,6 @@ class FederationKeys:
         self._name = name
         self._prefix = f"federation-data/{name}/"
         self.federation = Key(FEDERATION_PREFIX + name, records.Federation)
-        self.spec = Key(self._prefix + "spec", ModelSpec, is_compressed=True)
         self.tokens = Key(self._prefix + "tokens", records.TokenTable)
         self.cleanup_cursor = Key(self._prefix + "cleanup-cursor", records.CleanupCursor)
         # Every commit overwrites this key without reading it, and the seal guards on it.
@@ -67,6 +70,15 @@ class FederationKeys:
         self.version_prefix = self._prefix + "versions/"
         self.public_evaluation_prefix = self._prefix + "public-evaluations/"
         self.evaluation_prefix = self._prefix + "evaluations/"
+
+    def get_spec_key(self, digest: str) -> Key[ModelSpec]:
+        return Key(f"{self._prefix}specs/{digest}", ModelSpec, is_compressed=True)
+
+    def get_request_key(self, digest: str) -> Key[MergeRequest]:
+        return Key(f"{self._prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)
+
+    def get_last_updates_key(self, version: int) -> Key[records.LastUpdates]:
+        return Key(f"{self._prefix}last-updates/{version}", records.LastUpdates, is_compressed=True)
 
     def get_upload_key(self, upload_id: str) -> Key[records.Upload]:
         return Key(f"{self._prefix}uploads/{upload_id}", records.Upload)

@@ -7,12 +7,12 @@ Cancellation ends a round in any state. Publication and cancellation schedule th
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from datetime import UTC, datetime
 
 from fedmerge.errors import ConflictError, InvalidInputError, UploadRejectedError
-from fedmerge.formats.manifest import Manifest, ManifestInput, ManifestRejection
-from fedmerge.formats.settings import ALGORITHM_VERSION
+from fedmerge.formats.manifest import Manifest, ManifestRejection
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedmerge.rounds.records import Federation, NameReuse, Participation, Round, VersionSummary
 
@@ -20,6 +20,8 @@ MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
 
 # Two events can be timed by different clocks. The margin keeps them 7 real days apart in the worst case.
 LIMIT_WINDOW_SECONDS = 7 * 86400 + MAX_CLOCK_SKEW_SECONDS
+
+MAX_BASE_AGE_SECONDS = 7 * 86400
 
 
 def get_earliest_time(event_times: Sequence[float], limit: int) -> float:
@@ -109,7 +111,20 @@ def remove_member(federation: Federation, member: str) -> Federation:
 
 def seal_round(federation: Federation, seal_id: str, input_count: int) -> Federation:
     assert input_count >= federation.round.quorum
-    return _replace_round(federation, seal_id=seal_id, sealed_input_count=input_count)
+    return _replace_round(federation, seal_id=seal_id, sealed_input_count=input_count, request_digest=None)
+
+
+def attach_request(federation: Federation, request_digest: str) -> Federation:
+    assert federation.round.seal_id is not None and federation.round.request_digest is None
+    return _replace_round(federation, request_digest=request_digest)
+
+
+def replace_seal(
+    federation: Federation, new_seal_id: str, excluded_digests: Iterable[str] = ()
+) -> Federation:
+    """Seal the same uploads again, for a new merge request that omits ``excluded_digests`` too."""
+    sealed = seal_round(federation, new_seal_id, federation.round.sealed_input_count)
+    return _replace_round(sealed, excluded_digests=(*federation.round.excluded_digests, *excluded_digests))
 
 
 def revoke_input(federation: Federation, new_seal_id: str) -> Federation:
@@ -118,7 +133,8 @@ def revoke_input(federation: Federation, new_seal_id: str) -> Federation:
     if federation.round.seal_id is not None and remaining_count >= federation.round.quorum:
         changed = seal_round(federation, new_seal_id, remaining_count)
     else:
-        changed = _replace_round(federation, seal_id=None, sealed_input_count=0)
+        changed = _replace_round(federation, seal_id=None, sealed_input_count=0, request_digest=None)
+    changed = _replace_round(changed, excluded_digests=())  # The rejected upload may have been the cause.
     return changed.model_copy(update={"revocation_count": federation.revocation_count + 1})
 
 
@@ -137,6 +153,11 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     """Create the manifest that follows the latest version. ``fields`` replace the defaults."""
     latest = federation.latest_version
     defaults = {
+        "format_version": 2
+        if fields.get("carried_inputs")
+        else latest.manifest_format_version
+        if latest
+        else 1,
         "federation": federation.name,
         "version": latest.number + 1 if latest else 1,
         "round": federation.round.number,
@@ -145,20 +166,18 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
         "spec_digest": federation.spec_digest,
         "parent_digest": latest.manifest_digest if latest else None,
         "settings": federation.settings,
-        "algorithm_version": ALGORITHM_VERSION,
+        "algorithm_version": NEWEST_ALGORITHM_VERSION,
     }
     return Manifest.model_validate(defaults | fields)
 
 
-def describe_inputs(federation: Federation, participations: Collection[Participation]) -> dict[str, object]:
-    """Return the manifest fields that the seal fixes."""
+def describe_participation(
+    federation: Federation, participations: Collection[Participation]
+) -> dict[str, object]:
+    """Return the manifest fields that the seal fixes, other than those of the merge request."""
     entries = sorted(participations, key=lambda entry: entry.member)
-    latest = federation.latest_version
     return {
-        "base_version": latest.number if latest else None,
-        "base_digest": latest.model_digest if latest else None,
         "quorum": federation.round.quorum,
-        "inputs": [ManifestInput(member=e.member, digest=e.accepted.digest) for e in entries if e.accepted],
         "missing_members": list_missing_members(federation.round.members, entries),
         "rejected_uploads": [
             ManifestRejection(member=entry.member, code=rejection.code)
@@ -170,7 +189,10 @@ def describe_inputs(federation: Federation, participations: Collection[Participa
 
 def append_version(federation: Federation, manifest: Manifest) -> Federation:
     latest = VersionSummary(
-        number=manifest.version, model_digest=manifest.model_digest, manifest_digest=manifest.digest
+        number=manifest.version,
+        model_digest=manifest.model_digest,
+        manifest_digest=manifest.digest,
+        manifest_format_version=manifest.format_version,
     )
     return federation.model_copy(update={"latest_version": latest})
 
@@ -231,10 +253,11 @@ def change_round(
     return _replace_round(federation, quorum=quorum or current.quorum, deadline=deadline)
 
 
-def check_base_version(federation: Federation, base_version: int) -> None:
-    """Accept the latest version and the one before it, unless a rollback came between them."""
+def check_base_version(federation: Federation, base_version: int, now: float) -> None:
+    """Accept the previous version, and any that was the latest within a week, but none before a rollback."""
     latest = federation.latest_version.number if federation.latest_version else 0
-    oldest = max(latest - 1, federation.oldest_base_version)
+    recent_count = sum(time >= now - MAX_BASE_AGE_SECONDS for time in federation.publication_times)
+    oldest = max(latest - max(recent_count, 1), federation.oldest_base_version)
     if base_version > latest:
         raise UploadRejectedError(
             "unknown_base_version", f"base_version {base_version} does not exist; the latest is {latest}."

@@ -2,10 +2,12 @@
 
 import asyncio
 import uuid
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
+from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.merge.graph import InputReport
 from fedmerge.protocol.messages import ErrorDetail
-from fedmerge.rounds import lifecycle, screening, uploads
+from fedmerge.rounds import lifecycle, merge_requests, screening, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
 from fedmerge.rounds.repository import Repository, Transaction
@@ -23,7 +25,7 @@ async def open_round(transaction: Transaction, federation_name: str) -> None:
 
 
 async def screen_and_seal_round(
-    transaction: Transaction, repository: Repository, federation_name: str
+    transaction: Transaction, repository: Repository, federation_name: str, algorithm_version: int
 ) -> None:
     """If the round is ready, reject its outliers, or seal it if it has none.
 
@@ -40,12 +42,67 @@ async def screen_and_seal_round(
     for upload_id, reason in list(outliers.items())[:_MAX_REJECTIONS_PER_TRANSACTION]:
         await uploads.revoke_upload(transaction, federation, upload_id, reason)
     if not outliers:
-        transaction.put_federation(
-            federation, lifecycle.seal_round(federation, uuid.uuid4().hex, len(inputs))
-        )
+        sealed = lifecycle.seal_round(federation, uuid.uuid4().hex, len(inputs))
+        request = await merge_requests.create_request(repository, sealed, inputs, algorithm_version)
+        _put_request(transaction, sealed, request)
         transaction.add_event(
             "round_sealed", federation_name, round=federation.round.number, input_count=len(inputs)
         )
+
+
+async def write_request(
+    transaction: Transaction, repository: Repository, federation_name: str, algorithm_version: int
+) -> None:
+    """Give a replaced seal its merge request."""
+    federation = await transaction.read_federation(federation_name)
+    if federation.round.seal_id is not None and federation.round.request_digest is None:
+        inputs = await merge_requests.read_accepted_uploads(
+            repository, federation_name, federation.round.number
+        )
+        request = await merge_requests.create_request(repository, federation, inputs, algorithm_version)
+        _put_request(transaction, federation, request)
+
+
+def _put_request(transaction: Transaction, sealed: Federation, request: MergeRequest) -> None:
+    transaction.put_record(FederationKeys(sealed.name).get_request_key(request.digest), request)
+    transaction.put_federation(sealed, lifecycle.attach_request(sealed, request.digest))
+
+
+async def exclude_digests(
+    transaction: Transaction, federation_name: str, seal_id: str, digests: Iterable[str]
+) -> None:
+    """Replace the seal ``seal_id`` by one without the carried updates and old bases of ``digests``."""
+    federation = await transaction.read_federation(federation_name)
+    if federation.round.seal_id == seal_id:
+        transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex, digests))
+
+
+async def reject_reported_inputs(
+    transaction: Transaction,
+    federation_name: str,
+    seal_id: str,
+    request: MergeRequest,
+    reports: Mapping[str, InputReport],
+) -> None:
+    """Reject the uploads that the merge of ``seal_id`` rejected, or else exclude such carried inputs."""
+    reasons = {
+        digest: ErrorDetail(
+            code=report.rejection_code, message=report.message or "The merge rejected the update."
+        )
+        for digest, report in reports.items()
+        if report.rejection_code is not None
+    }
+    rejected = [item for item in request.list_inputs("current") if item.digest in reasons]
+    if not rejected:
+        await exclude_digests(transaction, federation_name, seal_id, reasons)
+        return
+    federation = await transaction.read_federation(federation_name)
+    if federation.round.seal_id == seal_id:
+        for item in rejected[:_MAX_REJECTIONS_PER_TRANSACTION]:
+            await uploads.revoke_upload(transaction, federation, str(item.upload_id), reasons[item.digest])
+            federation = lifecycle.revoke_input(
+                federation, seal_id
+            )  # The next revocation builds on this one.
 
 
 async def report_delay(
@@ -105,18 +162,24 @@ async def publish_version(
     repository: Repository,
     federation_name: str,
     seal_id: str,
+    request: MergeRequest,
     store_model: Callable[[bool], Awaitable[tuple[StoredObject, str]]],
     merge_fields: dict[str, object],
 ) -> None:
     """Create the version, end the round and schedule the next, unless ``seal_id`` is no longer the seal.
 
-    ``store_model(is_retry)`` returns the durable model and its digest.
+    ``request`` is the seal's. ``store_model(is_retry)`` returns the durable model and its digest.
     """
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
     current = federation.round
     if current.seal_id != seal_id:
         return
+    if not all(merge_requests.is_carriable(federation, item) for item in request.list_inputs("carried")):
+        # A member was removed after the seal.
+        transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex))
+        return
+    last_inputs = await merge_requests.list_carriable_inputs(repository, federation)
     model, model_digest = await store_model(transaction.attempt_index > 0)
     participations = await repository.list_participations(federation_name, current.number)
     if sum(entry.accepted is not None for entry in participations) != current.sealed_input_count:
@@ -124,12 +187,18 @@ async def publish_version(
     now = repository.get_time()
     if now < lifecycle.get_earliest_publication_time(federation):
         return
-    input_fields = lifecycle.describe_inputs(federation, participations)
+    input_fields = (
+        lifecycle.describe_participation(federation, participations) | request.describe_manifest_fields()
+    )
     manifest = lifecycle.create_manifest(federation, model_digest, now, **input_fields, **merge_fields)
     operations = build_commit(model)
     transaction.include_operations(operations.guards, operations.writes)
     transaction.put_record(
-        keys.get_version_key(manifest.version), Version(manifest=manifest, object_id=model.object_id)
+        keys.get_version_key(manifest.version),
+        Version(manifest=manifest, object_id=model.object_id, request_digest=request.digest),
+    )
+    transaction.put_record(
+        keys.get_last_updates_key(manifest.version), merge_requests.apply_merge(last_inputs, request)
     )
     transaction.put_record(keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version))
     transaction.add_event(

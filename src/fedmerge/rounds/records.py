@@ -3,6 +3,7 @@
 from typing import Literal
 
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.merge_request import RequestInput
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
@@ -14,7 +15,9 @@ class Round(StoredRecord):
     A removed member leaves ``members`` at once, but its accepted upload stays in the round.
 
     While ``seal_id`` is set, the accepted uploads of the round cannot change: each transaction that rejects
-    one also clears or replaces it.
+    one also clears or replaces it. A seal gets one merge request, ``request_digest``, which a replaced seal
+    lacks until the coordinator has written it. ``excluded_digests`` are the carried updates and old base
+    models that the request omits, because the merge could not use them.
     """
 
     number: int
@@ -24,6 +27,8 @@ class Round(StoredRecord):
     deadline: float | None = None
     seal_id: str | None = None
     sealed_input_count: int = 0
+    request_digest: str | None = None
+    excluded_digests: tuple[str, ...] = ()
 
     @property
     def is_scheduled(self) -> bool:
@@ -38,6 +43,7 @@ class VersionSummary(StoredRecord):
     number: int
     model_digest: str
     manifest_digest: str
+    manifest_format_version: int = 1
 
 
 class NameReuse(StoredRecord):
@@ -73,6 +79,12 @@ class Federation(StoredRecord):
     previously_missing_members: tuple[str, ...] = ()
     token_generation: int = 0
     revocation_count: int = 0
+    migrated_spec_digest: str | None = None
+
+    def get_upload_spec_digest(self, upload: "Upload") -> str:
+        """An upload of storage format 1 names no spec, because its federation had only one."""
+        return upload.spec_digest or self.migrated_spec_digest or self.spec_digest
+
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
 
     def get_member_id(self, member: str) -> str:
@@ -128,6 +140,7 @@ class Upload(StoredRecord):
     round: int
     digest: str
     base_version: int
+    spec_digest: str | None = None
     state: Literal["pending", "accepted", "rejected"] = "pending"
     reason: ErrorDetail | None = None
     statistics: UpdateStatistics | None = None
@@ -148,6 +161,13 @@ class ReportedDelay(StoredRecord):
 class Version(StoredRecord):
     manifest: Manifest
     object_id: str
+    request_digest: str | None = None
+
+
+class LastUpdates(StoredRecord):
+    """Each member's last merged update as of one version, described as an input of the merge after it."""
+
+    inputs: tuple[RequestInput, ...] = ()
 
 
 class PublicEvaluation(StoredRecord):
@@ -158,8 +178,12 @@ class PublicEvaluation(StoredRecord):
 
 
 class CleanupCursor(StoredRecord):
+    """``spared_upload_ids`` are pruned inputs that a merge required in the state ``pruned_state``."""
+
     round: int = 0
     pruned_version: int = 0
+    pruned_state: tuple[int, ...] = ()
+    spared_upload_ids: tuple[str, ...] = ()
 
 
 class StagedModelRecord(StoredRecord):

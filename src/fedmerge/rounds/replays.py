@@ -2,6 +2,7 @@
 
 import uuid
 
+from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.protocol.operator_messages import ReplayStatus
 from fedmerge.rounds.administration import read_merged_version
 from fedmerge.rounds.keys import REPLAY_PREFIX, FederationKeys
@@ -11,7 +12,7 @@ from fedmerge.rounds.repository import Repository, Transaction
 async def start_replay(transaction: Transaction, name: str, version: int) -> ReplayStatus:
     key = FederationKeys(name).get_replay_key(version)
     manifest = await read_merged_version(transaction, name, version)
-    manifest.check_replayable()
+    get_algorithm(manifest.algorithm_version)  # Refuses a version that this release lacks.
     replay = await transaction.read_record(key)
     if replay is None or replay.state != "running":
         replay = ReplayStatus(

@@ -75,9 +75,13 @@ async def resolve_upload(reader: Reader, federation: Federation, upload: Upload)
 
 
 async def start_upload(
-    transaction: Transaction, federation_name: str, member: str, descriptor: UpdateDescriptor
+    transaction: Transaction,
+    federation_name: str,
+    member: str,
+    descriptor: UpdateDescriptor,
+    spec_digest: str,
 ) -> tuple[UploadStatus, bool]:
-    """Return the upload of a validated update, and whether it is new."""
+    """Return the upload of an update that fits the spec ``spec_digest``, and whether it is new."""
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
     current = federation.round
@@ -104,7 +108,7 @@ async def start_upload(
         if reference.digest == descriptor.digest:
             upload = await read_upload(transaction, federation_name, reference.upload_id)
             return await resolve_upload(transaction, federation, upload), False
-    lifecycle.check_base_version(federation, descriptor.base_version)
+    lifecycle.check_base_version(federation, descriptor.base_version, transaction.now)
     await _check_base_digest(transaction, federation, descriptor)
     if participation.upload_count >= MAX_UPLOAD_COUNT:
         raise ConflictError(
@@ -123,6 +127,7 @@ async def start_upload(
         round=current.number,
         digest=descriptor.digest,
         base_version=descriptor.base_version,
+        spec_digest=spec_digest,
     )
     pending = (*participation.pending, UploadReference(upload_id=upload.upload_id, digest=upload.digest))
     transaction.put_record(keys.get_upload_key(upload.upload_id), upload)

@@ -5,6 +5,8 @@ import tempfile
 from functools import partial
 from itertools import accumulate
 
+from aiohttp import web
+
 from fedmerge.concurrency import run_for_each
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.model_file import ModelArrays
@@ -16,7 +18,7 @@ from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import spool_tensor_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
-from fedmerge.protocol.messages import FederationInfo, RoundStatus, StatusQuery
+from fedmerge.protocol.messages import FederationInfo, RoundStatus, SpecQuery, StatusQuery
 from fedmerge.protocol.operator_messages import (
     CancelRound,
     ChangeLimits,
@@ -45,8 +47,9 @@ async def get_federation(call: Call) -> FederationInfo:
     return describe_federation(call.federation)
 
 
-async def get_spec(call: Call) -> ModelSpec:
-    return await call.node.get_spec(call.federation.name)
+async def get_spec(call: Call) -> web.Response:
+    digest = call.parse_query(SpecQuery).digest or call.federation.spec_digest
+    return web.json_response(body=(await call.node.get_spec(call.federation.name, digest)).content)
 
 
 async def get_status(call: Call) -> RoundStatus:

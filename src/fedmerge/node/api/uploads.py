@@ -24,6 +24,7 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
 from fedmerge.protocol.messages import ChunkTarget, ErrorDetail, Receipt, UploadStatus, WaitQuery
 from fedmerge.rounds import administration, lifecycle, screening, uploads
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import UpdateStatistics, Upload
 from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.records import StoredObject
@@ -35,7 +36,7 @@ _VALUE_ERROR_CODES = ("non_finite_value", "negative_value")
 async def start_upload(call: Call) -> UploadStatus:
     node, name = call.node, call.federation.name
     async with _record_refusal(call):
-        max_bytes = limits.compute_descriptor_limit(await node.get_spec(name))
+        max_bytes = limits.compute_descriptor_limit(await node.get_spec(name, call.federation.spec_digest))
         status, is_new = await _register_update(call, await call.read_document(UpdateDescriptor, max_bytes))
     if status.state != "pending":
         return status
@@ -80,7 +81,7 @@ async def commit_upload(call: Call) -> Receipt:
 
 async def upload_file(call: Call) -> Receipt:
     node, name, owner = call.node, call.federation.name, _get_owner(call)
-    max_bytes = limits.compute_update_limit(await node.get_spec(name))
+    max_bytes = limits.compute_update_limit(await node.get_spec(name, call.federation.spec_digest))
     async with node.spool_budget.reserve_bytes(
         owner, min(call.request.content_length or max_bytes, max_bytes)
     ):
@@ -124,7 +125,9 @@ async def download_update(call: Call) -> web.StreamResponse:
     status = await uploads.resolve_upload(node.repository, call.federation, upload)
     if status.receipt is None:
         raise ConflictError("upload_not_accepted", f"Upload {upload.upload_id} is {status.state}.")
-    if status.version is not None:
+    # The operator exports a carried input, which a prune spares, with the versions that carried it.
+    descriptor_path = FederationKeys(name).get_descriptor_key(upload.upload_id).path
+    if status.version is not None and (call.member or not await node.repository.read_entry(descriptor_path)):
         administration.check_not_pruned(call.federation, status.version)
     update_file = UpdateFile(
         await node.get_upload_plan(name, upload.upload_id),
@@ -140,8 +143,11 @@ def _get_owner(call: Call) -> str:
 
 async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[UploadStatus, bool]:
     federation = call.federation
-    validate_descriptor(await call.node.get_spec(federation.name), federation.settings.importance, descriptor)
-    status, is_new = await call.run_transaction(uploads.start_upload, call.get_member(), descriptor)
+    spec = await call.node.get_spec(federation.name, federation.spec_digest)
+    validate_descriptor(spec, federation.settings.importance, descriptor)
+    status, is_new = await call.run_transaction(
+        uploads.start_upload, call.get_member(), descriptor, spec.digest
+    )
     return status.raise_if_rejected(), is_new
 
 

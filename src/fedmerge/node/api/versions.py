@@ -6,7 +6,6 @@ from functools import partial
 from aiohttp import web
 
 from fedmerge.errors import NotFoundError
-from fedmerge.formats.schema import encode_canonical_json
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
@@ -27,7 +26,7 @@ from fedmerge.protocol.operator_messages import (
     VersionInput,
     VersionInputs,
 )
-from fedmerge.rounds import administration, evaluations, replays
+from fedmerge.rounds import administration, evaluations, merge_requests, replays
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
@@ -52,7 +51,7 @@ async def get_version(call: Call) -> VersionInfo:
 
 async def get_manifest(call: Call) -> web.Response:
     version = await call.node.get_version(call.federation.name, _get_version_number(call))
-    return web.json_response(body=encode_canonical_json(version.manifest))
+    return web.json_response(body=version.manifest.content)
 
 
 async def download_model(call: Call) -> web.StreamResponse:
@@ -103,12 +102,12 @@ async def prune_inputs(call: Call) -> PruneResult:
 async def list_inputs(call: Call) -> VersionInputs:
     repository, name = call.node.repository, call.federation.name
     manifest = await administration.read_merged_version(repository, name, call.get_integer("version"))
+    request = await merge_requests.read_version_request(repository, call.federation, manifest.version)
     inputs = tuple(
-        VersionInput(member=entry.member, digest=entry.accepted.digest, upload_id=entry.accepted.upload_id)
-        for entry in await repository.list_participations(name, manifest.round)
-        if entry.accepted
+        VersionInput(member=item.member, digest=item.digest, upload_id=str(item.upload_id))
+        for item in request.inputs
     )
-    return VersionInputs(version=manifest.version, inputs=inputs)
+    return VersionInputs(version=manifest.version, inputs=inputs, request=request)
 
 
 async def start_replay(call: Call) -> ReplayStatus:

@@ -18,7 +18,7 @@ from fedmerge.errors import UnavailableError
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.store import KeyUnchanged, Put
 from fedmerge.node.context import NodeContext
-from fedmerge.rounds.keys import Key
+from fedmerge.rounds.keys import LEASE_PATH, STORAGE_FORMAT_VERSION, Key
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.rounds.repository import Reader
 
@@ -35,8 +35,12 @@ Activities = dict[str, MergeActivity]
 
 
 class Lease(StoredRecord):
-    """``time`` is the holder's cluster time, and ``activities`` is keyed by seal id or replay id."""
+    """``time`` is the holder's cluster time, and ``activities`` is keyed by seal id or replay id.
 
+    ``storage_format_version`` makes a node of release 0.1.0 exit, because that refuses unknown fields.
+    """
+
+    storage_format_version: int = STORAGE_FORMAT_VERSION
     node: str | None = None
     process_id: str = ""
     time: float = 0.0
@@ -44,7 +48,7 @@ class Lease(StoredRecord):
     activities: Activities = Field(default_factory=dict)
 
 
-_LEASE_KEY = Key("coordinator", Lease)
+_LEASE_KEY = Key(LEASE_PATH, Lease)
 
 
 async def read_lease(reader: Reader) -> Lease:

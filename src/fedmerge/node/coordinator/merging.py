@@ -1,15 +1,16 @@
-"""Runs the merge of a round's accepted uploads on the cluster, for publication and for replay."""
+"""Runs a merge request on the cluster, for publication and for replay."""
 
 import asyncio
 
 from fedmerge.errors import FedmergeError
-from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.merge.api import MergeResult
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.executor import JobInput, MergeJob
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
-from fedmerge.rounds.records import MergeActivity, UploadReference
+from fedmerge.rounds.records import MergeActivity
+from fedmerge.storage.records import StoredObject
 
 
 def describe_error(error: Exception) -> ErrorDetail:
@@ -18,21 +19,23 @@ def describe_error(error: Exception) -> ErrorDetail:
     return ErrorDetail(code="merge_failed", message=f"{type(error).__name__}: {error}"[:1000])
 
 
-async def merge_round(
-    node: NodeContext,
-    federation_name: str,
-    round_number: int,
-    base_version: int | None,
-    settings: MergeSettings,
-    activities: Activities,
-    activity_id: str,
+async def read_object(
+    node: NodeContext, federation_name: str, reference: RequestInput | ModelReference
+) -> StoredObject:
+    if isinstance(reference, ModelReference):
+        return await node.get_model_object(federation_name, reference.version)
+    return await node.storage.get_object(str(reference.upload_id))
+
+
+async def merge_on_cluster(
+    node: NodeContext, federation_name: str, request: MergeRequest, activities: Activities, activity_id: str
 ) -> MergeResult:
-    async def load_input(reference: UploadReference) -> JobInput:
+    async def load_input(item: RequestInput) -> JobInput:
         descriptor, stored_object = await asyncio.gather(
-            node.read_descriptor(federation_name, reference.upload_id),
-            node.storage.get_object(reference.upload_id),
+            node.read_descriptor(federation_name, str(item.upload_id)),
+            read_object(node, federation_name, item),
         )
-        return JobInput(reference.digest, descriptor.sample_count, descriptor.entries, stored_object)
+        return JobInput(descriptor.sample_count, descriptor.entries, stored_object)
 
     def report_progress(completed_task_count: int, task_count: int) -> None:
         progress = MergeProgress(completed_task_count=completed_task_count, task_count=task_count)
@@ -40,8 +43,8 @@ async def merge_round(
         error = activities.get(activity_id, MergeActivity()).error
         activities[activity_id] = MergeActivity(progress=progress, error=error)
 
-    participations = await node.repository.list_participations(federation_name, round_number)
-    inputs = await asyncio.gather(*(load_input(entry.accepted) for entry in participations if entry.accepted))
-    base = None if base_version is None else await node.get_model_object(federation_name, base_version)
-    job = MergeJob(await node.get_spec(federation_name), settings, tuple(inputs), base)
+    inputs = await asyncio.gather(*map(load_input, request.inputs))
+    specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
+    models = {model.version: await read_object(node, federation_name, model) for model in request.models}
+    job = MergeJob(request, specs, tuple(inputs), models)
     return await node.executor.run_merge(job, report_progress)

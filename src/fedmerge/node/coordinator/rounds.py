@@ -3,18 +3,21 @@
 import asyncio
 import hashlib
 import logging
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
 from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
+from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.tensor_file import serialize_tensors
 from fedmerge.merge.api import MergeResult
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
-from fedmerge.node.coordinator.merging import describe_error, merge_round
+from fedmerge.node.coordinator.exclusions import find_excluded_digests
+from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
-from fedmerge.rounds import lifecycle, progression
+from fedmerge.rounds import lifecycle, merge_requests, progression
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.storage.health import has_lost_chunk
@@ -47,7 +50,7 @@ class RoundDriver:
         )
         current, now = federation.round, self._repository.get_time()
         can_publish = now >= lifecycle.get_earliest_publication_time(federation)
-        seal_ids = [current.seal_id] if current.seal_id and can_publish else []
+        seal_ids = [current.seal_id] if current.seal_id and current.request_digest and can_publish else []
         self._publications.reconcile_tasks(seal_ids, partial(self._publish_round, federation))
         if current.is_scheduled:
             if now >= lifecycle.get_earliest_open_time(federation):
@@ -56,6 +59,8 @@ class RoundDriver:
                 )
             return
         await self._reject_lost_inputs(federation)
+        if current.seal_id and not current.request_digest:
+            await self._create_request(progression.write_request)
         state = (federation, last_acceptance, lifecycle.is_past_deadline(current, now))
         if current.is_open and state != self._counted_state and await self._try_sealing(federation, now):
             self._counted_state = state
@@ -66,17 +71,22 @@ class RoundDriver:
         participations = await self._repository.list_participations(self._name, current.number)
         missing_members = lifecycle.list_missing_members(current.members, participations)
         if lifecycle.is_ready_to_seal(current, participations, now):
-            await self._repository.run_transaction(
-                partial(
-                    progression.screen_and_seal_round, repository=self._repository, federation_name=self._name
-                )
-            )
+            await self._create_request(progression.screen_and_seal_round)
             return False
         if lifecycle.is_past_deadline(current, now):
             await self._repository.run_transaction(
                 partial(progression.report_delay, federation=federation, missing_members=missing_members)
             )
         return True
+
+    async def _create_request(self, prepare: Callable[..., Awaitable[None]]) -> None:
+        """Run a transaction that writes a merge request, with the newest algorithm of all nodes."""
+        await self._node.membership.refresh()
+        version = merge_requests.select_algorithm_version(self._node.membership.list_nodes())
+        await self._run_transaction(prepare, repository=self._repository, algorithm_version=version)
+
+    async def _run_transaction(self, prepare: Callable[..., Awaitable[None]], **arguments: object) -> None:
+        await self._repository.run_transaction(partial(prepare, federation_name=self._name, **arguments))
 
     async def _reject_lost_inputs(self, federation: Federation) -> None:
         """An unreachable input only delays its round. Its rejection takes the operator's declaration."""
@@ -99,21 +109,17 @@ class RoundDriver:
 
     async def _publish_round(self, federation: Federation, seal_id: str) -> None:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
-        base_version = federation.latest_version.number if federation.latest_version else None
-        result = None
+        request, result, failure_count = None, None, 0
         try:
             while True:
                 try:
-                    result = result or await merge_round(
-                        self._node,
-                        self._name,
-                        federation.round.number,
-                        base_version,
-                        federation.settings,
-                        self._activities,
-                        seal_id,
+                    request = request or await merge_requests.read_request(
+                        self._repository, self._name, str(federation.round.request_digest)
                     )
-                    return await self._store_and_publish(result, seal_id)
+                    result = result or await merge_on_cluster(
+                        self._node, self._name, request, self._activities, seal_id
+                    )
+                    return await self._store_and_publish(request, result, seal_id)
                 except Exception as error:
                     logger.warning(
                         "Round %d of %s cannot be published yet: %s",
@@ -125,6 +131,9 @@ class RoundDriver:
                     self._activities[seal_id] = MergeActivity(error=describe_error(error))
                     if isinstance(error, FedmergeError) and error.code == "merge_overflow":
                         await self._reject_overflow_cause(seal_id)
+                    if request is not None and result is None:
+                        failure_count += 1
+                        await self._exclude_unusable_data(seal_id, request, failure_count)
                     is_transient = isinstance(error, UnavailableError | NotFoundError)
                     await asyncio.sleep(
                         _UNAVAILABLE_RETRY_SECONDS if is_transient else _FAILURE_RETRY_SECONDS
@@ -143,7 +152,23 @@ class RoundDriver:
                 )
             )
 
-    async def _store_and_publish(self, result: MergeResult, seal_id: str) -> None:
+    async def _exclude_unusable_data(self, seal_id: str, request: MergeRequest, failure_count: int) -> None:
+        with suppress(UnavailableError, NotFoundError):  # The next attempt fails again.
+            if digests := await find_excluded_digests(self._node, self._name, request, failure_count):
+                logger.warning(
+                    "%s is merged without the carried updates or old bases %s", self._name, digests
+                )
+                await self._run_transaction(progression.exclude_digests, seal_id=seal_id, digests=digests)
+
+    async def _store_and_publish(self, request: MergeRequest, result: MergeResult, seal_id: str) -> None:
+        if any(report.rejection_code for report in result.input_reports.values()):
+            await self._run_transaction(
+                progression.reject_reported_inputs,
+                seal_id=seal_id,
+                request=request,
+                reports=result.input_reports,
+            )
+            return
         content = await asyncio.to_thread(b"".join, serialize_tensors(result.tensors))
 
         async def store_model(is_retry: bool) -> tuple[StoredObject, str]:
@@ -160,6 +185,7 @@ class RoundDriver:
                 repository=self._repository,
                 federation_name=self._name,
                 seal_id=seal_id,
+                request=request,
                 store_model=store_model,
                 merge_fields={
                     "objective": result.objective,

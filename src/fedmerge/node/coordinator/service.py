@@ -8,11 +8,12 @@ from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
-from fedmerge.node.coordinator.merging import describe_error, merge_round
+from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.rounds import cleanup, replays
 from fedmerge.rounds.administration import read_merged_version
+from fedmerge.rounds.merge_requests import read_version_request
 
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0
@@ -49,15 +50,9 @@ async def _run_replay(
         for _ in range(_REPLAY_ATTEMPT_COUNT):
             try:
                 manifest = await read_merged_version(node.repository, name, version)
-                result = await merge_round(
-                    node,
-                    name,
-                    manifest.round,
-                    manifest.base_version,
-                    manifest.settings,
-                    activities,
-                    replay_id,
-                )
+                federation = await node.repository.read_federation(name)
+                request = await read_version_request(node.repository, federation, manifest.version)
+                result = await merge_on_cluster(node, name, request, activities, replay_id)
                 digest = await asyncio.to_thread(compute_model_digest, result.tensors)
                 outcome = {"state": "finished", "model_digest": digest}
                 break

@@ -69,8 +69,11 @@ class ClusterExecutor:
 
     async def run_merge(self, job: MergeJob, on_progress: ProgressCallback | None = None) -> MergeResult:
         """Merge on all live nodes. Raise ``UnavailableError`` if the job cannot finish now."""
-        base_offsets = parse_tensor_offsets(await self._storage.open_chunk(job.base, 0)) if job.base else {}
-        document = await asyncio.to_thread(JobDocument.from_job, job, base_offsets)
+        model_offsets = {
+            version: parse_tensor_offsets(await self._storage.open_chunk(model, 0))
+            for version, model in job.models.items()
+        }
+        document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
         job_message = b"".join(
             channel.encode_message({"type": "job", "document": document.model_dump_json()})
         )

@@ -6,17 +6,17 @@ from typing import NamedTuple, Self
 
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
+from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.schema import Schema
-from fedmerge.formats.settings import ALGORITHM_VERSION, MergeSettings
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.graph import BASE_INDEX, InputSummary, MergePlan, get_canonical_sort_key
+from fedmerge.merge.graph import InputSummary
+from fedmerge.merge.request import create_plan, get_models_by_index
 from fedmerge.storage.records import StoredObject
 
 
 @dataclass(frozen=True)
 class JobInput:
-    digest: str
     sample_count: int
     entries: tuple[TensorEntry, ...]
     stored_object: StoredObject
@@ -24,53 +24,58 @@ class JobInput:
 
 @dataclass(frozen=True)
 class MergeJob:
-    """``inputs`` may be in any order. ``base`` is a stored model file."""
+    """A request and its data: ``specs`` by digest, ``inputs`` in its order, and ``models`` by version."""
 
-    spec: ModelSpec
-    settings: MergeSettings
+    request: MergeRequest
+    specs: dict[str, ModelSpec]
     inputs: tuple[JobInput, ...]
-    base: StoredObject | None
+    models: dict[int, StoredObject]
 
 
 class InputDocument(Schema):
-    digest: str
     sample_count: int
     table_index: int
     stored_object: StoredObject
 
 
-class JobDocument(Schema):
-    """A job as workers receive it. Inputs with equal entries share one of ``tables``."""
+class EntryTable(Schema):
+    spec_digest: str
+    entries: tuple[TensorEntry, ...]
 
-    algorithm_version: int
-    spec: ModelSpec
-    settings: MergeSettings
-    tables: tuple[tuple[TensorEntry, ...], ...]
+
+class JobDocument(Schema):
+    """A job as workers receive it. Inputs with equal specs and entries share one of ``tables``."""
+
+    request: MergeRequest
+    specs: dict[str, ModelSpec]
+    tables: tuple[EntryTable, ...]
     inputs: tuple[InputDocument, ...]
-    base: StoredObject | None
-    base_offsets: dict[str, int]
+    models: dict[int, StoredObject]
+    model_offsets: dict[int, dict[str, int]]
 
     @classmethod
-    def from_job(cls, job: MergeJob, base_offsets: dict[str, int]) -> Self:
-        """``base_offsets`` gives the offset of each tensor in the base's file."""
-        table_indices: dict[tuple[TensorEntry, ...], int] = {}
+    def from_job(cls, job: MergeJob, model_offsets: dict[int, dict[str, int]]) -> Self:
+        """``model_offsets[version]`` gives the offset of each tensor in that model's file."""
+        table_indices: dict[tuple[str, tuple[TensorEntry, ...]], int] = {}
         inputs = tuple(
             InputDocument(
-                digest=item.digest,
                 sample_count=item.sample_count,
-                table_index=table_indices.setdefault(tuple(item.entries), len(table_indices)),
+                table_index=table_indices.setdefault(
+                    (requested.spec_digest, item.entries), len(table_indices)
+                ),
                 stored_object=item.stored_object,
             )
-            for item in job.inputs
+            for requested, item in zip(job.request.inputs, job.inputs, strict=True)
         )
         return cls(
-            algorithm_version=ALGORITHM_VERSION,
-            spec=job.spec,
-            settings=job.settings,
-            tables=tuple(table_indices),
+            request=job.request,
+            specs=job.specs,
+            tables=tuple(
+                EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices
+            ),
             inputs=inputs,
-            base=job.base,
-            base_offsets=base_offsets,
+            models=job.models,
+            model_offsets=model_offsets,
         )
 
 
@@ -98,27 +103,22 @@ class InputCatalog:
     """The plan of a job, with ``objects`` and ``locations`` keyed by the plan's input indices."""
 
     def __init__(self, job: JobDocument) -> None:
-        tables = [_locate_update_tensors(job.spec, entries) for entries in job.tables]
+        request = job.request
+        tables = [_locate_update_tensors(job.specs[table.spec_digest], table.entries) for table in job.tables]
         keys = [frozenset(table) for table in tables]
-        inputs = sorted(
-            (
-                (InputSummary(item.digest, item.sample_count, keys[item.table_index]), item)
-                for item in job.inputs
-            ),
-            key=lambda pair: get_canonical_sort_key(pair[0]),
-        )
-        self.plan = MergePlan(
-            job.spec,
-            job.settings,
-            tuple(summary for summary, _ in inputs),
-            job.base is not None,
-            job.algorithm_version,
-        )
-        self.objects = {index: item.stored_object for index, (_, item) in enumerate(inputs)}
-        self.locations = {index: tables[item.table_index] for index, (_, item) in enumerate(inputs)}
-        if job.base is not None:
-            self.objects[BASE_INDEX] = job.base
-            self.locations[BASE_INDEX] = _locate_model_tensors(job.spec, job.base_offsets)
+        summaries = [
+            InputSummary(requested.digest, item.sample_count, keys[item.table_index])
+            for requested, item in zip(request.inputs, job.inputs, strict=True)
+        ]
+        self.plan, order = create_plan(request, job.specs[request.spec_digest], summaries)
+        inputs = [job.inputs[position] for position in order]
+        self.objects = {index: item.stored_object for index, item in enumerate(inputs)}
+        self.locations = {index: tables[item.table_index] for index, item in enumerate(inputs)}
+        for index, model in get_models_by_index(request).items():
+            self.objects[index] = job.models[model.version]
+            self.locations[index] = _locate_model_tensors(
+                job.specs[model.spec_digest], job.model_offsets[model.version]
+            )
 
     def list_chunks(self, input_index: int, key: str) -> list[ChunkReference]:
         extents = self.locations[input_index][key].extents

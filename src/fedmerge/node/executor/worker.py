@@ -14,9 +14,8 @@ from typing import Any
 
 from aiohttp import ClientError, StreamReader, web
 
-from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, UnavailableError
+from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.settings import ALGORITHM_VERSION
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import build_task_graph
@@ -41,11 +40,6 @@ class ResultUnavailableError(UnavailableError):
 
 
 def prepare_job(job: JobDocument) -> tuple[InputCatalog, TaskGraph]:
-    if job.algorithm_version != ALGORITHM_VERSION:
-        message = (
-            f"The job has algorithm_version {job.algorithm_version}; this node runs {ALGORITHM_VERSION}."
-        )
-        raise ConflictError("algorithm_version_mismatch", message)
     catalog = InputCatalog(job)
     return catalog, build_task_graph(catalog.plan)
 
@@ -115,9 +109,7 @@ class Worker:
         response = web.StreamResponse()
         with suppress(EOFError, ConnectionError, ClientError, TimeoutError):
             text = (await _read_command(request.content)).header["document"]
-            catalog, graph = await asyncio.to_thread(
-                lambda: prepare_job(JobDocument.model_validate_json(text))
-            )
+            catalog, graph = await asyncio.to_thread(lambda: prepare_job(JobDocument.decode_stored(text)))
             await response.prepare(request)
             run = self._runs[run_id] = _Run(
                 self,

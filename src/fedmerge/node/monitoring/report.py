@@ -40,7 +40,7 @@ async def _read_metadata_usage(node: NodeContext) -> MetadataUsage | None:
 async def _estimate_round_bytes(node: NodeContext, overview: FederationOverview) -> int:
     """Count the published model as one more update, and Kronecker factors at their largest useful rank."""
     federation = overview.federation
-    spec, update_bytes = await node.get_spec(federation.name), 0
+    spec, update_bytes = await node.get_spec(federation.name, federation.spec_digest), 0
     for tensor in list_expected_tensors(spec, federation.settings.importance).values():
         shape = tensor.resolve_shape(min((MAX_RANK, *tensor.shape[-1:])))
         update_bytes += math.prod(shape) * NUMPY_DTYPES[tensor.dtypes[0]].itemsize

@@ -1,0 +1,41 @@
+"""Turns a merge request into the plan of its task graph, on one machine and on a cluster alike."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from fedmerge.formats.merge_request import MergeRequest, ModelReference
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.algorithms import get_algorithm
+from fedmerge.merge.graph import BASE_INDEX, InputSummary, MergePlan, get_canonical_sort_key
+
+
+def get_models_by_index(request: MergeRequest) -> dict[int, ModelReference]:
+    """Return the base models by the input index under which tasks read them."""
+    old_bases = {BASE_INDEX - 1 - position: model for position, model in enumerate(request.old_bases)}
+    return old_bases if request.base is None else {BASE_INDEX: request.base, **old_bases}
+
+
+def create_plan(
+    request: MergeRequest, spec: ModelSpec, summaries: Sequence[InputSummary]
+) -> tuple[MergePlan, list[int]]:
+    """Return the plan, and for each of its input indices the position of that input in ``request.inputs``.
+
+    ``summaries[position]`` describes the content of ``request.inputs[position]``.
+    """
+    accepts_old_bases = get_algorithm(request.algorithm_version).accepts_old_bases
+    indices = {
+        model.version: index for index, model in get_models_by_index(request).items() if index != BASE_INDEX
+    }
+    inputs = []
+    for item, summary in zip(request.inputs, summaries, strict=True):
+        summary = replace(summary, is_carried=item.kind == "carried")
+        if accepts_old_bases:
+            base_index = indices.get(item.base_version, None if item.age else BASE_INDEX)
+            summary = replace(summary, age=item.age, base_index=base_index)
+        inputs.append(summary)
+    order = sorted(range(len(inputs)), key=lambda position: get_canonical_sort_key(inputs[position]))
+    sorted_inputs = tuple(inputs[position] for position in order)
+    plan = MergePlan(
+        spec, request.settings, sorted_inputs, request.base is not None, request.algorithm_version
+    )
+    return plan, order

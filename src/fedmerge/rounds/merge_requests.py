@@ -1,0 +1,141 @@
+"""Creates the merge request of a sealed round, and reads that of a published version.
+
+Only the federation's record and the participations can change, so the other reads need no guards.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.membership.records import NodeRecord
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
+from fedmerge.rounds import uploads
+from fedmerge.rounds.administration import read_version
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation, LastUpdates, Upload
+from fedmerge.rounds.repository import Reader, Repository
+
+
+def select_algorithm_version(nodes: Iterable[NodeRecord]) -> int:
+    """Return the newest version that every node implements. A node reports its own when it starts."""
+    versions = [node.algorithm_version for node in nodes if node.is_member and node.algorithm_version]
+    return min([NEWEST_ALGORITHM_VERSION, *versions])
+
+
+async def create_request(
+    repository: Repository, federation: Federation, accepted: Sequence[Upload], algorithm_version: int
+) -> MergeRequest:
+    """Return the request that merges the ``accepted`` uploads of the current round."""
+    algorithm, excluded = get_algorithm(algorithm_version), federation.round.excluded_digests
+    base_version = federation.latest_version.number if federation.latest_version else None
+    inputs = await _describe_uploads(repository, federation, accepted, base_version)
+    if algorithm.accepts_carried_inputs:
+        members, digests = {item.member for item in inputs}, {*excluded, *(item.digest for item in inputs)}
+        inputs += [
+            item
+            for item in await list_carriable_inputs(repository, federation)
+            if item.member not in members and item.digest not in digests
+        ]
+    numbers = {item.base_version for item in inputs if item.age and algorithm.accepts_old_bases}
+    old_bases = await _read_models(repository, federation.name, sorted(numbers))
+    bases = await _read_models(repository, federation.name, [] if base_version is None else [base_version])
+    return MergeRequest(
+        algorithm_version=algorithm_version,
+        spec_digest=federation.spec_digest,
+        settings=federation.settings,
+        base=bases[0] if bases else None,
+        old_bases=tuple(model for model in old_bases if model.model_digest not in excluded),
+        inputs=tuple(sorted(inputs, key=lambda item: item.member)),
+    )
+
+
+async def read_request(reader: Reader, federation_name: str, digest: str) -> MergeRequest:
+    request = await reader.read_record(FederationKeys(federation_name).get_request_key(digest))
+    assert request is not None, "a merge request is never deleted"
+    return request
+
+
+async def read_version_request(repository: Repository, federation: Federation, number: int) -> MergeRequest:
+    """Return the request of the merged version ``number``. Release 0.1.0 stored none, so it is derived."""
+    version = await read_version(repository, federation.name, number)
+    if version.request_digest is not None:
+        return await read_request(repository, federation.name, version.request_digest)
+    manifest = version.manifest
+    accepted = await read_accepted_uploads(repository, federation.name, manifest.round)
+    inputs = await _describe_uploads(repository, federation, accepted, manifest.base_version)
+    return MergeRequest.from_manifest(manifest).model_copy(update={"inputs": tuple(inputs)})
+
+
+async def read_accepted_uploads(repository: Repository, name: str, round_number: int) -> list[Upload]:
+    participations = await repository.list_participations(name, round_number)
+    return await asyncio.gather(
+        *(uploads.read_upload(repository, name, e.accepted.upload_id) for e in participations if e.accepted)
+    )
+
+
+def is_carriable(federation: Federation, item: RequestInput) -> bool:
+    return item.member in federation.members and federation.is_own_round(item.member, item.round)
+
+
+async def list_carriable_inputs(repository: Repository, federation: Federation) -> list[RequestInput]:
+    """Return each member's last update in the ancestry of the latest version, as an input of the next merge.
+
+    The ancestry of a rollback is that of the version that it restores.
+    """
+    keys, last_updates = FederationKeys(federation.name), LastUpdates()
+    number = federation.latest_version.number if federation.latest_version else None
+    requests = []
+    while number is not None:
+        if stored := await repository.read_record(keys.get_last_updates_key(number)):
+            last_updates = stored
+            break
+        manifest: Manifest = (await read_version(repository, federation.name, number)).manifest
+        if manifest.inputs:  # Release 0.1.0 merged it.
+            requests.append(await read_version_request(repository, federation, number))
+        number = manifest.base_version if manifest.inputs else manifest.restores_version
+    inputs: Sequence[RequestInput] = last_updates.inputs
+    for request in reversed(requests):
+        inputs = apply_merge(inputs, request).inputs
+    return [item for item in inputs if is_carriable(federation, item)]
+
+
+def apply_merge(last_inputs: Sequence[RequestInput], request: MergeRequest) -> LastUpdates:
+    """Return the members' last updates after the merge of ``request``, each one merge older."""
+    inputs = {item.member: item for item in (*last_inputs, *request.list_inputs("current"))}.values()
+    return LastUpdates(
+        inputs=tuple(i.model_copy(update={"kind": "carried", "age": i.age + 1}) for i in inputs)
+    )
+
+
+async def _describe_uploads(
+    reader: Reader, federation: Federation, accepted: Sequence[Upload], base_version: int | None
+) -> list[RequestInput]:
+    """No rollback lies between an accepted base and ``base_version``, so their difference counts merges."""
+    models = await _read_models(reader, federation.name, {upload.base_version for upload in accepted})
+    model_digests = {model.version: model.model_digest for model in models}
+    return [
+        RequestInput(
+            member=upload.member,
+            digest=upload.digest,
+            spec_digest=federation.get_upload_spec_digest(upload),
+            base_version=upload.base_version,
+            base_digest=model_digests.get(upload.base_version),
+            age=(base_version or 0) - upload.base_version,
+            round=upload.round,
+            upload_id=upload.upload_id,
+        )
+        for upload in accepted
+    ]
+
+
+async def _read_models(reader: Reader, federation_name: str, numbers: Iterable[int]) -> list[ModelReference]:
+    """Omit version 0 of a federation without an initial model."""
+    keys = map(FederationKeys(federation_name).get_version_key, numbers)
+    manifests = [
+        version.manifest for version in await asyncio.gather(*map(reader.read_record, keys)) if version
+    ]
+    return [
+        ModelReference(version=m.version, model_digest=m.model_digest, spec_digest=m.spec_digest)
+        for m in manifests
+    ]
