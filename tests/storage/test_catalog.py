@@ -32,6 +32,6 @@ async def test_mirror_follows_changes_without_listing_unchanged_shards(tmp_path)
         await mirror.refresh()
         await mirror.refresh()
 
-    assert (set(mirror.entries), mirror.deleted_ids) == ({"a" * 32, "c" * 32}, {"b" * 32})
+    assert (set(mirror.entries), set(mirror.tombstone_revisions)) == ({"a" * 32, "c" * 32}, {"b" * 32})
     object_prefixes = [prefix for prefix in store.listed_prefixes if prefix.startswith(OBJECT_PREFIX)]
     assert object_prefixes == ["objects/bb", "objects/cc"]

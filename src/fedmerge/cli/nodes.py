@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 from fedmerge.cli.connect import create_operator_client
-from fedmerge.cli.options import ConfigOption, JsonOption
+from fedmerge.cli.options import ConfigOption, JsonOption, parse_duration
 from fedmerge.cli.output import print_result, show_progress
 
 if TYPE_CHECKING:
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
 commands = typer.Typer()
 
 DEFAULT_PORT = 8440
+
+_Result = TypeVar("_Result")
 
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="A name from `fedmerge cluster status`.")]
 NodeConfigOption = Annotated[Path, typer.Option("--config", metavar="FILE", help="node.toml of a bundle.")]
@@ -133,12 +136,29 @@ def rotate_operator_token(cluster_directory: DirectoryOption, as_json: JsonOptio
 def back_up_cluster(
     config_path: NodeConfigOption,
     output_path: Annotated[Path, typer.Option("--output", metavar="FILE", help="The backup to write.")],
+    hold: Annotated[
+        str, typer.Option(metavar="DURATION", help="Longest time for which deleted chunks are kept.")
+    ] = "24h",
     as_json: JsonOption = False,
 ) -> None:
-    """Write all metadata, at one revision, to a file. Chunks are backed up as ordinary files."""
+    """Write all metadata to a file, and keep the chunks that it names on the disks while you copy them."""
     from fedmerge.cluster.backup import back_up_metadata
 
-    _transfer_records(back_up_metadata, config_path, output_path, as_json)
+    back_up = partial(back_up_metadata, hold_seconds=parse_duration(hold, "--hold"))
+    _transfer_records(back_up, config_path, output_path, as_json)
+
+
+@commands.command("finish-backup")
+def finish_cluster_backup(
+    backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="The --output of `cluster backup`.")],
+    config_path: NodeConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Let deletions continue after the chunks are copied. Fails if the backup's hold expired before."""
+    from fedmerge.cluster.backup import finish_backup
+
+    _run_on_store(finish_backup, config_path, backup_path)
+    print_result({"backup": str(backup_path)}, as_json)
 
 
 @commands.command("restore")
@@ -170,10 +190,16 @@ def force_quorum(config_path: NodeConfigOption, as_json: JsonOption = False) -> 
 def _transfer_records(
     transfer: Callable[["MetadataStore", Path], Awaitable[int]], config_path: Path, path: Path, as_json: bool
 ) -> None:
+    print_result({"backup": str(path), "record_count": _run_on_store(transfer, config_path, path)}, as_json)
+
+
+def _run_on_store(
+    operation: Callable[["MetadataStore", Path], Awaitable[_Result]], config_path: Path, path: Path
+) -> _Result:
     from fedmerge.node.config import NodeConfig
 
-    async def run_transfer() -> int:
+    async def run_operation() -> _Result:
         async with NodeConfig.load(config_path).create_store() as store:
-            return await transfer(store, path)
+            return await operation(store, path)
 
-    print_result({"backup": str(path), "record_count": asyncio.run(run_transfer())}, as_json)
+    return asyncio.run(run_operation())

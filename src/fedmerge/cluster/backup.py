@@ -25,6 +25,7 @@ from fedmerge.metadata.store import (
     Write,
 )
 from fedmerge.rounds.keys import AUDIT_PREFIX
+from fedmerge.storage.holds import HOLD_PREFIX, create_hold, release_hold
 
 # Holds the digest of the backup file until its last record is written. No node serves meanwhile.
 RESTORE_MARKER_KEY = "restore-in-progress"
@@ -39,12 +40,25 @@ class _Backup(Schema):
     records: tuple[tuple[str, bytes], ...]
 
 
-async def back_up_metadata(store: MetadataStore, path: Path) -> int:
-    """Return the number of records written to ``path``."""
+async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float = 86400) -> int:
+    """Return the number of records written to ``path``.
+
+    The chunks that they name stay on the disks until ``finish_backup``, for at most ``hold_seconds``.
+    """
+    await create_hold(store, str(path.resolve()), hold_seconds)
     entries = sorted(await _list_records(store), key=lambda entry: entry.revision)
     backup = _Backup(format_version=1, records=tuple((entry.key, entry.value) for entry in entries))
-    write_file_durably(path, gzip.compress(backup.model_dump_json().encode()))
+    try:
+        write_file_durably(path, gzip.compress(backup.model_dump_json().encode()))
+    except OSError:
+        await finish_backup(store, path)
+        raise
     return len(entries)
+
+
+async def finish_backup(store: MetadataStore, path: Path) -> None:
+    """Let deletions continue. Raise unless the backup's chunks were kept until now."""
+    await release_hold(store, str(path.resolve()))
 
 
 async def restore_metadata(store: MetadataStore, path: Path) -> int:
@@ -70,7 +84,7 @@ async def restore_metadata(store: MetadataStore, path: Path) -> int:
 
 async def _list_records(store: MetadataStore) -> list[Entry]:
     listing = await store.list_prefix("")
-    return [entry for entry in listing.entries if not entry.key.startswith(INTERNAL_PREFIX)]
+    return [entry for entry in listing.entries if not entry.key.startswith((INTERNAL_PREFIX, HOLD_PREFIX))]
 
 
 def _split_batches(records: Sequence[tuple[str, bytes]]) -> Iterator[list[Put]]:

@@ -81,7 +81,7 @@ class CatalogMirror:
         self._revision = 0
         self._lock = asyncio.Lock()  # Concurrent refreshes could apply an older listing last.
         self.entries: dict[str, CatalogEntry] = {}
-        self.deleted_ids: set[str] = set()
+        self.tombstone_revisions: dict[str, int] = {}
 
     async def refresh(self) -> None:
         async with self._lock:
@@ -97,6 +97,6 @@ class CatalogMirror:
             object_id = entry.key.removeprefix(OBJECT_PREFIX)
             if entry.value == _TOMBSTONE:
                 self.entries.pop(object_id, None)
-                self.deleted_ids.add(object_id)
+                self.tombstone_revisions[object_id] = entry.revision
             else:
                 self.entries[object_id] = _parse_entry(entry)

@@ -25,6 +25,7 @@ from fedmerge.storage.catalog import (
 )
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.health import count_hosts, get_valid_holders
+from fedmerge.storage.holds import find_oldest_hold
 from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
@@ -79,7 +80,11 @@ class Maintenance:
 
     async def _collect_garbage(self) -> None:
         await self._mirror.refresh()
-        await asyncio.to_thread(self._chunk_store.delete_objects, self._mirror.deleted_ids)
+        # Copied before the holds are read, so each hold that precedes one of these tombstones is seen.
+        tombstone_revisions = self._mirror.tombstone_revisions.copy()
+        hold_revision = await find_oldest_hold(self._store)
+        deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
+        await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
         # Age is measured on this node's monotonic clock, because clocks of different nodes may disagree.
         now = time.monotonic()
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
