@@ -16,16 +16,19 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils.data import Dataset
 
 _CONTAINER_TYPES = (dict, list, set, deque)
 
 
 def list_reachable_objects(*roots: Any) -> list[Any]:
-    """List the objects that ``roots`` reach through modules, dataclasses, namespaces and containers.
+    """List the objects that ``roots`` reach through modules, containers and the model's own helper classes.
 
-    Other objects are listed but not entered: a trainer or a logger is shared with other threads.
+    A helper class is a dataclass, or is defined in the package of a module. Other objects are listed but not
+    entered: a library's trainer or logger is shared with other threads, and a data set is large.
     """
     objects: dict[int, Any] = {}
+    packages: set[str] = set()
     pending = list(roots)
     while pending:
         item = pending.pop()
@@ -36,9 +39,18 @@ def list_reachable_objects(*roots: Any) -> list[Any]:
             pending.extend(item.values())
         elif isinstance(item, (tuple, *_CONTAINER_TYPES)):
             pending.extend(item)
-        elif isinstance(item, nn.Module | SimpleNamespace) or is_dataclass(type(item)):
+        elif isinstance(item, nn.Module):
+            packages.update({_get_package(item)} - {"torch"})
+            pending.append(vars(item))
+        elif not isinstance(item, Dataset | Tensor) and (
+            isinstance(item, SimpleNamespace) or is_dataclass(type(item)) or _get_package(item) in packages
+        ):
             pending.append(getattr(item, "__dict__", None))
     return list(objects.values())
+
+
+def _get_package(item: Any) -> str:
+    return str(type(item).__module__).partition(".")[0]
 
 
 def _list_contents(container: Any) -> list[Any]:
