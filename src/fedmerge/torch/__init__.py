@@ -1,8 +1,18 @@
 """fedmerge for PyTorch members. It needs the extra ``fedmerge[torch]``."""
 
+from fedmerge.torch.class_mapping import ClassMapping, map_classes
 from fedmerge.torch.derivation import derive_spec
 from fedmerge.torch.evaluation import Scores, score_models
 from fedmerge.torch.model_state import load_model, save_model
 from fedmerge.torch.updates import create_update
 
-__all__ = ["Scores", "create_update", "derive_spec", "load_model", "save_model", "score_models"]
+__all__ = [
+    "ClassMapping",
+    "Scores",
+    "create_update",
+    "derive_spec",
+    "load_model",
+    "map_classes",
+    "save_model",
+    "score_models",
+]

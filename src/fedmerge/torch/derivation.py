@@ -1,11 +1,12 @@
 """Deriving a model's spec: trace it, find the permutation groups, and prove them."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from torch import nn
 
+from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.spec import FrozenGroup, ModelSpec, PermutationGroup
 from fedmerge.torch.layers import describe_layers
 from fedmerge.torch.model_state import get_state_tensors, isolate_model
@@ -17,15 +18,23 @@ from fedmerge.torch.units import Axes, UnitPartition
 _PRODUCING_KINDS = ("linear", "convolution", "grouped_convolution")
 
 
-def derive_spec(model: nn.Module, example_input: Any) -> ModelSpec:
+def derive_spec(
+    model: nn.Module, example_input: Any, *, class_names: Iterable[str] | None = None
+) -> ModelSpec:
     """Describe the tensors, layers and permutation groups of ``model``, which is left unchanged.
 
     ``example_input`` is one batch without labels: a tensor, a tuple of positional or a dictionary of
-    keyword arguments.
+    keyword arguments. ``class_names`` is the catalog: the class of each of the model's logits.
 
     Every group is verified numerically. Hidden units that must keep their order are listed in
     ``frozen_groups``, each with its reason.
     """
+    names = None if class_names is None else parse_class_names(class_names)
+    spec = _derive_architecture(model, example_input)
+    return spec if names is None else spec.name_classes(names)
+
+
+def _derive_architecture(model: nn.Module, example_input: Any) -> ModelSpec:
     with isolate_model(model) as root:
         tensors = get_state_tensors(root)
         try:

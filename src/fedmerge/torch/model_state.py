@@ -3,7 +3,7 @@
 import os
 import random
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
@@ -13,11 +13,20 @@ from torch import Tensor, nn
 from torch.ao.quantization import PerChannelMinMaxObserver
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.entries import DtypeName
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.formats.tensor_file import describe_array, read_tensor_file, write_tensor_file
+from fedmerge.formats.tensor_file import describe_array, write_tensor_file
 from fedmerge.formats.update_schema import validate_model_entries
+from fedmerge.torch.classifier_rows import (
+    get_recorded_classes,
+    list_resized_tensors,
+    pad_row_names,
+    record_classes,
+    resize_classifier,
+)
 from fedmerge.torch.modes import has_custom_modes, set_evaluation_mode, use_training_mode
 from fedmerge.torch.snapshots import list_reachable_objects, preserve_attributes, preserve_values
 
@@ -170,9 +179,9 @@ def get_dtype_name(tensor: Tensor) -> DtypeName:
     return _DTYPE_NAMES[tensor.dtype]
 
 
-def _read_source(source: ModelSource) -> Mapping[str, Array]:
+def read_model_source(source: ModelSource) -> ModelArrays:
     if isinstance(source, Mapping):
-        return source
+        return source if isinstance(source, ModelArrays) else ModelArrays(source)
     if not isinstance(source, str | os.PathLike):
         raise InvalidInputError(
             "invalid_model_source",
@@ -180,7 +189,7 @@ def _read_source(source: ModelSource) -> Mapping[str, Array]:
             "Client.download_model returns, or NumPy arrays by tensor name.",
         )
     try:
-        return read_tensor_file(source)[1]
+        return ModelArrays.load(source)
     except InvalidInputError as error:
         if error.code != "not_an_update":
             raise
@@ -191,9 +200,24 @@ def _read_source(source: ModelSource) -> Mapping[str, Array]:
         ) from None
 
 
-def read_model_arrays(source: ModelSource, tensors: Mapping[str, Tensor]) -> Mapping[str, Array]:
-    """Return the arrays of ``source``; raise unless they have the names and shapes of ``tensors``."""
-    arrays = _read_source(source)
+def read_model_arrays(
+    source: ModelSource,
+    tensors: Mapping[str, Tensor],
+    row_names: RowNames | None = None,
+    spec: ModelSpec | None = None,
+) -> Mapping[str, Array]:
+    """Return the arrays of ``source``; raise unless they have the names and shapes of ``tensors``.
+
+    If ``source`` or ``spec`` names the classes, the classifier gets the rows ``row_names``.
+    """
+    arrays = read_model_source(source).apply_catalog(spec)
+    if row_names is not None and arrays.class_names is not None:
+        arrays = arrays.select_classes(row_names)
+    _check_architecture(source, arrays, tensors)
+    return arrays
+
+
+def _check_architecture(source: ModelSource, arrays: ModelArrays, tensors: Mapping[str, Tensor]) -> None:
     entries = {name: describe_array(name, np.asarray(array)) for name, array in arrays.items()}
     # Any dtype is accepted: like load_state_dict, loading converts to the model's own.
     expected = tuple(
@@ -213,19 +237,37 @@ def read_model_arrays(source: ModelSource, tensors: Mapping[str, Tensor]) -> Map
             f"{name} and the nn.Module, which sets the expected tensors, differ in architecture. {error}"
         )
         raise InvalidInputError(error.code, message) from None
-    return arrays
 
 
-def load_model(model: nn.Module, source: ModelSource) -> None:
+def load_model(
+    model: nn.Module,
+    source: ModelSource,
+    *,
+    class_names: Iterable[str] | None = None,
+    spec: ModelSpec | None = None,
+) -> RowNames | None:
     """Copy a published model into ``model``, in place. ``source`` is a path, or NumPy arrays by name.
 
     Each tensor keeps its device, dtype and memory format. A missing, extra or misshapen tensor raises
     ``InvalidInputError`` before anything changes.
+
+    With a catalog, the classifier is resized in place, and the result is the class of each of its rows:
+    exactly ``class_names`` if given, and otherwise the catalog. Create the optimizer afterwards. ``spec`` is
+    the federation's current one: it supplies the classes that were added after the model's publication.
     """
     with unwrap_model(model) as root:
-        arrays = read_model_arrays(source, get_state_tensors(root))
+        arrays = read_model_source(source).arrange_classes(class_names, spec)
+        tensors = get_state_tensors(root)
+        if arrays.class_names is not None and class_names is None and spec is None:
+            # The model may already have rows for classes that were added after this version.
+            row_count = max((len(tensors[n]) for n in arrays.class_tensor_names if n in tensors), default=0)
+            arrays = arrays.select_classes(pad_row_names(arrays.class_names, row_count))
+        _check_architecture(source, arrays, list_resized_tensors(tensors, arrays))
+        resize_classifier(model, root, arrays)
         with use_training_mode(root):
             root.load_state_dict({name: convert_to_tensor(array) for name, array in arrays.items()})
+        record_classes(root, arrays)
+    return arrays.class_names
 
 
 def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
@@ -235,7 +277,8 @@ def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
         if any(map(has_custom_modes, root.modules())):
             stack.enter_context(isolate_model(root))
         tensors = get_state_tensors(root)
-        write_tensor_file(path, {name: convert_to_numpy(tensor) for name, tensor in tensors.items()})
+        arrays = {name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
+        write_tensor_file(path, ModelArrays(arrays, *get_recorded_classes(root)))
 
 
 def load_substitutes(tensors: Mapping[str, Tensor], arrays: Mapping[str, Array]) -> dict[str, Tensor]:

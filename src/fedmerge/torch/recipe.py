@@ -10,6 +10,7 @@
 journal/training-recipe.md has the gain of each helper.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol
 
@@ -20,6 +21,8 @@ from torch import Tensor, nn
 from fedmerge import importance
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.torch.classifier_rows import get_recorded_classes
 from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.model_state import (
     ModelSource,
@@ -27,6 +30,7 @@ from fedmerge.torch.model_state import (
     get_state_tensors,
     load_model,
     read_model_arrays,
+    read_model_source,
     unwrap_model,
 )
 
@@ -46,6 +50,8 @@ class ModelDownloader(Protocol):
     """The part of ``fedmerge.Client`` that the recipe uses."""
 
     def download_model(self, version: int, /) -> Path: ...
+
+    def get_spec(self) -> ModelSpec: ...
 
 
 def compute_log_prior(class_counts: ArrayLike | Tensor) -> Tensor:
@@ -88,7 +94,7 @@ def extrapolate_model(
     Buffers keep their values: an extrapolated running variance could be negative.
     """
     with unwrap_model(model) as root, torch.no_grad():
-        arrays = read_model_arrays(previous_model, get_state_tensors(root))
+        arrays = read_model_arrays(previous_model, get_state_tensors(root), get_recorded_classes(root)[0])
         for name, parameter in root.named_parameters():
             if parameter.requires_grad:
                 parameter.lerp_(convert_to_tensor(arrays[name]).to(parameter), -momentum)
@@ -99,11 +105,14 @@ def load_start_model(
     client: ModelDownloader,
     version: PublishedVersion | None,
     momentum: float = ROUND_MOMENTUM,
+    *,
+    class_names: Iterable[str] | None = None,
 ) -> Path | None:
     """Load ``version`` into ``model``, and extrapolate the step from the version that it was merged from.
 
     Return the path of ``version``, the ``base_model`` of ``create_update``; without a version, return None
     and leave ``model`` unchanged. After a rollback there is no step to continue, so the momentum resets.
+    With a catalog, the classifier gets the rows ``class_names``, or else those of the current catalog.
     """
     if version is None:
         return None
@@ -112,7 +121,9 @@ def load_start_model(
     previous_path = None
     if manifest.base_version is not None and manifest.restores_version is None and momentum:
         previous_path = client.download_model(manifest.base_version)
-    load_model(model, path)
+    arrays = read_model_source(path)
+    spec = None if class_names is None and arrays.class_names is None else client.get_spec()
+    load_model(model, arrays, class_names=class_names, spec=spec)
     if previous_path is not None:
-        extrapolate_model(model, previous_path, momentum)
+        extrapolate_model(model, read_model_source(previous_path).apply_catalog(spec), momentum)
     return path

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Iterable, Mapping
+from functools import partial
 from itertools import chain
 from typing import Any, Protocol, get_args
 
@@ -17,8 +18,8 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest
-from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update import Update, encode_row_names
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY, WEIGHT_PREFIX, require_class_names
 from fedmerge.formats.values import validate_values
 from fedmerge.importance import (
     IMPORTANCE_SAMPLE_COUNT,
@@ -26,9 +27,11 @@ from fedmerge.importance import (
 )
 from fedmerge.importance.probe import holds_frequencies, validate_class_counts
 from fedmerge.torch.base_model import BaseModelEvaluator
-from fedmerge.torch.batches import BatchUnpacker, merge_batches, sample_loader
+from fedmerge.torch.batches import Batch, BatchUnpacker, merge_batches, sample_loader
+from fedmerge.torch.class_mapping import ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.classification import refuse_embedding_output
 from fedmerge.torch.classifier_features import FeatureCollector
+from fedmerge.torch.classifier_rows import get_recorded_classes
 from fedmerge.torch.estimation import ImportanceEstimator
 from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.layers import describe_layers
@@ -39,6 +42,7 @@ from fedmerge.torch.model_state import (
     get_state_tensors,
     isolate_model,
     read_model_arrays,
+    read_model_source,
 )
 from fedmerge.torch.tracing import Trace, trace_model
 
@@ -66,6 +70,8 @@ def create_update(
     sample_count: int | None = None,
     unpack_batch: BatchUnpacker | None = None,
     importance_sample_count: int = IMPORTANCE_SAMPLE_COUNT,
+    class_names: ClassNames | None = None,
+    spec: ModelSpec | None = None,
 ) -> Update:
     """Copy the model's tensors and estimate their importance. The model is left unchanged.
 
@@ -80,6 +86,9 @@ def create_update(
             number of distinct labelled samples in ``loader``.
         unpack_batch: Returns ``(inputs, labels)`` for a batch of any other format.
         importance_sample_count: How many samples, drawn from the whole loader, the estimate uses at most.
+        class_names: The class of each of the loader's labels, or the result of ``map_classes``. A federation
+            with a catalog requires it. ``class_counts`` is indexed by label too.
+        spec: The federation's current spec, for its catalog; by default that of ``base_model`` is used.
     """
     if importance not in get_args(ImportanceKind):
         raise InvalidInputError(
@@ -101,39 +110,52 @@ def create_update(
             "pass base_model=client.download_model(base_version).",
         )
 
+    if spec is not None and class_names is None:
+        require_class_names(spec, ())
+    published = None if base_model is None else read_model_source(base_model)
+
     generator = np.random.default_rng(0)
     with isolate_model(model, loader) as root:
         tensors = get_state_tensors(root)
         # A forward pass may change tensors, so they are copied before the first one.
         arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
-        base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
         sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
-        log_prior = None
         if counts is not None:
             if holds_frequencies(counts, sample_count or sample.total_count):
                 counts = counts * ((sample_count or sample.total_count) / float(counts.sum()))
             elif sample_count is None:
                 sample_count = round(float(counts.sum()))
-            log_prior = compute_log_prior(counts)
         first_batch = next(sample.batches, None)
         if first_batch is None:
             raise InvalidInputError("invalid_loader", "loader yielded no samples when it was read again.")
         pair = first_batch.select_rows([0, len(first_batch) - 1])
         trace = trace_model(root, tensors, pair.inputs)
         refuse_embedding_output(trace)
-        spec = describe_layers(root, tensors, trace)
-        _validate_arrays(spec, arrays)
+        layout = describe_layers(root, tensors, trace)
+        _validate_arrays(layout, arrays)
+        batches: Iterable[Batch] = chain([first_batch], sample.batches)
+        row_names = get_recorded_classes(root)[0]
+        if class_names is not None:
+            read_samples = partial(predict_samples, root, loader, unpack_batch)
+            mapping = resolve_mapping(
+                root, layout.class_tensor_names, class_names, spec, published, read_samples
+            )
+            batches, row_names = mapping.map_batches(batches), mapping.row_names
+            counts = None if counts is None else mapping.map_class_counts(counts)
+            arrays[CLASS_NAMES_KEY] = encode_row_names(row_names)
+        log_prior = None if counts is None else compute_log_prior(counts)
+        base_arrays = None if base_model is None else read_model_arrays(base_model, tensors, row_names, spec)
 
         estimator = ImportanceEstimator(
-            root, tensors, spec, importance, pair, sample.selected_count, log_prior, generator
+            root, tensors, layout, importance, pair, sample.selected_count, log_prior, generator
         )
         collector = base = None
-        if importance == "kronecker" and spec.classifier is not None:
-            collector = FeatureCollector(len(tensors[str(spec.layers_by_name[spec.classifier].weight)]))
+        if importance == "kronecker" and layout.classifier is not None:
+            collector = FeatureCollector(layout.class_count)
         if importance == "kronecker" and base_arrays is not None:
-            base = BaseModelEvaluator(root, tensors, spec, base_arrays, log_prior)
+            base = BaseModelEvaluator(root, tensors, layout, base_arrays, log_prior)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
-        for batch in merge_batches(chain([first_batch], sample.batches), batch_size):
+        for batch in merge_batches(batches, batch_size):
             features = estimator.add_batch(batch)
             base_features = base.add_batch(batch) if base else None
             if collector is not None and features is not None:
@@ -144,12 +166,13 @@ def create_update(
             importance_arrays.update(collector.compute_arrays(sample_count))
         if base is not None:
             importance_arrays.update(base.compute_arrays())
-    _validate_arrays(spec, importance_arrays)
+    _validate_arrays(layout, importance_arrays)
     base_digest = getattr(base_version, "model_digest", None)
     if base_digest is None and base_version is not None and base_arrays is not None:
         if isinstance(base_model, str | os.PathLike):
             base_digest = compute_file_digest(base_model)
-        elif version_number:  # An initial model keeps its own file layout, which arrays do not reveal.
+        # Arrays reveal neither an initial model's file layout nor the class names of a file.
+        elif version_number and row_names is None:
             base_digest = _compute_base_digest(base_arrays, arrays)
     return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
 
