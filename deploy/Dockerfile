@@ -1,14 +1,14 @@
 # Build from the repository root: docker build -f deploy/Dockerfile -t fedmerge .
-# Bookworm has etcd 3.4.23, the version that the tests run against.
+# Bookworm has etcd 3.4.23, a version that the tests run against.
 FROM python:3.11-slim-bookworm
 
 RUN apt-get update \
     && apt-get install --yes --no-install-recommends etcd-server \
     && rm -rf /var/lib/apt/lists/*
 
-COPY pyproject.toml README.md LICENSE /usr/src/fedmerge/
+COPY pyproject.toml requirements.lock README.md LICENSE /usr/src/fedmerge/
 COPY src /usr/src/fedmerge/src
-RUN pip install --no-cache-dir /usr/src/fedmerge \
+RUN pip install --no-cache-dir --constraint /usr/src/fedmerge/requirements.lock /usr/src/fedmerge \
     && useradd --system --uid 10001 fedmerge \
     && install --directory --owner fedmerge --mode 0700 /var/lib/fedmerge
 
