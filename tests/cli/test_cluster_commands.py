@@ -222,12 +222,12 @@ def test_rollback_republishes_bytes_that_verify_and_replay_until_they_are_pruned
 
 
 def test_member_sees_its_own_scores_and_the_share_that_gains(create_federation):
-    federation = create_federation(3)
+    federation = create_federation(5)
     federation.run_round()
-    for path, own_score in zip(federation.config_paths.values(), (0.5, 0.9, 0.6), strict=True):
+    for path, own_score in zip(federation.config_paths.values(), (0.5, 0.9, 0.9, 0.7, 0.6), strict=True):
         arguments = ("--version=1", "--published-score=0.8", "--own-score", own_score, "--config", path)
         run_json_command("evaluation", "report", *arguments)
 
     (summary,) = run_json_command("evaluation", "list", "--config", path)["evaluations"]
-    assert summary["gain_share"] == pytest.approx(2 / 3)
+    assert summary["gain_share"] == pytest.approx(3 / 5)
     assert (summary["own"], summary["mean_own_score"]) == ({"published_score": 0.8, "own_score": 0.6}, None)

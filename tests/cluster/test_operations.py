@@ -171,9 +171,10 @@ def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
     with pytest.raises(AuthenticationError):
         federation.operator.get_status()
     federation.operator = OperatorClient(cluster.operator_config_path)
-    assert [(entry.action, entry.details) for entry in federation.operator.list_audit_entries()] == audit_log
+    entries = federation.operator.list_audit_entries()[: len(audit_log)]
+    assert [(entry.action, entry.details) for entry in entries] == audit_log
     assert_replay_matches(federation, version)
-    assert federation.run_round().number == 2
+    assert federation.run_round().manifest.base_digest == version.model_digest
 
 
 def test_replacing_the_authority_locks_out_old_certificates(cluster, tmp_path):

@@ -193,9 +193,7 @@ class BaseClient:
         With ``version``, only that version may match.
         """
         digest = compute_file_digest(path)
-        chain = [self.get_version()]
-        while chain[-1].manifest.parent_digest is not None:
-            chain.append(self.get_version(chain[-1].number - 1))
+        chain = self._list_chain(self.get_version(), 0)
         for candidate in chain if version is None else [self.get_version(version)]:
             if candidate.model_digest == digest:
                 return candidate
@@ -258,6 +256,13 @@ class BaseClient:
         ).version
         self._history.check_not_older(None if info is None else info.number, highest_version)
         return None if info is None else self._accept_version(info, info.number)
+
+    def _list_chain(self, newest: Version, lowest_number: int) -> list[Version]:
+        """Return ``newest`` and its ancestors down to ``lowest_number``, across any skipped numbers."""
+        chain = [newest]
+        while (manifest := chain[-1].manifest).parent_digest and manifest.parent_version >= lowest_number:
+            chain.append(self.get_version(manifest.parent_version))
+        return chain
 
     def _fetch_version_info(self, number: int) -> messages.VersionInfo:
         info = self._fetch("get_version", messages.VersionInfo, version=number)

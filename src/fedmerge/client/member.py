@@ -111,7 +111,7 @@ class Client(BaseClient):
             status = self._poll("get_status", RoundStatus, 0, timer)
         rejections = [rejection for rejection in status.rejected_uploads if rejection.member == member]
         if status.latest_version is not None and status.latest_version > known_number:
-            manifest = self.get_version(max(known_number + 1, 1)).manifest
+            manifest = self._list_chain(self.get_version(), max(known_number + 1, 1))[-1].manifest
             if any(item.member == member for item in manifest.inputs):
                 return self.get_version()
             codes = [item.code for item in manifest.rejected_uploads if item.member == member]

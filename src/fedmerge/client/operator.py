@@ -203,8 +203,7 @@ class OperatorClient(BaseClient):
 
         exported = self.get_version(version)
         inputs = self._fetch("list_inputs", messages.VersionInputs, version=version)
-        chain = [exported.manifest]
-        chain += [self.get_version(number).manifest for number in range(version - 1, inputs.version - 1, -1)]
+        chain = [ancestor.manifest for ancestor in self._list_chain(exported, inputs.version)]
         export = ExportDirectory(output_directory)
         request = inputs.request
         export.write_documents(request, {key: self.get_spec(key) for key in request.spec_digests}, chain)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
+from fedmerge.client.transport import logger
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
@@ -35,7 +36,8 @@ class VersionHistory:
     """The digests of a contiguous run of manifests that ends at the highest version seen.
 
     The first manifest is trusted because it arrived over TLS. Every later one must be linked to the run
-    by ``parent_digest``, so the cluster cannot replace or withdraw a version without detection.
+    by ``parent_digest``, so the cluster cannot replace or withdraw a version without detection. A manifest
+    can declare the versions before it lost in a restore; those leave the run with a warning.
     """
 
     def __init__(self, path: Path, fetch_manifest: Callable[[int], Manifest]) -> None:
@@ -64,12 +66,15 @@ class VersionHistory:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         with lock_partial_file(self._path) as descriptor:
             digests = self._read_digests()
-            lowest, highest = min(digests, default=manifest.version), max(digests, default=manifest.version)
+            highest = max(digests, default=manifest.version)
+            successor = min(
+                (number for number in digests if number >= manifest.version), default=manifest.version
+            )
             self._add_digest(digests, manifest.version, manifest.digest)
             if manifest.version > highest:
                 self._link_parents(digests, manifest, highest)
-            elif manifest.version < lowest:
-                self._link_parents(digests, self._fetch_manifest(lowest), manifest.version)
+            elif manifest.version < successor:
+                self._link_parents(digests, self._fetch_manifest(successor), manifest.version)
             with open(descriptor, "wb", closefd=False) as file:
                 file.write(_HistoryFile(manifest_digests=digests).model_dump_json(indent=1).encode())
                 file.truncate()
@@ -77,11 +82,24 @@ class VersionHistory:
             get_partial_path(self._path).replace(self._path)
 
     def _link_parents(self, digests: dict[int, str], manifest: Manifest, target_version: int) -> None:
-        for version in range(manifest.version, target_version, -1):
-            if version != manifest.version:
-                manifest = self._fetch_manifest(version)
-            self._add_digest(digests, version, manifest.digest)
-            self._add_digest(digests, version - 1, manifest.parent_digest or "none")
+        while True:
+            parent = manifest.parent_version
+            self._add_digest(digests, manifest.version, manifest.digest)
+            for number in [number for number in digests if parent < number < manifest.version]:
+                del digests[number]
+                logger.warning(
+                    "Version %d was lost in a restore of the cluster, and version %d follows version %d. "
+                    "Train from the latest version.",
+                    number,
+                    manifest.version,
+                    parent,
+                )
+            if manifest.parent_digest is None and parent == 0 and parent not in digests:
+                return
+            self._add_digest(digests, parent, manifest.parent_digest or "none")
+            if parent <= target_version:
+                return
+            manifest = self._fetch_manifest(parent)
 
     def _add_digest(self, digests: dict[int, str], version: int, digest: str) -> None:
         if digests.setdefault(version, digest) != digest:

@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import time
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -25,9 +26,11 @@ from fedmerge.metadata.store import (
     Write,
 )
 from fedmerge.rounds.keys import AUDIT_PREFIX
+from fedmerge.rounds.recovery import recover_federations
+from fedmerge.rounds.repository import Repository
 from fedmerge.storage.holds import HOLD_PREFIX, create_hold, release_hold
 
-# Holds the digest of the backup file until its last record is written. No node serves meanwhile.
+# Holds the digest of the backup file until the restore has finished. No node serves meanwhile.
 RESTORE_MARKER_KEY = "restore-in-progress"
 
 
@@ -68,17 +71,27 @@ async def restore_metadata(store: MetadataStore, path: Path) -> int:
         backup = _Backup.parse_document(gzip.decompress(content), "invalid_backup", f"The backup {path}")
     except (gzip.BadGzipFile, EOFError, zlib.error) as error:
         raise InvalidInputError("invalid_backup", f"The backup {path} is damaged: {error}") from None
-    marker = Put(RESTORE_MARKER_KEY, hashlib.sha256(content).hexdigest().encode())
+    digest = hashlib.sha256(content).hexdigest()
+    marker = Put(RESTORE_MARKER_KEY, digest.encode())
     if not await _list_records(store):
         await store.commit([KeyUnchanged(marker.key, 0)], [marker])
-    batches: list[Sequence[Write]] = [*_split_batches(backup.records), [Delete(marker.key)]]
-    for writes in batches:
+
+    async def commit_writes(marker: Put, writes: Sequence[Write]) -> None:
         if await store.commit([ValueEquals(marker.key, marker.value)], writes) is None:
             raise ConflictError(
                 "store_not_empty",
                 "The metadata store already holds records. Restore only into voters that started with "
                 "--metadata-only and without etcd data.",
             )
+
+    # The recovery changes the records, so a repeated call must not load them again after it has begun.
+    loaded_marker = Put(marker.key, marker.value + b" loaded")
+    entry = await store.get(marker.key)
+    if entry is None or entry.value != loaded_marker.value:
+        for batch in (*_split_batches(backup.records), [loaded_marker]):
+            await commit_writes(marker, batch)
+    await recover_federations(Repository(store, time.time), "metadata_restored", backup_digest=digest)
+    await commit_writes(loaded_marker, [Delete(marker.key)])
     return len(backup.records)
 
 

@@ -68,7 +68,7 @@ class ExportDirectory:
         model_digest = manifest.model_digest
         while (target_version := manifest.restores_version) is not None:
             while True:
-                path = self._get_history_path(manifest.version - 1)
+                path = self._get_history_path(manifest.parent_version)
                 parent = _load_manifest(path)
                 _check_digest(path, parent.digest, manifest.parent_digest)
                 manifest = parent

@@ -3,7 +3,7 @@
 import hashlib
 from typing import Literal
 
-from pydantic import AwareDatetime, Field, NonNegativeInt
+from pydantic import AwareDatetime, Field, NonNegativeInt, PositiveInt
 
 from fedmerge.formats.schema import Digest, Identifier, Schema, StoredDocument, encode_canonical_json
 from fedmerge.formats.settings import MergeSettings
@@ -28,6 +28,9 @@ class Manifest(StoredDocument):
     ``base_version``. The initial model (version 0, round 0) and a rollback (``restores_version``) have no
     inputs and no objectives. ``carried_inputs`` are earlier updates of absent members that the merge used.
 
+    The first version after a loss of metadata has ``first_lost_version``. The numbers from there to its own
+    belong to no version of this chain.
+
     ``format_version`` is 2 from a federation's first manifest with a field that release 0.1.0 lacks. Readers
     of format 2 preserve unknown fields, so further optional fields do not change it.
     """
@@ -43,6 +46,7 @@ class Manifest(StoredDocument):
     base_version: NonNegativeInt | None = None
     base_digest: Digest | None = None
     restores_version: NonNegativeInt | None = None
+    first_lost_version: PositiveInt | None = Field(default=None, exclude_if=lambda value: value is None)
     quorum: NonNegativeInt = 0
     inputs: tuple[ManifestInput, ...] = ()
     carried_inputs: tuple[ManifestInput, ...] = Field(default=(), exclude_if=lambda inputs: not inputs)
@@ -53,6 +57,11 @@ class Manifest(StoredDocument):
     aligned: bool = False
     settings: MergeSettings
     algorithm_version: int
+
+    @property
+    def parent_version(self) -> int:
+        """The number of the previous manifest, if there is a ``parent_digest``."""
+        return (self.first_lost_version or self.version) - 1
 
 
 def compute_document_digest(document: Schema) -> str:

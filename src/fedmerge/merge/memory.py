@@ -10,6 +10,7 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.averaging.components import Component, list_components
+from fedmerge.merge.averaging.parameters import AveragingParameters
 
 # Two candidates, and on the coordinator the collected result and its file.
 _MODEL_COPY_COUNT = 4
@@ -52,7 +53,7 @@ def estimate_component_bytes(
 def estimate_guarded_merge(spec: ModelSpec, importance: ImportanceKind, input_count: int) -> MemoryEstimate:
     tasks = [
         (estimate_component_bytes(spec, importance, input_count, component), f"averaging {component.name!r}")
-        for component in list_components(spec)
+        for component in list_components(spec, AveragingParameters())
     ]
     tasks += [
         (estimate_matching_bytes(group.size), f"aligning the {group.size:,} units of group {group.name!r}")

@@ -53,8 +53,7 @@ async def read_overview(node: NodeContext) -> Overview:
 
 async def _read_federation_overview(node: NodeContext, name: str) -> FederationOverview:
     federation = await node.repository.read_federation(name)
-    latest_number = federation.latest_version.number if federation.latest_version else 0
-    numbers = range(0 if federation.has_initial_model else 1, latest_number + 1)
+    numbers = federation.list_version_numbers()
     return FederationOverview(
         federation=status.describe_federation(federation),
         status=await read_round_status(node, federation, None),

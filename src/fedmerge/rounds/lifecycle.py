@@ -149,17 +149,28 @@ def list_missing_members(
     return tuple(sorted(set(members) - {entry.member for entry in participations if entry.accepted}))
 
 
+def _get_successor_number(federation: Federation) -> int:
+    return federation.latest_version.number + 1 if federation.latest_version else 1
+
+
+def skip_versions(federation: Federation, next_number: int) -> Federation:
+    """Give the next version at least ``next_number``, and declare the numbers before it lost."""
+    start, ranges = _get_successor_number(federation), dict(federation.lost_version_ranges)
+    ranges[start] = max(next_number, ranges.get(start, start + 1))
+    return federation.model_copy(update={"lost_version_ranges": tuple(ranges.items())})
+
+
 def create_manifest(federation: Federation, model_digest: str, now: float, **fields: object) -> Manifest:
     """Create the manifest that follows the latest version. ``fields`` replace the defaults."""
     latest = federation.latest_version
+    successor = _get_successor_number(federation)
+    number = dict(federation.lost_version_ranges).get(successor, successor)
+    has_new_fields = fields.get("carried_inputs") or number != successor
     defaults = {
-        "format_version": 2
-        if fields.get("carried_inputs")
-        else latest.manifest_format_version
-        if latest
-        else 1,
+        "format_version": 2 if has_new_fields else latest.manifest_format_version if latest else 1,
         "federation": federation.name,
-        "version": latest.number + 1 if latest else 1,
+        "version": number,
+        "first_lost_version": successor if number != successor else None,
         "round": federation.round.number,
         "published_at": datetime.fromtimestamp(now, UTC),
         "model_digest": model_digest,
@@ -194,7 +205,8 @@ def append_version(federation: Federation, manifest: Manifest) -> Federation:
         manifest_digest=manifest.digest,
         manifest_format_version=manifest.format_version,
     )
-    return federation.model_copy(update={"latest_version": latest})
+    oldest = manifest.version if manifest.first_lost_version else federation.oldest_base_version
+    return federation.model_copy(update={"latest_version": latest, "oldest_base_version": oldest})
 
 
 def publish_round(federation: Federation, manifest: Manifest, now: float) -> Federation:
@@ -258,6 +270,11 @@ def check_base_version(federation: Federation, base_version: int, now: float) ->
     latest = federation.latest_version.number if federation.latest_version else 0
     recent_count = sum(time >= now - MAX_BASE_AGE_SECONDS for time in federation.publication_times)
     oldest = max(latest - max(recent_count, 1), federation.oldest_base_version)
+    if federation.is_lost_version(base_version):
+        raise UploadRejectedError(
+            "unknown_base_version",
+            f"base_version {base_version} was lost in a restore. Train from the latest version.",
+        )
     if base_version > latest:
         raise UploadRejectedError(
             "unknown_base_version", f"base_version {base_version} does not exist; the latest is {latest}."

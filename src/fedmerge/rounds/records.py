@@ -85,7 +85,20 @@ class Federation(StoredRecord):
         """An upload of storage format 1 names no spec, because its federation had only one."""
         return upload.spec_digest or self.migrated_spec_digest or self.spec_digest
 
+    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
+
+    def is_lost_version(self, number: int) -> bool:
+        return any(start <= number < stop for start, stop in self.lost_version_ranges)
+
+    def list_version_numbers(self) -> list[int]:
+        """Return the numbers of all versions, in ascending order."""
+        numbers: list[int] = []
+        first = 0 if self.has_initial_model else 1
+        for start, stop in self.lost_version_ranges:
+            numbers += range(first, start)
+            first = stop
+        return [*numbers, *range(first, self.latest_version.number + 1 if self.latest_version else 0)]
 
     def get_member_id(self, member: str) -> str:
         """Return an identifier that no earlier or later member with the name ``member`` shares."""

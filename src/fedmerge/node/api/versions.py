@@ -134,6 +134,10 @@ async def get_replay(call: Call) -> ReplayStatus:
 def _get_version_number(call: Call) -> int:
     """Decide existence from the federation record: a cached lookup could predate the publication."""
     number, latest = call.get_integer("version"), call.federation.latest_version
+    if call.federation.is_lost_version(number):
+        raise NotFoundError(
+            "version_lost", f"Version {number} was lost or skipped in a restore of the cluster."
+        )
     if latest is None or number > latest.number or (number == 0 and not call.federation.has_initial_model):
         raise NotFoundError("version_not_found", f"Version {number} does not exist.")
     return number
