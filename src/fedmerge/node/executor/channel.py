@@ -1,21 +1,15 @@
-"""The messages between a job's coordinator and its workers.
+"""The framing of a message on a stream: a length, a JSON header, and the bytes of the named arrays."""
 
-A message is a JSON header and named arrays. The header's ``type`` is one of:
-
-- to a worker: ``job``, ``result`` (an inline dependency), ``task``, ``release``, ``keepalive``;
-- from a worker: ``ready``, ``completed`` (with the result, if it is small), ``failed``.
-"""
-
-import json
 import math
 from collections.abc import Iterator
-from typing import Any, NamedTuple
 
 import numpy as np
 from aiohttp import StreamReader
+from pydantic import TypeAdapter
 
 from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.merge.graph import Arrays
+from fedmerge.node.executor.messages import Message
 
 CHANNEL_PATH = "/internal/merges/{run_id}"
 RESULT_PATH = "/internal/merges/{run_id}/result"
@@ -24,16 +18,15 @@ _LENGTH_BYTES = 4
 _WRITE_BYTES = 2**20
 
 
-class Message(NamedTuple):
-    header: dict[str, Any]
-    arrays: Arrays
+_Header = tuple[Message, list[tuple[str, str, tuple[int, ...]]]]  # With each array's name, dtype and shape.
+_HEADER_ADAPTER = TypeAdapter[_Header](_Header)
 
 
-def encode_message(header: dict[str, Any], arrays: Arrays | None = None) -> Iterator[bytes | memoryview]:
+def encode_message(message: Message, arrays: Arrays | None = None) -> Iterator[bytes | memoryview]:
     """Yield the message in parts that are small enough not to block the event loop."""
     arrays = {name: np.asarray(array) for name, array in (arrays or {}).items()}
     table = [(name, array.dtype.name, array.shape) for name, array in arrays.items()]
-    text = json.dumps([header, table]).encode()
+    text = _HEADER_ADAPTER.dump_json((message, table))
     yield len(text).to_bytes(_LENGTH_BYTES, "little") + text
     for array in arrays.values():
         data = get_array_bytes(array)
@@ -41,10 +34,10 @@ def encode_message(header: dict[str, Any], arrays: Arrays | None = None) -> Iter
             yield data[start : start + _WRITE_BYTES]
 
 
-async def read_message(stream: StreamReader) -> Message:
+async def read_message(stream: StreamReader) -> tuple[Message, Arrays]:
     """Raise ``EOFError`` if the stream ends first."""
     length = int.from_bytes(await stream.readexactly(_LENGTH_BYTES), "little")
-    header, table = json.loads(await stream.readexactly(length))
+    message, table = _HEADER_ADAPTER.validate_json(await stream.readexactly(length))
     arrays = {}
     for name, dtype, shape in table:
         array = np.empty(math.prod(shape), dtype)
@@ -56,4 +49,4 @@ async def read_message(stream: StreamReader) -> Message:
             remaining[: len(data)] = data
             remaining = remaining[len(data) :]
         arrays[name] = array.reshape(shape)
-    return Message(header, arrays)
+    return message, arrays

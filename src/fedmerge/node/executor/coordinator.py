@@ -9,10 +9,12 @@ import time
 import uuid
 from collections.abc import AsyncIterator
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from aiohttp import web
+from pydantic import ValidationError
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
@@ -24,7 +26,7 @@ from fedmerge.merge import compilation
 from fedmerge.merge.api import MergeResult, create_merge_result
 from fedmerge.merge.graph import Arrays, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
-from fedmerge.node.executor import channel
+from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
@@ -36,6 +38,19 @@ logger = logging.getLogger(__name__)
 
 _FINAL_KEY = "collect"
 _JOIN_TIMEOUT_SECONDS = 3.0  # How much later than the coordinator's own worker another may be ready.
+
+
+@dataclass(frozen=True)
+class _ChannelClosed:
+    reason: str
+
+
+@dataclass(frozen=True)
+class _TimerFired:
+    pass
+
+
+_Event = messages.Message | _ChannelClosed | _TimerFired
 
 
 class ClusterExecutor:
@@ -74,9 +89,7 @@ class ClusterExecutor:
             for version, model in job.models.items()
         }
         document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
-        job_message = b"".join(
-            channel.encode_message({"type": "job", "document": document.model_dump_json()})
-        )
+        job_message = b"".join(channel.encode_message(messages.StartJob(document.model_dump_json())))
         run = _CoordinatedRun(self._node_name, self._peers, self._worker, on_progress)
         try:
             for node in self._membership.list_live_nodes():
@@ -136,8 +149,8 @@ class _Connection:
         self._has_parts = asyncio.Event()
         self._has_parts.set()
 
-    def send_message(self, header: dict[str, Any], arrays: Arrays | None = None) -> None:
-        self._parts += channel.encode_message(header, arrays)
+    def send_message(self, command: messages.Command, arrays: Arrays | None = None) -> None:
+        self._parts += channel.encode_message(command, arrays)
         self._has_parts.set()
 
     async def iterate_body(self) -> AsyncIterator[bytes]:
@@ -165,7 +178,7 @@ class _CoordinatedRun:
         self._on_progress = on_progress
         self._connections: dict[str, _Connection] = {}
         self._receivers: dict[str, asyncio.Task[None]] = {}
-        self._events: asyncio.Queue[tuple[str, channel.Message]] = asyncio.Queue()
+        self._events: asyncio.Queue[tuple[str, _Event, Arrays]] = asyncio.Queue()
         self._results: dict[str, Arrays] = {}
         self._timeline = Timeline()
         self._timer = asyncio.create_task(self._send_keepalives())
@@ -202,44 +215,40 @@ class _CoordinatedRun:
         with suppress(TimeoutError):
             async with asyncio.timeout(None) as timeout:
                 while self._connections.keys() - thread_counts.keys():
-                    name, (header, _) = await self._events.get()
-                    if header["type"] == "closed":
-                        self._disconnect_worker(name, header["message"])
-                    elif header["type"] == "ready":
-                        thread_counts[name] = header["thread_count"]
+                    name, event, _ = await self._events.get()
+                    if isinstance(event, _ChannelClosed):
+                        self._disconnect_worker(name, event.reason)
+                    elif isinstance(event, messages.WorkerReady):
+                        thread_counts[name] = event.thread_count
                         if name == self._node_name:
                             timeout.reschedule(asyncio.get_running_loop().time() + _JOIN_TIMEOUT_SECONDS)
         for name in self._connections.keys() - thread_counts.keys():
             self._disconnect_worker(name, f"not ready within {_JOIN_TIMEOUT_SECONDS} s of the coordinator")
         return {name: thread_counts[name] for name in self._connections}
 
-    def _handle_event(self, name: str, message: channel.Message) -> None:
-        header = message.header
+    def _handle_event(self, name: str, event: _Event, arrays: Arrays) -> None:
         if name not in self._connections:
             return
-        if header["type"] == "completed":
-            key = header["key"]
-            self._timeline.record_task(name, key, header["seconds"])
-            if message.arrays:
-                self._results[key] = message.arrays
-                self._connections[name].inline_keys.add(key)
-            for holder, released_key in self._scheduler.complete_task(
-                name, key, header["size"], header["seconds"]
-            ):
-                self._connections[holder].send_message({"type": "release", "key": released_key})
-        elif header["type"] == "failed":
-            if self._scheduler.fail_task(name, header["key"]):
-                # A fetch failure removes the holder, unless that is the coordinator's own worker.
-                self._remove_worker(
-                    name if header["holder"] in (None, self._node_name) else header["holder"],
-                    header["message"],
-                )
-        elif header["type"] == "refused":
-            raise InvalidInputError(header["code"], header["message"])
-        elif header["type"] == "closed":
-            self._remove_worker(name, header["message"])
-        elif header["type"] == "timer":
-            self._dispatch_tasks(self._scheduler.hedge_tasks(time.monotonic()))
+        match event:
+            case messages.TaskCompleted(key, size, seconds):
+                self._timeline.record_task(name, key, seconds)
+                if arrays:
+                    self._results[key] = arrays
+                    self._connections[name].inline_keys.add(key)
+                for holder_name, released_key in self._scheduler.complete_task(name, key, size, seconds):
+                    self._connections[holder_name].send_message(messages.ReleaseResult(released_key))
+            case messages.TaskFailed(key, holder, reason):
+                if self._scheduler.fail_task(name, key):
+                    # A fetch failure removes the holder, unless that is the coordinator's own worker.
+                    self._remove_worker(
+                        name if holder is None or holder == self._node_name else holder, reason
+                    )
+            case messages.JobRefused(code, reason):
+                raise InvalidInputError(code, reason)
+            case _ChannelClosed(reason):
+                self._remove_worker(name, reason)
+            case _TimerFired():
+                self._dispatch_tasks(self._scheduler.hedge_tasks(time.monotonic()))
 
     def _dispatch_tasks(self, assignments: list[tuple[str, str]]) -> None:
         for name, key in assignments:
@@ -249,10 +258,8 @@ class _CoordinatedRun:
                     holders[dependency] = holder
                 elif dependency not in connection.inline_keys:
                     connection.inline_keys.add(dependency)
-                    connection.send_message(
-                        {"type": "result", "key": dependency}, self._results.get(dependency)
-                    )
-            connection.send_message({"type": "task", "key": key, "holders": holders})
+                    connection.send_message(messages.TaskResult(dependency), self._results.get(dependency))
+            connection.send_message(messages.RunTask(key, holders))
 
     async def _collect_results(self) -> bool:
         """Fetch the large final results. Return False if a holder failed, after removing it."""
@@ -292,15 +299,13 @@ class _CoordinatedRun:
         try:
             async with self._peers.request(node, "POST", path, data=body) as response:
                 while True:
-                    self._events.put_nowait((node.name, await channel.read_message(response.content)))
-        except (FedmergeError, EOFError, OSError) as error:
-            self._events.put_nowait(
-                (node.name, channel.Message({"type": "closed", "message": str(error)}, {}))
-            )
+                    self._events.put_nowait((node.name, *await channel.read_message(response.content)))
+        except (FedmergeError, EOFError, OSError, ValidationError) as error:
+            self._events.put_nowait((node.name, _ChannelClosed(str(error)), {}))
 
     async def _send_keepalives(self) -> None:
         while True:
             await asyncio.sleep(channel.KEEPALIVE_INTERVAL_SECONDS)
             for connection in self._connections.values():
-                connection.send_message({"type": "keepalive"})
-            self._events.put_nowait((self._node_name, channel.Message({"type": "timer"}, {})))
+                connection.send_message(messages.Keepalive())
+            self._events.put_nowait((self._node_name, _TimerFired(), {}))

@@ -10,7 +10,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 from aiohttp import ClientError, StreamReader, web
 
@@ -21,7 +20,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.parallel import TaskPool
-from fedmerge.node.executor import channel
+from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.inputs import OpenChunks, TensorReader
 from fedmerge.node.executor.job import InputCatalog, JobDocument
 from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
@@ -84,7 +83,7 @@ class Worker:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
             path = channel.RESULT_PATH.format(run_id=run_id)
             async with self._peers.request(node, "GET", path, params={"key": key}) as response:
-                return (await channel.read_message(response.content)).arrays
+                return (await channel.read_message(response.content))[1]
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error
 
@@ -95,11 +94,12 @@ class Worker:
             raise NotFoundError("result_not_found", f"Run {run_id} has no result {key}.") from None
 
     async def _handle_result(self, request: web.Request) -> web.StreamResponse:
-        arrays = self._get_local_result(request.match_info["run_id"], request.query["key"])
+        key = request.query["key"]
+        arrays = self._get_local_result(request.match_info["run_id"], key)
         response = web.StreamResponse()
         with suppress(ConnectionError):
             await response.prepare(request)
-            for part in channel.encode_message({}, arrays):
+            for part in channel.encode_message(messages.TaskResult(key), arrays):
                 await response.write(part)
         return response
 
@@ -108,7 +108,9 @@ class Worker:
         run_id = request.match_info["run_id"]
         response = web.StreamResponse()
         with suppress(EOFError, ConnectionError, ClientError, TimeoutError):
-            text = (await _read_command(request.content)).header["document"]
+            command, _ = await _read_command(request.content)
+            assert isinstance(command, messages.StartJob)
+            text = command.document
             catalog, graph = await asyncio.to_thread(lambda: prepare_job(JobDocument.decode_stored(text)))
             await response.prepare(request)
             run = self._runs[run_id] = _Run(
@@ -121,9 +123,9 @@ class Worker:
             )
             self._command_streams.add(request.content)
             try:
-                await run.send_message({"type": "ready", "thread_count": self._thread_count})
+                await run.send_message(messages.WorkerReady(self._thread_count))
                 while True:
-                    run.handle_command(await _read_command(request.content))
+                    run.handle_command(*await _read_command(request.content))
             finally:
                 self._command_streams.remove(request.content)
                 del self._runs[run_id]
@@ -139,7 +141,7 @@ def _start_memory_release() -> None:
         threading.Thread(target=trim_heap, args=(0,), daemon=True).start()
 
 
-async def _read_command(stream: StreamReader) -> channel.Message:
+async def _read_command(stream: StreamReader) -> tuple[messages.Message, Arrays]:
     async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
         return await channel.read_message(stream)
 
@@ -169,22 +171,20 @@ class _Run:
         self._fetches: dict[str, asyncio.Task[Arrays]] = {}
         self._is_closed = False
 
-    def handle_command(self, message: channel.Message) -> None:
-        header = message.header
-        if header["type"] == "task":
-            execution = asyncio.create_task(
-                self._execute_task(self._graph.tasks[header["key"]], header["holders"])
-            )
-            self._executions.add(execution)
-            execution.add_done_callback(self._executions.discard)
-        elif header["type"] == "result":
-            self.results[header["key"]] = message.arrays
-        elif header["type"] == "release":
-            self.results.pop(header["key"], None)
+    def handle_command(self, command: messages.Message, arrays: Arrays) -> None:
+        match command:
+            case messages.RunTask(key, holders):
+                execution = asyncio.create_task(self._execute_task(self._graph.tasks[key], holders))
+                self._executions.add(execution)
+                execution.add_done_callback(self._executions.discard)
+            case messages.TaskResult(key):
+                self.results[key] = arrays
+            case messages.ReleaseResult(key):
+                self.results.pop(key, None)
 
-    async def send_message(self, header: dict[str, Any], arrays: Arrays | None = None) -> None:
+    async def send_message(self, report: messages.Report, arrays: Arrays | None = None) -> None:
         # One write per message, so that concurrent messages cannot interleave.
-        await self._response.write(b"".join(channel.encode_message(header, arrays)))
+        await self._response.write(b"".join(channel.encode_message(report, arrays)))
 
     def close(self) -> None:
         self._is_closed = True
@@ -195,7 +195,7 @@ class _Run:
         self._open_chunks.close()
 
     async def _execute_task(self, task: Task, holders: dict[str, str]) -> None:
-        header: dict[str, Any] = {"key": task.key}
+        report: messages.Report
         inline_result = None
         try:
             result, seconds = await asyncio.wrap_future(
@@ -205,17 +205,17 @@ class _Run:
             if not isinstance(error, FedmergeError):
                 logger.exception("Task %s failed", task.key)
             holder = error.holder if isinstance(error, ResultUnavailableError) else None
-            header.update(type="failed", holder=holder, message=f"{type(error).__name__}: {error}")
+            report = messages.TaskFailed(task.key, holder, f"{type(error).__name__}: {error}")
             if isinstance(error, FedmergeError) and error.code == "merge_overflow":
                 # Tasks are deterministic, so every other node would fail in the same way.
-                header.update(type="refused", code=error.code, message=error.message)
+                report = messages.JobRefused(error.code, error.message)
         else:
             self.results[task.key] = result
             size = sum(array.nbytes for array in result.values()) if result else None
             inline_result = result if size is None or size <= MAX_INLINE_BYTES else None
-            header.update(type="completed", size=size, seconds=seconds)
+            report = messages.TaskCompleted(task.key, size, seconds)
         with suppress(ConnectionError):
-            await self.send_message(header, inline_result)
+            await self.send_message(report, inline_result)
 
     def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
         reader = TensorReader(self._open_chunks, task)

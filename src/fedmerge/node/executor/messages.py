@@ -1,0 +1,82 @@
+"""The messages between a job's coordinator and its workers. A reader ignores fields that it does not know."""
+
+from dataclasses import dataclass
+from typing import Annotated, Literal
+
+from pydantic import Field
+
+
+@dataclass(frozen=True)
+class StartJob:
+    """The first command. ``document`` is a ``JobDocument`` as JSON, which the worker parses on a thread."""
+
+    document: str
+    type: Literal["job"] = "job"
+
+
+@dataclass(frozen=True)
+class RunTask:
+    """``holders`` names the node of each dependency whose result was not sent as a ``TaskResult``."""
+
+    key: str
+    holders: dict[str, str]
+    type: Literal["task"] = "task"
+
+
+@dataclass(frozen=True)
+class TaskResult:
+    """Its arrays are the result of task ``key``."""
+
+    key: str
+    type: Literal["result"] = "result"
+
+
+@dataclass(frozen=True)
+class ReleaseResult:
+    key: str
+    type: Literal["release"] = "release"
+
+
+@dataclass(frozen=True)
+class Keepalive:
+    type: Literal["keepalive"] = "keepalive"
+
+
+@dataclass(frozen=True)
+class WorkerReady:
+    thread_count: int
+    type: Literal["ready"] = "ready"
+
+
+@dataclass(frozen=True)
+class TaskCompleted:
+    """Its arrays are the result, if that is small. ``size`` is in bytes, and None for an empty result."""
+
+    key: str
+    size: int | None
+    seconds: float
+    type: Literal["completed"] = "completed"
+
+
+@dataclass(frozen=True)
+class TaskFailed:
+    """``holder`` is the node that did not return a dependency, if that was the cause."""
+
+    key: str
+    holder: str | None
+    message: str
+    type: Literal["failed"] = "failed"
+
+
+@dataclass(frozen=True)
+class JobRefused:
+    """A task failed in a way that every other node would repeat."""
+
+    code: str
+    message: str
+    type: Literal["refused"] = "refused"
+
+
+Command = StartJob | RunTask | TaskResult | ReleaseResult | Keepalive
+Report = WorkerReady | TaskCompleted | TaskFailed | JobRefused
+Message = Annotated[Command | Report, Field(discriminator="type")]
