@@ -62,6 +62,8 @@ def test_a_members_file_gives_the_same_members_in_any_layout(create_command, tex
         (b"name\nnorth,south\nwest\neast", "row 'north,south'"),
         (b"name,city\nnorth,a\n,b\nwest,c", "row ',b'"),
         (b"\n\n", "no name"),
+        (b"name,city,stores\n", "no name"),
+        (b"name,stores\nnorth,1\nsouth,2\nTotal,3", "summary row"),
         ("north\r\nsouth\r\nwest".encode("utf-16"), "not UTF-8"),
     ],
 )

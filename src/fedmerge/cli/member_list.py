@@ -20,8 +20,19 @@ _ADVICE = "Put the header 'name' above the column of names, or pass them with --
 def read_member_list(path: Path) -> list[str]:
     """Return the column with the header ``name`` or ``member``, or every cell of a file without a header."""
     source = f"The members file {path}"
-    rows = _read_rows(path, source)
-    header_row = next((index for index, row in enumerate(rows[:-1]) if _find_name_columns(row)), None)
+    names = _select_names(_read_rows(path, source), source)
+    if not names:
+        raise InvalidInputError("invalid_members_file", f"{source} holds no name.")
+    if names[-1].lower() in ("total", "totals", "sum"):
+        raise InvalidInputError(
+            "invalid_members_file",
+            f"{source} ends with {names[-1]!r}, which may be a summary row. Delete it, or use --members.",
+        )
+    return names
+
+
+def _select_names(rows: list[list[str]], source: str) -> list[str]:
+    header_row = next((index for index, row in enumerate(rows) if _find_name_columns(row)), None)
     if header_row is not None:
         return _select_column(rows, header_row, source)
     rows = [[cell for cell in row if cell] for row in rows]
@@ -34,8 +45,6 @@ def read_member_list(path: Path) -> list[str]:
         raise InvalidInputError(
             "invalid_members_file", f"{source} is a table without a known header. {_ADVICE}"
         )
-    if not rows:
-        raise InvalidInputError("invalid_members_file", f"{source} holds no name.")
     return [name for row in rows for name in row]
 
 

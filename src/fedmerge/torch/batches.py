@@ -83,6 +83,13 @@ def _unpack_mapping(model: nn.Module, batch: Mapping[str, Any]) -> tuple[Any, An
     return keywords or next(iter(tensors.values())), batch[label_key]
 
 
+def _convert_labels(labels: Any) -> Tensor:
+    if isinstance(labels, Tensor):
+        return labels
+    # torch refuses arrays with negative strides, and the object arrays of a data frame.
+    return torch.tensor(labels.tolist() if isinstance(labels, np.ndarray) else labels)
+
+
 def parse_batch(model: nn.Module, item: Any, unpack_batch: BatchUnpacker | None) -> Batch:
     """Convert one item of a loader."""
     if unpack_batch is not None:
@@ -95,7 +102,7 @@ def parse_batch(model: nn.Module, item: Any, unpack_batch: BatchUnpacker | None)
         )
     inputs = convert_inputs(item[0])
     try:
-        labels = item[1] if isinstance(item[1], Tensor) else torch.tensor(item[1])
+        labels = _convert_labels(item[1])
     except (TypeError, ValueError, RuntimeError) as error:
         raise InvalidInputError("invalid_batch", f"The labels are not numeric. {_UNPACK_HINT}") from error
     shapes = [list(leaf.shape) for leaf in tree_leaves(inputs) if isinstance(leaf, Tensor)]

@@ -162,7 +162,7 @@ class ImportanceEstimator:
 
     def _create_probe(self, logits: Tensor) -> Tensor:
         values = add_log_prior(logits, self._log_prior)
-        if not np.isfinite(values).all():
+        if not np.isfinite(values.max(axis=1)).all():  # A masked class has the logit -inf.
             raise InvalidInputError("non_finite_value", "The model's logits hold NaN or infinity.")
         return torch.from_numpy(compute_probe(values, self._generator)).to(logits)
 

@@ -163,9 +163,12 @@ def get_state_tensors(model: nn.Module) -> dict[str, Tensor]:
             raise InvalidInputError(
                 "unsupported_model", f"Entry {name!r} of the state dictionary is not an initialised tensor."
             )
-        if tensor.dtype not in _DTYPE_NAMES:
+        if tensor.dtype not in _DTYPE_NAMES or tensor.layout != torch.strided:
+            problem = f"dtype {tensor.dtype}" if tensor.layout == torch.strided else f"layout {tensor.layout}"
             raise InvalidInputError(
-                "wrong_dtype", f"Tensor {name!r} has the unsupported dtype {tensor.dtype}."
+                "wrong_dtype",
+                f"Tensor {name!r} has the unsupported {problem}. If it is a constant, register it as a "
+                "buffer with persistent=False.",
             )
     return tensors
 
