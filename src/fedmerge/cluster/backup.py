@@ -14,6 +14,7 @@ from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Schema
 from fedmerge.metadata.etcd import INTERNAL_PREFIX
+from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -25,7 +26,6 @@ from fedmerge.metadata.store import (
     ValueEquals,
     Write,
 )
-from fedmerge.rounds.keys import AUDIT_PREFIX
 from fedmerge.rounds.recovery import recover_federations
 from fedmerge.rounds.repository import Repository
 from fedmerge.storage.holds import HOLD_PREFIX, create_hold, release_hold

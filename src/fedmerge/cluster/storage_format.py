@@ -14,9 +14,10 @@ from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, read_node_records
 from fedmerge.membership.view import HEARTBEAT_PATH
+from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put, ValueEquals
 from fedmerge.node.config import NodeConfig
-from fedmerge.rounds.keys import FEDERATION_PREFIX, LEASE_PATH, STORAGE_FORMAT_VERSION, FederationKeys
+from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Federation
 
 FORMAT_MARKER_NAME = "format-version"

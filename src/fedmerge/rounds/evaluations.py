@@ -9,9 +9,10 @@ from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from statistics import fmean
 
+from fedmerge.metadata.keys import Key
 from fedmerge.protocol.messages import Evaluation, EvaluationSummary
 from fedmerge.protocol.operator_messages import VersionOverview
-from fedmerge.rounds.keys import FederationKeys, Key
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, PublicEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
 

@@ -10,9 +10,9 @@ from functools import partial
 
 from pydantic import JsonValue
 
+from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
 from fedmerge.rounds import administration, lifecycle
-from fedmerge.rounds.keys import AUDIT_PREFIX
 from fedmerge.rounds.repository import Repository, Transaction
 
 _REASON = "The cluster lost its latest metadata, and continues from an earlier state."

@@ -9,13 +9,14 @@ from aiohttp import web
 
 from fedmerge.errors import AuthenticationError, NotFoundError, PermissionDeniedError
 from fedmerge.formats.schema import Schema
+from fedmerge.metadata.transactions import Result
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.context import NodeContext
 from fedmerge.node.watcher import Condition
 from fedmerge.protocol.routes import Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
 from fedmerge.rounds.records import Federation
-from fedmerge.rounds.repository import Result, Transaction
+from fedmerge.rounds.repository import Transaction
 
 Document = TypeVar("Document", bound=Schema)
 Arguments = TypeVarTuple("Arguments")

@@ -3,13 +3,13 @@
 from aiohttp import web
 
 from fedmerge.errors import UnavailableError
+from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node import queries
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import Health
 from fedmerge.protocol.openapi import render_openapi_document
 from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
-from fedmerge.rounds.keys import AUDIT_PREFIX
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 

@@ -15,10 +15,10 @@ from fedmerge.membership.records import (
 )
 from fedmerge.membership.transitions import check_transition
 from fedmerge.metadata.store import PrefixUnchanged
+from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList
-from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
@@ -52,7 +52,7 @@ async def add_node(call: Call) -> None:
     name, request = call.request.match_info["node"], await call.read_document(NewNode)
     record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump())
 
-    async def prepare(transaction: Transaction) -> None:
+    async def prepare(transaction: StoreTransaction) -> None:
         for other in await _read_guarded_records(call.node, transaction):
             if other.is_member and (other.name == name or other.url == record.url):
                 if (other.name, other.url, other.etcd_url) == (name, record.url, record.etcd_url):
@@ -68,7 +68,7 @@ async def change_node_state(call: Call) -> None:
     name = call.request.match_info["node"]
     state = NodeState((await call.read_document(ChangeNodeState)).state)
 
-    async def prepare(transaction: Transaction) -> None:
+    async def prepare(transaction: StoreTransaction) -> None:
         records = await _read_guarded_records(call.node, transaction)
         record = next((record for record in records if record.name == name), None)
         if record is None:
@@ -93,7 +93,7 @@ async def change_node_state(call: Call) -> None:
     await call.node.repository.run_transaction(prepare)
 
 
-async def _read_guarded_records(node: NodeContext, transaction: Transaction) -> list[NodeRecord]:
+async def _read_guarded_records(node: NodeContext, transaction: StoreTransaction) -> list[NodeRecord]:
     listing = await node.repository.store.list_prefix(NODE_PREFIX)
     transaction.include_operations([PrefixUnchanged(NODE_PREFIX, listing.revision)], [])
     return decode_records(listing)

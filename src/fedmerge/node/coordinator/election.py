@@ -16,11 +16,11 @@ from pydantic import Field
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.schema import StoredRecord
+from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION, Key
 from fedmerge.metadata.store import KeyUnchanged, Put
+from fedmerge.metadata.transactions import StoreReader
 from fedmerge.node.context import NodeContext
-from fedmerge.rounds.keys import LEASE_PATH, STORAGE_FORMAT_VERSION, Key
 from fedmerge.rounds.records import MergeActivity
-from fedmerge.rounds.repository import Reader
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +51,7 @@ class Lease(StoredRecord):
 _LEASE_KEY = Key(LEASE_PATH, Lease)
 
 
-async def read_lease(reader: Reader) -> Lease:
+async def read_lease(reader: StoreReader) -> Lease:
     return await reader.read_record(_LEASE_KEY) or Lease()
 
 

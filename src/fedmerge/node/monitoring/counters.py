@@ -6,7 +6,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, disable_created_metrics
 
-from fedmerge.rounds.events import Event
+from fedmerge.metadata.events import Event
 
 _DURATION_BUCKETS_SECONDS = (0.01, 0.05, 0.25, 1, 2, 10, 60)
 

@@ -3,8 +3,8 @@
 import logging
 from collections.abc import Sequence
 
+from fedmerge.metadata.events import Event
 from fedmerge.protocol.monitoring_messages import Alert
-from fedmerge.rounds.events import Event
 
 logger = logging.getLogger(__name__)
 

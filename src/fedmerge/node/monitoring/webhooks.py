@@ -9,10 +9,10 @@ from dataclasses import dataclass
 
 from fedmerge.errors import ConflictError, LimitExceededError
 from fedmerge.formats.schema import StoredRecord
+from fedmerge.metadata.keys import OUTBOX_PREFIX, Key
 from fedmerge.metadata.store import MetadataStore, PrefixUnchanged
+from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.protocol.monitoring_messages import Webhook, WebhookEvent, WebhookStatus
-from fedmerge.rounds.keys import OUTBOX_PREFIX, Key
-from fedmerge.rounds.repository import Transaction
 
 MAX_WEBHOOK_COUNT = 16
 
@@ -91,7 +91,9 @@ async def read_webhook_statuses(store: MetadataStore) -> tuple[WebhookStatus, ..
     return tuple(_describe_subscription(subscription, outbox) for subscription in subscriptions)
 
 
-async def add_webhook(transaction: Transaction, store: MetadataStore, name: str, webhook: Webhook) -> None:
+async def add_webhook(
+    transaction: StoreTransaction, store: MetadataStore, name: str, webhook: Webhook
+) -> None:
     """The audit entry's event is the webhook's first delivery, which shows at once whether the URL works."""
     if existing := await transaction.read_record(get_webhook_key(name)):
         if existing.webhook != webhook:
@@ -105,7 +107,7 @@ async def add_webhook(transaction: Transaction, store: MetadataStore, name: str,
     transaction.add_audit_entry(_FIRST_EVENT_KIND, None, name=name, origin=webhook.origin)
 
 
-async def remove_webhook(transaction: Transaction, name: str) -> None:
+async def remove_webhook(transaction: StoreTransaction, name: str) -> None:
     if await transaction.read_record(get_webhook_key(name)):
         transaction.delete_record(get_webhook_key(name))
         transaction.add_audit_entry("webhook_removed", None, name=name)

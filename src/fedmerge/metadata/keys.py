@@ -1,0 +1,45 @@
+"""Typed keys of the metadata store, and those that belong to the whole cluster."""
+
+import zlib
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from fedmerge.formats.schema import Schema
+from fedmerge.protocol.monitoring_messages import WebhookEvent
+from fedmerge.protocol.operator_messages import AuditEntry
+
+Record = TypeVar("Record", bound=Schema)
+
+STORAGE_FORMAT_VERSION = 2
+
+LEASE_PATH = "coordinator"
+AUDIT_PREFIX = "audit/"
+OUTBOX_PREFIX = "outbox/"
+
+
+@dataclass(frozen=True)
+class Key(Generic[Record]):
+    path: str
+    record_type: type[Record]
+    is_compressed: bool = False
+
+    def encode_record(self, record: Record) -> bytes:
+        value = record.model_dump_json().encode()
+        return zlib.compress(value, 1) if self.is_compressed else value
+
+    def decode_record(self, value: bytes) -> Record:
+        return self.record_type.decode_stored(zlib.decompress(value) if self.is_compressed else value)
+
+
+def get_audit_key(entry_id: str) -> Key[AuditEntry]:
+    return Key(AUDIT_PREFIX + entry_id, AuditEntry)
+
+
+def get_outbox_key(event: WebhookEvent) -> Key[WebhookEvent]:
+    """A repeated rejection overwrites the undelivered one, which bounds a member's entries."""
+    parts = (
+        [event.federation, event.details["member"], event.details["round"], event.details["code"]]
+        if event.event == "upload_rejected"
+        else [event.id]
+    )
+    return Key(OUTBOX_PREFIX + "/".join(map(str, parts)), WebhookEvent)
