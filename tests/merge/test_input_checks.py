@@ -124,6 +124,13 @@ def test_another_model_than_the_declared_base_is_refused():
     )
 
 
+def test_the_settings_of_a_manifest_do_not_permit_another_base():
+    save_updates("abc", 3, "base")
+    settings = MergeSettings(importance="diagonal")
+    with pytest.raises(FedmergeError, match="another model"):
+        merge_updates(SMALL_SPEC, list("abc"), base_model="other_base", settings=settings)
+
+
 def test_updates_from_two_versions_need_both_models():
     save_updates("ab", 3, "base")
     save_updates("c", 2, "other_base")

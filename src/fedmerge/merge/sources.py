@@ -153,7 +153,7 @@ def check_distinct(updates: Sequence[LoadedUpdate], is_replay: bool) -> None:
 
 
 def check_base(item: LoadedUpdate, base: LoadedModel | None, is_replay: bool) -> None:
-    """Refuse an update whose base is missing or is another model. In a replay, the manifest sets the base."""
+    """Refuse an update whose base is missing or is another model. A replay may hold independent starts."""
     version, digest = item.update.base_version, item.update.base_digest
     if base is None:
         if version > 0 or (digest is not None and not is_replay):
@@ -162,7 +162,7 @@ def check_base(item: LoadedUpdate, base: LoadedModel | None, is_replay: bool) ->
                 f"{item.name} was trained from version {version}. Pass that version's model as base_model "
                 "(--base-model).",
             )
-    elif digest is not None and not is_replay and not base.has_digest(digest):
+    elif digest is not None and not base.has_digest(digest):
         raise InvalidInputError(
             "wrong_base_model",
             f"{item.name} was trained from version {version}, whose model file has the digest {digest}; "
