@@ -8,6 +8,7 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from benchmarks.quality import suites, targets, tuning
+from benchmarks.quality.accidents import ACCIDENTS
 from benchmarks.quality.runs import METHODS
 
 
@@ -47,6 +48,11 @@ class Report:
         flags = ["weights"] * (run.correction_target == "weights") + ["frozen"] * run.has_frozen_statistics
         return " ".join([run.optimizer, *values, *flags])
 
+    def format_accident(self, name, task):
+        results = self.get_rounds(task, "fedmerge", "accidents")
+        changes = 100 * np.array([rounds[-1]["accident_changes"][name] for rounds in results])
+        return f"{changes.mean():+.1f} ({changes.min():+.1f})"
+
     def format_markdown(self):
         tables = [
             format_table(
@@ -63,6 +69,8 @@ class Report:
         tables.append(
             format_table("The rarest quarter of the classes", METHODS, suites.MAIN_TASKS, format_rare)
         )
+        title = "Change in accuracy by one member's accident (worst seed)"
+        tables.append(format_table(title, ACCIDENTS, suites.MAIN_TASKS, self.format_accident))
         tables.append(format_table("Tuned settings", METHODS, suites.MAIN_TASKS, self.format_settings))
         for task in suites.MAIN_TASKS:
             tables.append(

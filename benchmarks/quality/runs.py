@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import lru_cache, partial
 
-from benchmarks.quality import baselines, merging, simulation
+from benchmarks.quality import accidents, baselines, merging, simulation
 from benchmarks.quality.tasks import TASKS
 
 
@@ -49,6 +49,7 @@ STRATEGIES = {
 ALGORITHMS = {
     "pooled": simulation.train_pooled,
     "alone": simulation.train_alone,
+    "accidents": accidents.AccidentFederation,
     **{name: partial(simulation.Federation, strategy_type=value) for name, value in STRATEGIES.items()},
 }
 

@@ -39,6 +39,10 @@ SUITES = {
             "independent, no alignment": Row("fedmerge", INDEPENDENT | {"is_aligned": False}),
         },
     ),
+    "accidents": (
+        UNTRAINED_TASKS,
+        {"fedmerge": Row("fedmerge", {"algorithm": "accidents", "round_count": 5})},
+    ),
     "fedfisher": (
         tuple(FEDFISHER_TASKS),
         {

@@ -86,6 +86,14 @@ def test_absent_and_late_members_are_recorded(method):
     assert is_late_input_used == (method != "fedmerge-algorithm-1")
 
 
+def test_accidents_are_measured_in_the_last_round_without_changing_the_published_versions():
+    first, last = execute_small_run("fedmerge", algorithm="accidents", round_count=2)
+    assert first["accident_changes"] == {}
+    assert last["accident_changes"]["Weights x 1,000"] == 0
+    assert "Running means x 900" not in last["accident_changes"]
+    assert last["accuracy"] == execute_small_run("fedmerge", round_count=2)[-1]["accuracy"]
+
+
 def test_late_members_train_from_three_versions_before_the_latest():
     task = replace(SMALL_TASK, late_member_count=1)
     base_numbers = simulation.list_participants(task, task.create_data(0), 0, round_index=7)
@@ -108,8 +116,8 @@ def test_members_stock_10_to_30_percent_of_the_large_catalog_and_together_all_of
 
 def test_only_the_keys_of_fedmerge_runs_depend_on_the_product():
     for name, algorithm in ALGORITHMS.items():
-        descriptions = describe_value((*TASKS.values(), algorithm), set())
-        assert (read_product_code() in descriptions) == (name == "fedmerge")
+        descriptions = list(describe_value((*TASKS.values(), algorithm), set()))
+        assert (read_product_code() in descriptions) == (name in ("fedmerge", "accidents"))
 
 
 def test_fingerprint_follows_called_code_and_ignores_other_edits(tmp_path, monkeypatch):
