@@ -66,7 +66,7 @@ def print_table(columns: Sequence[str], rows: Iterable[Sequence[Any]], title: st
 
 
 def print_error(code: str, message: str, as_json: bool = False) -> None:
-    print(f"Error: {_escape_control_characters(message)} [{code}]", file=sys.stderr)
+    print(f"Error: {escape_control_characters(message)} [{code}]", file=sys.stderr)
     if as_json:
         print_json({"error": {"code": code, "message": message}})
 
@@ -113,10 +113,10 @@ def _format_value(value: Any) -> str:
         )
     if isinstance(value, list | tuple):
         return ", ".join(map(_format_value, value)) or "-"
-    return "-" if value is None else _escape_control_characters(str(value))
+    return "-" if value is None else escape_control_characters(str(value))
 
 
-def _escape_control_characters(text: str) -> str:
+def escape_control_characters(text: str) -> str:
     return "".join(
         character if character.isprintable() or character == "\n" else repr(character)[1:-1]
         for character in text

@@ -34,6 +34,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import messages
+from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList
 
 
@@ -127,6 +128,10 @@ class BaseClient:
                 raise IntegrityError("digest_mismatch", message)
             self._specs[digest] = spec
         return self._specs[digest]
+
+    def get_catalog(self) -> Catalog:
+        """Return the current class names. Raises ``ConflictError`` if the spec has none."""
+        return self._fetch("get_catalog", Catalog)
 
     def get_status(self) -> messages.RoundStatus:
         highest_version = self._history.get_highest_version()

@@ -13,10 +13,12 @@ from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Document, RetryTimer
 from fedmerge.client.versions import Version
 from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError
+from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import operator_messages as messages
+from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo
 from fedmerge.protocol.tokens import generate_token, hash_token
 
@@ -115,6 +117,16 @@ class OperatorClient(BaseClient):
             allow_small_quorum=allow_small_quorum,
         )
         return self._fetch("change_federation", FederationInfo, request)
+
+    def add_classes(self, class_names: Sequence[str]) -> CatalogChange:
+        """Append the classes that the catalog lacks. Updates may hold them at once."""
+        request = ClassList(class_names=parse_class_names(class_names, "The list of classes"))
+        return self._fetch("add_classes", CatalogChange, request)
+
+    def name_classes(self, class_names: Sequence[str]) -> CatalogChange:
+        """Name each row of a classifier that has no class names. Later updates must name their classes."""
+        request = ClassList(class_names=parse_class_names(class_names, "The list of classes"))
+        return self._fetch("name_classes", CatalogChange, request)
 
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Add a member from the next round on, and return its credentials file."""

@@ -17,6 +17,7 @@ from fedmerge.formats.initial_model import serialize_initial_model
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY
 from fedmerge.protocol.messages import ChunkTarget, Receipt, UploadStatus
 from fedmerge.protocol.operator_messages import StagedModel
 
@@ -49,6 +50,8 @@ def upload_update(
     on_progress: ProgressCallback | None,
 ) -> Receipt:
     """Send the chunks that the cluster lacks and commit. An accepted update returns its receipt at once."""
+    if CLASS_NAMES_KEY in update.arrays:  # The cluster can check the names only after the transfer.
+        update.validate_class_names(get_spec())
     timer = None
     restart_count = 0
     while True:

@@ -7,22 +7,24 @@ import numpy as np
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.model_file import SAVE_MODEL_HINT, ModelArrays
+from fedmerge.formats.model_file import SAVE_MODEL_HINT, ModelArrays, build_model_metadata
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import describe_array, get_array_bytes, serialize_tensors
 from fedmerge.formats.update_schema import validate_model_entries
 
 
 def serialize_initial_model(spec: ModelSpec, path: Path) -> list[memoryview]:
-    """Return the parts of the file to publish: the given bytes, unless they omit tied tensors."""
+    """Return the parts of the file to publish: the given bytes, unless tied tensors or class names differ."""
     model = ModelArrays.load(path)
+    model.check_catalog(spec)
     try:
         tensors = _restore_tied_tensors(spec, model)
         validate_model_entries(spec, [describe_array(*item) for item in tensors.items()])
     except InvalidInputError as error:
         raise InvalidInputError(error.code, f"{path}: {error.message} {SAVE_MODEL_HINT}") from None
-    if len(tensors) > len(model):
-        return list(serialize_tensors(tensors, model.metadata))
+    metadata = build_model_metadata(spec.class_names, spec.class_tensor_names)
+    if len(tensors) > len(model) or metadata != model.metadata:
+        return list(serialize_tensors(tensors, metadata))
     return [np.memmap(path, np.uint8, "r").data]
 
 

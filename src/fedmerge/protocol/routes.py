@@ -11,7 +11,13 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.protocol import messages, monitoring_messages, node_messages, operator_messages
+from fedmerge.protocol import (
+    catalog_messages,
+    messages,
+    monitoring_messages,
+    node_messages,
+    operator_messages,
+)
 
 Access = Literal["public", "member", "member_or_operator", "operator", "metrics"]
 
@@ -59,6 +65,8 @@ _ROUTES = (
     Route("get_spec", "GET", _FEDERATION + "/spec", "member_or_operator",
           "Get the model spec as canonical JSON. Its SHA-256 is the spec_digest.",
           response=ModelSpec, query=messages.SpecQuery),
+    Route("get_catalog", "GET", _FEDERATION + "/catalog", "member_or_operator",
+          "Get the class names, in the order of the classifier's rows.", response=catalog_messages.Catalog),
     Route("get_status", "GET", _FEDERATION + "/status", "member_or_operator",
           "Get the current round.", response=messages.RoundStatus, query=messages.StatusQuery),
 
@@ -125,6 +133,12 @@ _ROUTES = (
     Route("change_federation", "PATCH", _FEDERATION, "operator",
           "Change the quorum or the deadline of the rounds that open from now on.",
           request=operator_messages.ChangeLimits, response=messages.FederationInfo),
+    Route("add_classes", "POST", _FEDERATION + "/catalog", "operator",
+          "Add the classes that the catalog lacks, from the next merge on.",
+          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
+    Route("name_classes", "PUT", _FEDERATION + "/catalog", "operator",
+          "Name each row of a classifier that has no class names.",
+          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
     Route("add_member", "POST", _FEDERATION + "/members", "operator",
           "Add a member from the next round on.",
           request=operator_messages.NewMember, response=messages.FederationInfo),

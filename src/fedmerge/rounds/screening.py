@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
+from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.update_schema import CLASS_MEANS_KEY, WEIGHT_PREFIX
@@ -55,6 +56,15 @@ def compute_signature(weight: Array) -> tuple[float, ...]:
     unit_columns = _normalize_rows((columns - columns.mean(axis=0)).T)
     correlations = (unit_columns @ unit_columns.T)[np.triu_indices(len(unit_columns), 1)]
     return tuple(np.round(math.sqrt(len(weight)) * correlations, 2).tolist())
+
+
+def scale_to_catalog(
+    spec: ModelSpec, descriptor: UpdateDescriptor, sums_of_squares: Mapping[str, float]
+) -> dict[str, float]:
+    """Return the sums of a classifier with all classes, so that updates with few keep the median."""
+    keys = [WEIGHT_PREFIX + name for name in spec.class_tensor_names]
+    scales = {key: spec.class_count / max(descriptor.tensors_by_key[key].shape[0], 1) for key in keys}
+    return {key: total * scales.get(key, 1) for key, total in sums_of_squares.items()}
 
 
 def compute_statistics(

@@ -8,10 +8,10 @@ from itertools import accumulate
 from aiohttp import web
 
 from fedmerge.concurrency import run_for_each
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
-from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.model_file import ModelArrays, build_model_metadata
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.formats.values import validate_model
 from fedmerge.node import queries
 from fedmerge.node.api import limits
@@ -139,7 +139,14 @@ async def _read_new_status(call: Call) -> RoundStatus:
 
 async def _validate_staged_model(node: NodeContext, model_id: str, spec: ModelSpec) -> None:
     def validate_file(path: str) -> None:
-        validate_model(spec, read_tensor_file(path, "The initial model")[1])
+        arrays = ModelArrays.load(path, "The initial model")
+        validate_model(spec, arrays)
+        if arrays.metadata != build_model_metadata(spec.class_names, spec.class_tensor_names):
+            raise InvalidInputError(
+                "invalid_class_names",
+                "The initial model's metadata class_names and class_tensors do not match the spec. "
+                "`fedmerge federation create` writes them.",
+            )
 
     model = await node.storage.get_object(model_id)
     offsets = list(accumulate((chunk.size for chunk in model.chunks), initial=0))

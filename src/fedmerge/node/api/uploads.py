@@ -16,8 +16,13 @@ from fedmerge.errors import (
     UploadRejectedError,
 )
 from fedmerge.formats.digest import UpdateDescriptor
-from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import WEIGHT_PREFIX, validate_descriptor
+from fedmerge.formats.update import Update, validate_row_names
+from fedmerge.formats.update_schema import (
+    CLASS_NAMES_KEY,
+    WEIGHT_PREFIX,
+    require_class_names,
+    validate_descriptor,
+)
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import send_file, spool_tensor_file
 from fedmerge.node.api.call import Call
@@ -30,7 +35,13 @@ from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.records import StoredObject
 
 # The chunk matched its digest, so sending it again cannot help. Any other error leaves the upload pending.
-_VALUE_ERROR_CODES = ("non_finite_value", "negative_value")
+_VALUE_ERROR_CODES = (
+    "non_finite_value",
+    "negative_value",
+    "unknown_class",
+    "duplicate_class",
+    "invalid_class_names",
+)
 
 
 async def start_upload(call: Call) -> UploadStatus:
@@ -81,7 +92,8 @@ async def commit_upload(call: Call) -> Receipt:
 
 async def upload_file(call: Call) -> Receipt:
     node, name, owner = call.node, call.federation.name, _get_owner(call)
-    max_bytes = limits.compute_update_limit(await node.get_spec(name, call.federation.spec_digest))
+    spec = await node.get_spec(name, call.federation.spec_digest)
+    max_bytes = limits.compute_update_limit(spec)
     async with node.spool_budget.reserve_bytes(
         owner, min(call.request.content_length or max_bytes, max_bytes)
     ):
@@ -92,6 +104,7 @@ async def upload_file(call: Call) -> Receipt:
             update = await asyncio.to_thread(
                 Update.load, path, "The request body"
             )  # The map outlives the path.
+            await asyncio.to_thread(update.validate_class_names, spec)
             status, _ = await _register_update(call, await asyncio.to_thread(update.describe))
         if status.state == "pending":
             async with _explain_failure(call, status.upload_id):
@@ -144,6 +157,11 @@ def _get_owner(call: Call) -> str:
 async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[UploadStatus, bool]:
     federation = call.federation
     spec = await call.node.get_spec(federation.name, federation.spec_digest)
+    if spec.class_names is not None and CLASS_NAMES_KEY not in descriptor.tensors_by_key:
+        # An update that was accepted before the classes had names still returns its receipt.
+        receipt_key = FederationKeys(federation.name).get_receipt_key(call.get_member(), descriptor.digest)
+        if await call.node.repository.read_record(receipt_key) is None:
+            require_class_names(spec, descriptor.tensors_by_key)
     validate_descriptor(spec, federation.settings.importance, descriptor)
     status, is_new = await call.run_transaction(
         uploads.start_upload, call.get_member(), descriptor, spec.digest
@@ -164,15 +182,17 @@ async def _commit_upload(call: Call, upload_id: str) -> Receipt:
         plan = await node.get_upload_plan(name, upload_id)
         async with node.verification_permits:
             confirmed = await node.storage.confirm_replicas(plan)
+            if CLASS_NAMES_KEY in plan.descriptor.tensors_by_key:
+                names = await read_tensor(plan, confirmed.stored_object, node.storage, CLASS_NAMES_KEY)
+                await asyncio.to_thread(validate_row_names, plan.spec, names, plan.descriptor)
             signature: tuple[float, ...] = ()
             if tensor := screening.find_signature_tensor(plan.spec):
                 weight = await read_tensor(
                     plan, confirmed.stored_object, node.storage, WEIGHT_PREFIX + tensor.name
                 )
                 signature = screening.compute_signature(weight)
-        return confirmed.stored_object, screening.compute_statistics(
-            plan.spec, confirmed.sums_of_squares, signature
-        )
+        sums_of_squares = screening.scale_to_catalog(plan.spec, plan.descriptor, confirmed.sums_of_squares)
+        return confirmed.stored_object, screening.compute_statistics(plan.spec, sums_of_squares, signature)
 
     async def prepare_commit(transaction: Transaction) -> UploadStatus:
         if transaction.attempt_index > 0:  # The failed guard may have been that of a node.

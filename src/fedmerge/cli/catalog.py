@@ -1,0 +1,69 @@
+"""The commands that list, extend and name a federation's classes."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedmerge.cli.connect import create_client, create_operator_client
+from fedmerge.cli.options import ConfigOption, FederationOption, JsonOption
+from fedmerge.cli.output import escape_control_characters, print_document, print_result
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.class_list import read_class_list
+
+app = typer.Typer()
+catalog_app = typer.Typer(no_args_is_help=True, help="List, add and name the classes of the classifier.")
+app.add_typer(catalog_app, name="catalog")
+
+NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", help="Class names.")]
+FileOption = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="Class names: one per line, or a list in a .json file.")
+]
+
+
+def _read_names(names: list[str] | None, file: Path | None, catalog: Sequence[str] = ()) -> list[str]:
+    if not names and file is None:
+        raise InvalidInputError("invalid_arguments", "Pass class names, --file or both.")
+    return [*(names or ()), *(read_class_list(file, catalog) if file else ())]
+
+
+@catalog_app.command("show")
+def show_catalog(
+    config: ConfigOption, federation: FederationOption = None, as_json: JsonOption = False
+) -> None:
+    """List the classes in the order of the classifier's rows. Members may run this too."""
+    catalog = create_client(config, federation).get_catalog()
+    if as_json:
+        print_document(catalog, as_json)
+        return
+    # Rich takes seconds to lay out a table of this length.
+    rows = (f"{row:>6}  {escape_control_characters(name)}" for row, name in enumerate(catalog.class_names))
+    print("\n".join([f"{'Row':>6}  Class", *rows]))
+
+
+@catalog_app.command("add")
+def add_classes(
+    config: ConfigOption,
+    names: NamesArgument = None,
+    file: FileOption = None,
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Add classes, from the next merge on. Names that the catalog already has are skipped."""
+    operator = create_operator_client(config, federation)
+    catalog = operator.get_catalog().class_names if file else ()
+    print_result(operator.add_classes(_read_names(names, file, catalog)).model_dump(), as_json)
+
+
+@catalog_app.command("name")
+def name_classes(
+    config: ConfigOption,
+    names: NamesArgument = None,
+    file: FileOption = None,
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Name each row of a classifier that has no class names. Later updates must name their classes."""
+    operator = create_operator_client(config, federation)
+    print_result(operator.name_classes(_read_names(names, file)).model_dump(), as_json)

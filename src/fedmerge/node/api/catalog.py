@@ -1,0 +1,27 @@
+"""Handlers for the catalog: the names of the classifier's rows."""
+
+from fedmerge.node.api import limits
+from fedmerge.node.api.call import Call
+from fedmerge.protocol.catalog_messages import Catalog, CatalogChange, ClassList
+from fedmerge.rounds import catalog
+
+
+async def get_catalog(call: Call) -> Catalog:
+    digest = call.federation.spec_digest
+    names = catalog.require_catalog(await call.node.get_spec(call.federation.name, digest))
+    return Catalog(spec_digest=digest, class_count=len(names), class_names=names)
+
+
+async def add_classes(call: Call) -> CatalogChange:
+    return await _change_catalog(call, catalog.append_classes)
+
+
+async def name_classes(call: Call) -> CatalogChange:
+    return await _change_catalog(call, catalog.name_classes)
+
+
+async def _change_catalog(call: Call, change_spec: catalog.ChangeSpec) -> CatalogChange:
+    request = await call.read_document(ClassList, limits.MAX_FEDERATION_REQUEST_BYTES)
+    return await call.run_transaction(
+        catalog.change_catalog, call.node.get_spec, change_spec, request.class_names
+    )

@@ -1,0 +1,78 @@
+"""The transactions that change a federation's catalog. Each stores a new spec, and does nothing if repeated.
+
+The new spec applies to uploads at once. Accepted updates stay valid, because each names its own classes, and
+a sealed round keeps the spec of its merge request.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from fedmerge.errors import ConflictError
+from fedmerge.formats.catalog import parse_class_names
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.protocol.catalog_messages import CatalogChange
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.repository import Transaction
+
+GetSpec = Callable[[str, str], Awaitable[ModelSpec]]
+"""Returns a federation's spec, by the federation's name and the spec's digest."""
+
+ChangeSpec = Callable[[ModelSpec, tuple[str, ...]], ModelSpec]
+
+_MAX_AUDITED_NAME_COUNT = 100
+
+
+def require_catalog(spec: ModelSpec) -> tuple[str, ...]:
+    if spec.class_names is None:
+        hint = f"Name its {spec.class_count} rows with `fedmerge catalog name`."
+        message = f"The spec has no class names. {hint if spec.classifier else 'It has no classifier.'}"
+        raise ConflictError("no_catalog", message)
+    return spec.class_names
+
+
+def append_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
+    catalog = tuple(dict.fromkeys((*require_catalog(spec), *names)))
+    return spec if catalog == spec.class_names else spec.resize_classifier(len(catalog), catalog)
+
+
+def name_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
+    if spec.class_names is None:
+        return spec.name_classes(names)
+    if spec.class_names[: len(names)] != names:
+        raise ConflictError(
+            "catalog_exists", "The classes already have other names. `fedmerge catalog add` adds classes."
+        )
+    return spec
+
+
+async def change_catalog(
+    transaction: Transaction, name: str, get_spec: GetSpec, change_spec: ChangeSpec, names: tuple[str, ...]
+) -> CatalogChange:
+    """``change_spec`` is ``append_classes`` or ``name_classes``."""
+    federation = await transaction.read_federation(name)
+    previous = await get_spec(name, federation.spec_digest)
+
+    def create_spec() -> tuple[ModelSpec, str]:
+        spec = change_spec(previous, parse_class_names(names))
+        return spec, spec.digest
+
+    spec, digest = await asyncio.to_thread(create_spec)
+    added_names = require_catalog(spec)[len(previous.class_names or ()) :]
+    if added_names:
+        await asyncio.to_thread(transaction.put_record, FederationKeys(name).get_spec_key(digest), spec)
+        transaction.put_federation(federation, federation.model_copy(update={"spec_digest": digest}))
+        transaction.add_audit_entry(
+            "classes_named" if previous.class_names is None else "classes_added",
+            name,
+            class_count=spec.class_count,
+            added_count=len(added_names),
+            first_names=[*added_names[:_MAX_AUDITED_NAME_COUNT]],
+            spec_digest=digest,
+        )
+    return CatalogChange(
+        spec_digest=digest,
+        class_count=spec.class_count,
+        added_count=len(added_names),
+        skipped_count=len(names) - len(added_names),
+        first_round=federation.round.number + (federation.round.seal_id is not None),
+    )

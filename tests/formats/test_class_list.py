@@ -1,0 +1,59 @@
+"""Files of class names, as people and spreadsheets save them."""
+
+import pytest
+
+from fedmerge import InvalidInputError
+from fedmerge.formats.class_list import read_class_list
+
+CATALOG = ("00012345678905", "04006381333931")
+NAMES = ["00036000291452", "05000112637922", "96385074"]
+TEXT = "\n".join(NAMES)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "text"),
+    [
+        (".txt", TEXT),
+        (".txt", "\ufeff" + "\r\n".join(NAMES) + "\r\n\r\n"),
+        (".txt", "\r".join(f" {name}\t" for name in NAMES)),
+        (".csv", "\n\n".join(f'"{name}"' for name in NAMES)),
+        (".csv", "\n".join(f'="{name}"' for name in NAMES)),
+        (".json", str(NAMES).replace("'", '"')),
+    ],
+)
+def test_saved_list_gives_the_clean_names(tmp_path, suffix, text):
+    (path := tmp_path / f"classes{suffix}").write_bytes(text.encode())
+    assert read_class_list(path, CATALOG) == NAMES
+
+
+def test_any_text_is_a_name(tmp_path):
+    names = ["Milk, 1.5%", '12" pizza', "-5 [red]; large", "#1 rice", "007", "7", "牛乳"]
+    (path := tmp_path / "classes.txt").write_text("\n".join(names), encoding="utf-8")
+    assert read_class_list(path) == names
+
+
+@pytest.mark.parametrize(
+    ("content", "code", "text"),
+    [
+        (f"GTIN\n{NAMES[0]}", "invalid_class_file", "Line 1 .* heading"),
+        (f"New products, week 12\n{TEXT}", "invalid_class_file", "Line 1 .* heading"),
+        (f"{TEXT}\nTotal: 3", "invalid_class_file", "Line 4 .* heading"),
+        (f"{NAMES[0]};Milk", "invalid_class_file", "columns"),
+        (",".join(NAMES), "invalid_class_file", "columns"),
+        ("5.00011E+12", "invalid_class_file", "spreadsheet"),
+        ("5000112637922.0", "invalid_class_file", "spreadsheet"),
+        (f"'{NAMES[0]}", "invalid_class_file", "spreadsheet"),
+        ("36000291452", "invalid_class_file", "11 digits"),
+        ("4006381333931", "invalid_class_file", CATALOG[1]),
+        (TEXT.encode("utf-16"), "invalid_class_file", "UTF-8"),
+        (f"{TEXT}\n{NAMES[1]}", "duplicate_class", NAMES[1]),
+        ("\n", "invalid_class_names", "empty"),
+    ],
+)
+def test_line_that_is_probably_no_name_is_refused(tmp_path, content, code, text):
+    (path := tmp_path / "classes.txt").write_bytes(
+        content if isinstance(content, bytes) else content.encode()
+    )
+    with pytest.raises(InvalidInputError, match=text) as error:
+        read_class_list(path, CATALOG)
+    assert error.value.code == code
