@@ -5,6 +5,10 @@
 #   docker compose -f deploy/compose.yaml up --detach
 #   docker compose -f deploy/compose.yaml run --rm cli cluster status
 #
+# Print a file that a command wrote, such as a member's credentials:
+#
+#   docker compose -f deploy/compose.yaml run --rm -T --entrypoint cat cli members/north.toml
+#
 # Members' files name https://node1:8440 and so on, so a member's /etc/hosts must map these names to the
 # published addresses. For members on other machines, set NODE1_ADDRESS and the others to addresses of this host.
 name: fedmerge
