@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "The merge of {{ $labels.subject }} fails."
           runbook: merge_failing
+      - alert: FedmergeInputDiscounted
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="input_discounted"})
+        for: 1m
+        annotations:
+          summary: "The latest version of {{ $labels.subject }} discounted an update that looks faulty."
+          runbook: input_discounted
       - alert: FedmergeGainShareFalling
         expr: max by (job, subject, severity) (fedmerge_alert{alert="gain_share_falling"})
         for: 1h

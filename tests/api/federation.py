@@ -69,7 +69,7 @@ class Federation:
             route.method,
             self.urls[node] + route.format_path(**{"federation": self.name} | (parameters or path)) + query,
             body=json.dumps(body) if isinstance(body, dict) else body,
-            headers={"Authorization": f"Bearer {token}", **(headers or {})},
+            headers={"Authorization": f"Bearer {token}", "User-Agent": "tests", **(headers or {})},
         )
 
     def start_upload(self, member, update, node=0):

@@ -14,10 +14,10 @@ from urllib3 import BaseHTTPResponse
 
 from fedmerge.client.connection import Body, Endpoint, Result, create_tls_context
 from fedmerge.client.failover import EndpointSelector
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
-from fedmerge.protocol.messages import MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
+from fedmerge.protocol.messages import DISCOUNT_HEADER, MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
 from fedmerge.protocol.routes import ROUTES
 
 Document = TypeVar("Document", bound=Schema)
@@ -88,7 +88,7 @@ class Transport:
         self.retry_timeout_seconds = retry_timeout_seconds
         self._create_selector()
         self._authorization = f"Bearer {credentials.token}"
-        self._reported_missed_round: str | None = None
+        self._reported_warnings: set[str] = set()
 
     def fetch_document(
         self,
@@ -158,12 +158,12 @@ class Transport:
                 timer.start(unanswered_seconds)
                 raise ConnectionAbortedError(f"no response for {stalled_seconds:g} s")
 
-        all_headers = {"Authorization": self._authorization, **(headers or {})}
+        all_headers = {"Authorization": self._authorization, "User-Agent": "fedmerge", **(headers or {})}
         try:
             with endpoint.open_response(
                 route.method, path, all_headers, body, selector.get_connect_timeout(endpoint), check_stall
             ) as response:
-                self._report_missed_round(response.headers.get(MISSED_ROUND_HEADER))
+                self._report_warnings(response.headers)
                 yield response
         except UnavailableError as error:
             selector.record_failure(endpoint, error)
@@ -181,10 +181,21 @@ class Transport:
         self._selector = EndpointSelector([Endpoint(url, self._context) for url in self._urls])
         self._process_id = os.getpid()
 
-    def _report_missed_round(self, round_number: str | None) -> None:
-        if round_number not in (None, self._reported_missed_round):
-            self._reported_missed_round = round_number
-            logger.warning("Round %s was published without an update from this member.", round_number)
+    def _report_warnings(self, headers: Mapping[str, str]) -> None:
+        """Log what the last published round did with the member's update, once."""
+        warnings = []
+        if round_number := headers.get(MISSED_ROUND_HEADER):
+            warnings.append(f"Round {round_number} was published without an update from this member.")
+        if discount := headers.get(DISCOUNT_HEADER):
+            round_number, _, factor = discount.partition(" ")
+            warnings.append(
+                f"Round {round_number} merged this member's update with {factor} of its weight, because it "
+                "looks faulty. `fedmerge status` shows the reason."
+            )
+        for warning in warnings:
+            if warning not in self._reported_warnings:
+                self._reported_warnings.add(warning)
+                logger.warning("%s", warning)
 
 
 def parse_response(content: bytes, response_type: type[Document]) -> Document:
@@ -194,7 +205,7 @@ def parse_response(content: bytes, response_type: type[Document]) -> Document:
     except ValidationError as error:
         for problem in error.errors():
             if problem["type"] == "literal_error":  # A format_version or a state of a later release.
-                raise FedmergeError(
+                raise ConflictError(
                     "sdk_too_old",
                     f"The cluster answered with {'.'.join(map(str, problem['loc']))} = "
                     f"{problem['input']!r:.40}, which this release does not know. Upgrade fedmerge.",

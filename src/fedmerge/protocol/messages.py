@@ -14,6 +14,9 @@ MAX_WAIT_SECONDS = 60.0
 MISSED_ROUND_HEADER = "Fedmerge-Missed-Round"
 """Set on each response to a member that the last published round did not include; holds that round."""
 
+DISCOUNT_HEADER = "Fedmerge-Discount"
+"""Set on each response to a member whose update the last published round discounted: ``ROUND FACTOR``."""
+
 RoundState = Literal["scheduled", "open", "delayed", "sealed"]
 UploadState = Literal["pending", "accepted", "published", "rejected"]
 
@@ -75,6 +78,18 @@ class RejectedUpload(Schema):
     message: str | None = None
 
 
+class Discount(StoredRecord):
+    """The merge of ``round`` multiplied the share of an update by ``weight_factor``, which is below 0.5.
+
+    Only the member and the operator get it.
+    """
+
+    member: Identifier
+    round: int
+    weight_factor: float
+    message: str
+
+
 class MergeProgress(StoredRecord):
     completed_task_count: int
     task_count: int
@@ -85,7 +100,8 @@ class RoundStatus(Schema):
 
     ``deadline`` is null while the round is scheduled. ``not_before`` is the time at which the weekly limit
     lets a scheduled round open or a sealed round publish. ``delay_reason`` says why a round does not
-    advance. ``previously_missing_members`` are those that the last published round did not include.
+    advance. ``previously_missing_members`` are those that the last published round did not include,
+    and ``discounts`` are those of that round.
     """
 
     federation: Identifier
@@ -102,6 +118,7 @@ class RoundStatus(Schema):
     previously_missing_members: tuple[Identifier, ...]
     latest_version: int | None
     merge_progress: MergeProgress | None
+    discounts: tuple[Discount, ...] = ()
 
 
 class Receipt(Schema):
@@ -135,6 +152,7 @@ class UploadStatus(Schema):
     receipt: Receipt | None = None
     version: int | None = None
     reason: ErrorDetail | None = None
+    discount: Discount | None = None
     chunks: tuple[ChunkTarget, ...] = ()
 
     def raise_if_rejected(self) -> Self:

@@ -13,6 +13,7 @@ SIGNATURE_HEADER = "Fedmerge-Signature"
 AlertName = Literal[
     "round_delayed",
     "merge_failing",
+    "input_discounted",
     "gain_share_falling",
     "disk_filling",
     "metadata_filling",

@@ -226,7 +226,7 @@ def publish_round(federation: Federation, manifest: Manifest, now: float) -> Fed
 def restore_version(federation: Federation, manifest: Manifest, now: float) -> Federation:
     """End the round with a rollback. It merges no update, so the weekly publication limit does not apply."""
     restored = append_version(federation, manifest).model_copy(
-        update={"oldest_base_version": manifest.version}
+        update={"oldest_base_version": manifest.version, "discounts": ()}
     )
     return schedule_next_round(restored, now)
 

@@ -1,12 +1,13 @@
 """The transactions that advance a round. Any number of coordinators may run them at once."""
 
 import asyncio
+import math
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.merge.graph import InputReport
-from fedmerge.protocol.messages import ErrorDetail
+from fedmerge.protocol.messages import Discount, ErrorDetail
 from fedmerge.rounds import lifecycle, merge_requests, screening, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
@@ -15,6 +16,7 @@ from fedmerge.storage.catalog import build_commit
 from fedmerge.storage.records import StoredObject
 
 _MAX_REJECTIONS_PER_TRANSACTION = 100
+_MIN_UNREPORTED_WEIGHT_FACTOR = 0.5
 
 
 async def open_round(transaction: Transaction, federation_name: str) -> None:
@@ -165,6 +167,7 @@ async def publish_version(
     request: MergeRequest,
     store_model: Callable[[bool], Awaitable[tuple[StoredObject, str]]],
     merge_fields: dict[str, object],
+    reports: Mapping[str, InputReport],
 ) -> None:
     """Create the version, end the round and schedule the next, unless ``seal_id`` is no longer the seal.
 
@@ -200,7 +203,10 @@ async def publish_version(
     transaction.put_record(
         keys.get_last_updates_key(manifest.version), merge_requests.apply_merge(last_inputs, request)
     )
-    transaction.put_record(keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version))
+    discounts = _list_discounts(request, reports)
+    transaction.put_record(
+        keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version, discounts=discounts)
+    )
     transaction.add_event(
         "version_published",
         federation_name,
@@ -209,4 +215,19 @@ async def publish_version(
         model_digest=model_digest,
         missing_members=list(manifest.missing_members),
     )
-    transaction.put_federation(federation, lifecycle.publish_round(federation, manifest, now))
+    published = lifecycle.publish_round(federation, manifest, now)
+    transaction.put_federation(federation, published.model_copy(update={"discounts": discounts}))
+
+
+def _list_discounts(request: MergeRequest, reports: Mapping[str, InputReport]) -> tuple[Discount, ...]:
+    """The exact factor depends on the other members' updates, so it is rounded down to two decimals."""
+    return tuple(
+        Discount(
+            member=item.member,
+            round=item.round,
+            weight_factor=math.floor(100 * report.weight_factor) / 100,
+            message=report.message or "",
+        )
+        for item in request.list_inputs("current")
+        if (report := reports.get(item.digest)) and report.weight_factor < _MIN_UNREPORTED_WEIGHT_FACTOR
+    )

@@ -6,7 +6,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import RequestInput
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
-from fedmerge.protocol.messages import ErrorDetail, MergeProgress
+from fedmerge.protocol.messages import Discount, ErrorDetail, MergeProgress
 
 
 class Round(StoredRecord):
@@ -77,9 +77,14 @@ class Federation(StoredRecord):
     publication_times: tuple[float, ...] = ()
     last_published_round: int = 0
     previously_missing_members: tuple[str, ...] = ()
+    discounts: tuple[Discount, ...] = ()
     token_generation: int = 0
     revocation_count: int = 0
     migrated_spec_digest: str | None = None
+
+    def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
+        """Return those of the latest version that ``viewer`` may read."""
+        return tuple(item for item in self.discounts if self.is_visible_to(viewer, item.member, item.round))
 
     def get_upload_spec_digest(self, upload: "Upload") -> str:
         """An upload of storage format 1 names no spec, because its federation had only one."""
@@ -164,6 +169,7 @@ class RoundOutcome(StoredRecord):
 
     version: int | None = None
     reason: ErrorDetail | None = None
+    discounts: tuple[Discount, ...] = ()
 
 
 class ReportedDelay(StoredRecord):

@@ -71,7 +71,10 @@ async def resolve_upload(reader: Reader, federation: Federation, upload: Upload)
     if outcome.reason is not None or upload.state == "pending":
         reason = outcome.reason or _describe_closed_round(upload.round)
         return status.model_copy(update={"state": "rejected", "reason": reason})
-    return status.model_copy(update={"state": "published", "receipt": receipt, "version": outcome.version})
+    discount = next((item for item in outcome.discounts if item.member == upload.member), None)
+    return status.model_copy(
+        update={"state": "published", "receipt": receipt, "version": outcome.version, "discount": discount}
+    )
 
 
 async def start_upload(

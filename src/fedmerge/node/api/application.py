@@ -17,7 +17,7 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.api.throttling import MemberThrottle
 from fedmerge.node.context import NodeContext
 from fedmerge.node.dashboard import add_dashboard_routes
-from fedmerge.protocol.messages import MISSED_ROUND_HEADER, ErrorDetail, ErrorResponse
+from fedmerge.protocol.messages import DISCOUNT_HEADER, MISSED_ROUND_HEADER, ErrorDetail, ErrorResponse
 from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 
 logger = logging.getLogger(__name__)
@@ -114,9 +114,9 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
     response.headers.setdefault("Cache-Control", "no-store")  # A proxy must not serve an older version.
     response.headers["X-Content-Type-Options"] = "nosniff"
     call = request.get(_CALL_KEY)
-    if (
-        call is not None
-        and call.member is not None
-        and call.member in call.federation.previously_missing_members
-    ):
+    if call is None or call.member is None:
+        return
+    for discount in call.federation.list_discounts(call.member):
+        response.headers[DISCOUNT_HEADER] = f"{discount.round} {discount.weight_factor}"
+    if call.member in call.federation.previously_missing_members:
         response.headers[MISSED_ROUND_HEADER] = str(call.federation.last_published_round)

@@ -5,7 +5,8 @@ from functools import partial
 
 from aiohttp import web
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import ConflictError, NotFoundError
+from fedmerge.formats.manifest import Manifest
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
@@ -143,9 +144,23 @@ def _get_version_number(call: Call) -> int:
     return number
 
 
+def _check_client(call: Call, manifest: Manifest) -> None:
+    """The SDK of release 0.1.0 verifies only format 1, cannot say so, and sends urllib3's own User-Agent."""
+    if manifest.format_version > 1 and call.request.headers.get("User-Agent", "").startswith(
+        "python-urllib3/"
+    ):
+        raise ConflictError(
+            "sdk_too_old",
+            f"fedmerge 0.1.0 cannot verify the manifest of version {manifest.version}. Upgrade fedmerge; "
+            "credentials and the state directory stay valid. A program that calls urllib3 directly must set "
+            "its own User-Agent header.",
+        )
+
+
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
     version, model = await node.get_version(name, number), await node.get_model_object(name, number)
+    _check_client(call, version.manifest)
     ranges, offset = [], 0
     for index, chunk in enumerate(model.chunks):
         urls = node.list_node_urls(node.storage.get_chunk_nodes(model, index))

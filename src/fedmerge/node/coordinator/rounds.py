@@ -187,6 +187,7 @@ class RoundDriver:
                 seal_id=seal_id,
                 request=request,
                 store_model=store_model,
+                reports=result.input_reports,
                 merge_fields={
                     "objective": result.objective,
                     "unaligned_objective": result.unaligned_objective,

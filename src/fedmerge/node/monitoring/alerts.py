@@ -112,6 +112,12 @@ def _check_round(status: RoundStatus) -> Iterator[Alert]:
             f"{status.quorum:,} required uploads. Missing: {_abbreviate_names(status.missing_members)}."
         )
         yield Alert(name="round_delayed", severity="warning", subject=status.federation, message=message)
+    if status.discounts:
+        names = _abbreviate_names([f"{item.member} ({item.weight_factor})" for item in status.discounts])
+        message = (
+            f"Round {status.discounts[0].round} merged updates with less than half their weight: {names}."
+        )
+        yield Alert(name="input_discounted", severity="warning", subject=status.federation, message=message)
     reason = status.delay_reason
     if status.state == "sealed" and reason is not None and reason.code != "weekly_limit":
         message = f"The merge of round {status.round} failed and is retried: {reason.message} [{reason.code}]"
