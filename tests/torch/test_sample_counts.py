@@ -111,9 +111,9 @@ def test_samples_that_a_sampler_never_draws_do_not_count(model, sampler):
 
 
 def test_a_balanced_sampler_of_unknown_type_counts_the_samples_of_many_passes(model):
-    assert (
-        98 <= create_update(model, data.DataLoader(DATASET, 8, sampler=BalancedSampler())).sample_count <= 100
-    )
+    update = create_update(model, data.DataLoader(DATASET, 8, sampler=BalancedSampler()))
+    assert 98 <= update.sample_count <= 100
+    np.testing.assert_allclose(update.arrays["classifier/class_counts"], CLASS_COUNTS, atol=2)
 
 
 def test_a_subclass_that_transforms_batches_counts_its_whole_data_set(model):
