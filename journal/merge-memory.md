@@ -12,8 +12,9 @@ merge lived in the coordinator's memory, so there was no `delay_reason`.
 | Refuse if one task does not fit, and admit tasks by their estimates | Chosen, with durable attempts for the cases that the estimate misses. |
 
 **Which attempts count.** Counting every unfinished attempt would delay rounds when overloaded nodes pass the lease
-around. An attempt counts only if its process no longer answers heartbeats, and the first is free, so that an ordinary
-failover costs nothing. The estimate never blocks a first attempt: it is an upper bound, and a federation from 0.1.0 that
+around. An attempt counts only if one of its processes no longer answers heartbeats, and the first is free, so that an
+ordinary failover costs nothing. The first version watched only the coordinator's process. That misses a loop in which
+both holders of a chunk die and the coordinator survives with a transient error. The estimate never blocks a first attempt: it is an upper bound, and a federation from 0.1.0 that
 merges today must keep merging.
 
 **Calibration.** docs/rounds.md has the measured peaks. The matrix is 4.02 bytes per pair of units, a Kronecker layer 50

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import shutil
+import uuid
 from collections.abc import Mapping
 from contextlib import suppress
 from datetime import datetime
@@ -28,6 +29,7 @@ from fedmerge.membership.records import (
     decode_records,
 )
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore
+from fedmerge.system import get_memory_limit
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +45,8 @@ _REFRESH_INTERVAL_SECONDS = 1.0
 class Heartbeat(BaseModel):
     disk_id: str
     pid: int
+    process_id: str  # A restarted container has the same pid.
+    memory_bytes: int
     free_bytes: int
     total_bytes: int
     certificate_expires_at: datetime | None = None
@@ -57,6 +61,8 @@ class Membership:
         data_directory: Path,
         certificate_expires_at: datetime | None = None,
     ) -> None:
+        self.process_id = uuid.uuid4().hex
+        self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
         self._local_node = local_node
@@ -203,6 +209,8 @@ class Membership:
         return Heartbeat(
             disk_id=self._local_node.disk_id,
             pid=os.getpid(),
+            process_id=self.process_id,
+            memory_bytes=self._memory_bytes,
             free_bytes=usage.free,
             total_bytes=usage.total,
             certificate_expires_at=self._certificate_expires_at,

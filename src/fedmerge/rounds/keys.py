@@ -13,6 +13,11 @@ REPLAY_PREFIX = "replays/"
 STAGED_MODEL_PREFIX = "staged-models/"
 
 
+def get_attempts_key(activity_id: str) -> Key[records.MergeAttempts]:
+    """``activity_id`` is a seal id or a replay id."""
+    return Key("merge-attempts/" + activity_id, records.MergeAttempts)
+
+
 def get_staged_model_key(model_id: str) -> Key[records.StagedModelRecord]:
     return Key(STAGED_MODEL_PREFIX + model_id, records.StagedModelRecord)
 

@@ -210,6 +210,20 @@ class StagedModelRecord(StoredRecord):
     staged_at: float
 
 
+class MergeAttempts(StoredRecord):
+    """``process_ids`` were live when the last attempt started, and the smallest had ``memory_bytes``.
+
+    They are cleared once that attempt is counted in ``failure_count``.
+    """
+
+    process_ids: tuple[str, ...] = ()
+    memory_bytes: int = 0
+    failure_count: int = 0
+    retry_time: float = 0.0
+    error_code: str = ""
+    error_message: str = ""
+
+
 class MergeActivity(StoredRecord):
     """What the coordinator reports about a running merge or replay. It is informational."""
 

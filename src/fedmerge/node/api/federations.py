@@ -17,6 +17,7 @@ from fedmerge.node import queries
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import spool_tensor_file
 from fedmerge.node.api.call import Call
+from fedmerge.node.capacity import check_merge_fits
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, SpecQuery, StatusQuery
 from fedmerge.protocol.operator_messages import (
@@ -81,6 +82,7 @@ async def stage_model(call: Call) -> StagedModel:
 async def create_federation(call: Call) -> FederationInfo:
     repository = call.node.repository
     request = await call.read_document(CreateFederation, limits.MAX_FEDERATION_REQUEST_BYTES)
+    check_merge_fits(call.node.membership, request.spec, request.settings.importance, len(request.members))
     model_id = request.initial_model_id
     # Without the record, the transaction either recognises a repeated request or reports the unknown id.
     if model_id is not None and await repository.read_record(get_staged_model_key(model_id)):
@@ -96,7 +98,10 @@ async def change_federation(call: Call) -> FederationInfo:
 
 
 async def add_member(call: Call) -> FederationInfo:
-    member = await call.read_document(NewMember)
+    node, federation, member = call.node, call.federation, await call.read_document(NewMember)
+    if member.name not in federation.members:  # A repeated request must still succeed.
+        spec = await node.get_spec(federation.name, federation.spec_digest)
+        check_merge_fits(node.membership, spec, federation.settings.importance, len(federation.members) + 1)
     return describe_federation(await call.run_transaction(administration.add_member, member))
 
 

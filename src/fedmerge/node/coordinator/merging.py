@@ -6,6 +6,7 @@ from fedmerge.errors import FedmergeError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.merge.api import MergeResult
 from fedmerge.node.context import NodeContext
+from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.executor import JobInput, MergeJob
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
@@ -47,4 +48,5 @@ async def merge_on_cluster(
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     job = MergeJob(request, specs, tuple(inputs), models)
-    return await node.executor.run_merge(job, report_progress)
+    async with record_attempt(node, activity_id, request, specs[request.spec_digest]):
+        return await node.executor.run_merge(job, report_progress)

@@ -1,0 +1,38 @@
+"""Whether a merge fits the memory of the nodes. Every live node can receive any of its tasks."""
+
+from fedmerge.errors import ConflictError
+from fedmerge.formats.settings import ImportanceKind
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.membership.view import Membership
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
+
+TASK_MEMORY_FRACTION = 0.5
+"""Concurrent tasks share this fraction of a node's memory. A task that needs more runs alone."""
+
+_NODE_BYTES = 300 * 10**6  # The interpreter, the kernels and the transfer buffers.
+
+
+def find_smallest_memory(membership: Membership) -> tuple[int, str]:
+    """Return the smallest memory limit in bytes among the live nodes, and that node's name."""
+    heartbeats = {node.name: membership.get_heartbeat(node.name) for node in membership.list_nodes()}
+    return min((heartbeat.memory_bytes, name) for name, heartbeat in heartbeats.items() if heartbeat)
+
+
+def check_merge_fits(
+    membership: Membership,
+    spec: ModelSpec,
+    importance: ImportanceKind,
+    input_count: int,
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION,
+) -> None:
+    estimate = get_algorithm(algorithm_version).estimate_memory(spec, importance, input_count)
+    resident_bytes = _NODE_BYTES + estimate.result_bytes
+    required_bytes = max(resident_bytes + estimate.task_bytes, resident_bytes / (1 - TASK_MEMORY_FRACTION))
+    memory_bytes, name = find_smallest_memory(membership)
+    if required_bytes > memory_bytes:
+        raise ConflictError(
+            "insufficient_memory",
+            f"A merge of {input_count:,} updates needs about {required_bytes / 1e9:,.1f} GB on each node, "
+            f"but node {name} has {memory_bytes / 1e9:,.1f} GB. The largest task, {estimate.task_subject}, "
+            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce the model or the member count.",
+        )

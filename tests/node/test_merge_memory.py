@@ -1,0 +1,87 @@
+"""A merge that does not fit is refused, and one that runs out of memory does not stop the nodes in a loop."""
+
+import threading
+from contextlib import contextmanager, suppress
+
+import psutil
+import pytest
+
+from fedmerge import Update, create_mlp_spec
+from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.errors import ConflictError
+from fedmerge.system import get_memory_limit
+from tests.support.federations import start_federation
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+
+WIDE_SPEC = create_mlp_spec((8, 16_000, 4))  # Its cost matrix has 1 GB.
+MAX_NODE_BYTES = 750 * 10**6
+
+
+@contextmanager
+def kill_large_nodes(cluster):
+    """Act as the kernel's OOM killer and a service manager. Yield the list of killed nodes."""
+    killed_names, is_finished = [], threading.Event()
+
+    def watch_nodes():
+        while not is_finished.wait(0.01):
+            for name, node in cluster.nodes.items():
+                with suppress(psutil.NoSuchProcess):
+                    memory = psutil.Process(node.pid).memory_info()
+                    if memory.rss - memory.shared > MAX_NODE_BYTES:
+                        cluster.kill(name)
+                        cluster.start(name)
+                        killed_names.append(name)
+
+    thread = threading.Thread(target=watch_nodes)
+    thread.start()
+    try:
+        yield killed_names
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+def upload_similar_updates(federation):
+    arrays = federation.create_update(0).arrays
+    return [
+        client.upload(Update({key: array * (1 + index / 10**4) for key, array in arrays.items()}, 100))
+        for index, client in enumerate(federation.clients.values())
+    ]
+
+
+def test_merge_that_kills_its_nodes_backs_off_and_other_federations_continue(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    wide = start_federation(cluster, tmp_path, 3, spec=WIDE_SPEC)
+    small = start_federation(cluster, tmp_path, 3)
+    small.run_round()  # The kernels are compiled now.
+
+    def has_merge_alert():
+        alerts = MonitoringClient(wide.operator).get_report().alerts
+        return any(alert.subject == wide.name and "[merge_crashed]" in alert.message for alert in alerts)
+
+    with kill_large_nodes(cluster) as killed_names:
+        receipts = upload_similar_updates(wide)
+        wait_until(has_merge_alert, "the alert of the delayed merge")
+        assert wide.clients["member-00"].get_status().delay_reason.code == "merge_crashed"
+        assert 2 <= len(killed_names) <= 2 * len(cluster.nodes)
+        assert small.run_round().number == 2
+
+    version = wide.clients["member-00"].wait_for_version(receipts[0], 3 * DEFAULT_TIMEOUT_SECONDS)
+    assert len(version.manifest.inputs) == 3
+
+
+def test_creation_refuses_a_group_whose_cost_matrix_exceeds_the_memory(create_federation):
+    with pytest.raises(ConflictError, match="aligning the 3,000,000 units") as refusal:
+        create_federation(3, spec=create_mlp_spec((2, 3_000_000, 2)))
+    assert refusal.value.code == "insufficient_memory"
+
+
+def test_member_addition_is_refused_once_the_factors_exceed_the_memory(create_federation, tmp_path):
+    # Each member's factors take about a tenth of the memory.
+    spec = create_mlp_spec((get_memory_limit() // 14_000, 2))
+    federation = create_federation(3, spec=spec, importance="kronecker")
+    with pytest.raises(ConflictError, match="GB on each node") as refusal:
+        for index in range(10):
+            federation.operator.add_member(f"late-{index}", tmp_path)
+    assert refusal.value.code == "insufficient_memory"
+    assert len(federation.operator.get_federation().members) == 3 + index
