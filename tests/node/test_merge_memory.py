@@ -1,5 +1,6 @@
 """A merge that does not fit is refused, and one that runs out of memory does not stop the nodes in a loop."""
 
+import os
 import threading
 from contextlib import contextmanager, suppress
 
@@ -10,15 +11,15 @@ from fedmerge import Update, create_mlp_spec
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.errors import ConflictError
 from fedmerge.system import get_memory_limit
+from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 WIDE_SPEC = create_mlp_spec((8, 16_000, 4))  # Its cost matrix has 1 GB.
-MAX_NODE_BYTES = 750 * 10**6
 
 
 @contextmanager
-def kill_large_nodes(cluster):
+def kill_large_nodes(cluster, max_bytes):
     """Act as the kernel's OOM killer and a service manager. Yield the list of killed nodes."""
     killed_names, is_finished = [], threading.Event()
 
@@ -27,7 +28,7 @@ def kill_large_nodes(cluster):
             for name, node in cluster.nodes.items():
                 with suppress(psutil.NoSuchProcess):
                     memory = psutil.Process(node.pid).memory_info()
-                    if memory.rss - memory.shared > MAX_NODE_BYTES:
+                    if memory.rss - memory.shared > max_bytes:
                         cluster.kill(name)
                         cluster.start(name)
                         killed_names.append(name)
@@ -59,7 +60,7 @@ def test_merge_that_kills_its_nodes_backs_off_and_other_federations_continue(sta
         alerts = MonitoringClient(wide.operator).get_report().alerts
         return any(alert.subject == wide.name and "[merge_crashed]" in alert.message for alert in alerts)
 
-    with kill_large_nodes(cluster) as killed_names:
+    with kill_large_nodes(cluster, 750 * 10**6) as killed_names:
         receipts = upload_similar_updates(wide)
         wait_until(has_merge_alert, "the alert of the delayed merge")
         assert wide.clients["member-00"].get_status().delay_reason.code == "merge_crashed"
@@ -68,6 +69,39 @@ def test_merge_that_kills_its_nodes_backs_off_and_other_federations_continue(sta
 
     version = wide.clients["member-00"].wait_for_version(receipts[0], 3 * DEFAULT_TIMEOUT_SECONDS)
     assert len(version.manifest.inputs) == 3
+
+
+def test_large_tasks_run_one_at_a_time_on_nodes_that_fit_only_one(start_cluster, tmp_path):
+    memory_bytes = 18 * 10**8
+    (tmp_path / "site").mkdir()
+    (tmp_path / "site" / "sitecustomize.py").write_text(
+        "import os\nsysconf = os.sysconf\n"
+        f"page_count = {memory_bytes} // sysconf('SC_PAGE_SIZE')\n"
+        "os.sysconf = lambda name: page_count if name == 'SC_PHYS_PAGES' else sysconf(name)\n"
+    )
+    search_path = os.pathsep.join([str(tmp_path / "site"), os.environ.get("PYTHONPATH", "")])
+    cluster = start_cluster(node_count=2, thread_count=4, environment={"PYTHONPATH": search_path})
+    federation = start_federation(cluster, tmp_path, 3, spec=create_mlp_spec((8, 16_000) * 4 + (4,)))
+
+    with kill_large_nodes(cluster, memory_bytes) as killed_names:
+        upload_similar_updates(federation)
+        wait_until(lambda: killed_names or federation.operator.get_latest_version(), "the merge to end")
+    assert killed_names == []
+
+
+@pytest.mark.skipif(not hasattr(psutil, "RLIMIT_DATA"), reason="Needs Linux's prlimit.")
+def test_failed_allocation_delays_the_round_and_stops_no_node(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    start_federation(cluster, tmp_path, 3).run_round()
+    processes = [psutil.Process(node.pid) for node in cluster.nodes.values()]
+    for process in processes:
+        process.rlimit(psutil.RLIMIT_DATA, (process.memory_info().data + 2**30,) * 2)
+    federation = start_federation(cluster, tmp_path, 3, spec=create_mlp_spec((8, 24_000, 4)))
+    upload_similar_updates(federation)
+
+    reason = wait_until(lambda: federation.operator.get_status().delay_reason, "a delay reason")
+    assert reason.code == "insufficient_memory"
+    assert [node.pid for node in cluster.nodes.values()] == [process.pid for process in processes]
 
 
 def test_creation_refuses_a_group_whose_cost_matrix_exceeds_the_memory(create_federation):
@@ -85,3 +119,13 @@ def test_member_addition_is_refused_once_the_factors_exceed_the_memory(create_fe
             federation.operator.add_member(f"late-{index}", tmp_path)
     assert refusal.value.code == "insufficient_memory"
     assert len(federation.operator.get_federation().members) == 3 + index
+
+
+def test_catalog_addition_is_refused_if_the_classifier_would_exceed_the_memory(create_federation):
+    spec = create_mlp_spec((get_memory_limit() // 140_000, 2)).name_classes(("milk", "tea"))
+    federation = create_federation(3, spec=spec, importance="kronecker")
+    arguments = ("--config", federation.operator_config_path, "--federation", federation.name)
+    assert_command_fails(
+        "insufficient_memory", "averaging", "catalog", "add", *map(str, range(5000)), *arguments
+    )
+    assert federation.operator.get_spec().class_count == 2

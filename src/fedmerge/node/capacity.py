@@ -34,5 +34,5 @@ def check_merge_fits(
             "insufficient_memory",
             f"A merge of {input_count:,} updates needs about {required_bytes / 1e9:,.1f} GB on each node, "
             f"but node {name} has {memory_bytes / 1e9:,.1f} GB. The largest task, {estimate.task_subject}, "
-            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce the model or the member count.",
+            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce the model or member count.",
         )

@@ -1,7 +1,9 @@
 """Handlers for the catalog: the names of the classifier's rows."""
 
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.node.api import limits
 from fedmerge.node.api.call import Call
+from fedmerge.node.capacity import check_merge_fits
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange, ClassList
 from fedmerge.rounds import catalog
 
@@ -13,7 +15,17 @@ async def get_catalog(call: Call) -> Catalog:
 
 
 async def add_classes(call: Call) -> CatalogChange:
-    return await _change_catalog(call, catalog.append_classes)
+    federation = call.federation
+
+    def append_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
+        changed = catalog.append_classes(spec, names)
+        if changed is not spec:
+            check_merge_fits(
+                call.node.membership, changed, federation.settings.importance, len(federation.members)
+            )
+        return changed
+
+    return await _change_catalog(call, append_classes)
 
 
 async def name_classes(call: Call) -> CatalogChange:

@@ -47,7 +47,9 @@ async def record_attempt(
         stored = await transaction.read_record(key) or MergeAttempts()
         heartbeats = map(membership.get_heartbeat, membership.get_nodes_by_name())
         process_ids = {heartbeat.process_id for heartbeat in heartbeats if heartbeat}
-        earlier = stored if process_ids.issuperset(stored.process_ids) else add_failure(stored, transaction.now)
+        earlier = (
+            stored if process_ids.issuperset(stored.process_ids) else add_failure(stored, transaction.now)
+        )
         memory_bytes, _ = capacity.find_smallest_memory(membership)
         is_due = transaction.now >= earlier.retry_time or memory_bytes > earlier.memory_bytes
         changes = {"process_ids": tuple(sorted(process_ids)), "memory_bytes": memory_bytes, "retry_time": 0.0}

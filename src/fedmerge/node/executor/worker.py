@@ -20,11 +20,14 @@ from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.parallel import TaskPool
+from fedmerge.node.capacity import TASK_MEMORY_FRACTION
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.inputs import OpenChunks, TensorReader
 from fedmerge.node.executor.job import InputCatalog, JobDocument
 from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
+from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
+from fedmerge.system import get_memory_limit
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +66,9 @@ class Worker:
         self._storage = storage
         self._spill_directory = spill_directory
         self._thread_count = thread_count
+        self.task_memory = MemoryBudget(
+            int(get_memory_limit() * TASK_MEMORY_FRACTION), None, shared_fraction=1
+        )
         self._runs: dict[str, _Run] = {}
         self._command_streams: set[StreamReader] = set()
 
@@ -198,9 +204,12 @@ class _Run:
         report: messages.Report
         inline_result = None
         try:
-            result, seconds = await asyncio.wrap_future(
-                self._pool.submit(self._compute_result, task, holders)
-            )
+            async with self._worker.task_memory.reserve_bytes(self._run_id, task.memory_bytes):
+                result, seconds = await asyncio.wrap_future(
+                    self._pool.submit(self._compute_result, task, holders)
+                )
+        except MemoryError:
+            report = messages.JobRefused("insufficient_memory", f"Task {task.key} ran out of memory.")
         except Exception as error:
             if not isinstance(error, FedmergeError):
                 logger.exception("Task %s failed", task.key)
