@@ -1,0 +1,185 @@
+"""What one member's accident costs the merge, and what the influence bounds cost an unusual honest member.
+
+    python -m benchmarks.accidents --cases mlp-sgd resnet-adamw --seeds 100 101 --cache-directory DIR
+
+A federation runs honestly up to ``--round``; its members never see the last tenth of the classes. Then one
+update is replaced or added, among all members and among three. An accident is scored against the merge
+without that member, and an honest update against the merge without bounds.
+"""
+
+import argparse
+import pickle
+from collections import defaultdict
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from statistics import mean
+
+import numpy as np
+import torch
+
+from benchmarks.quality import training
+from benchmarks.quality.baselines import Version
+from benchmarks.quality.datasets import Samples
+from benchmarks.quality.merging import MergeStrategy, convert_to_arrays
+from benchmarks.quality.runs import Run
+from benchmarks.quality.simulation import Federation
+from benchmarks.quality.tasks import EXCLUSIVE_PRODUCTS, TASKS
+from fedmerge import InvalidInputError, Update
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
+from fedmerge.merge.api import create_merge_result, prepare_merge
+from fedmerge.merge.local_executor import run_task_graph
+
+MAX_MEMBER_COUNT = 16
+CASES = {
+    "mlp-plain": (TASKS["synthetic-mlp"], Run("", "fedmerge", "sgd", 0.1, is_logit_adjusted=False)),
+    "mlp-sgd": (TASKS["synthetic-mlp"], Run("", "fedmerge", "sgd", 0.05)),
+    "mlp-adamw": (TASKS["synthetic-mlp"], Run("", "fedmerge", "adamw", 3e-3)),
+    "resnet-sgd": (TASKS["shelf-resnet"], Run("", "fedmerge", "sgd", 0.05)),
+    "resnet-adamw": (TASKS["shelf-resnet"], Run("", "fedmerge", "adamw", 3e-3)),
+    "vit-adamw": (TASKS["shelf-vit"], Run("", "fedmerge", "adamw", 2e-3)),
+    "pretrained-adamw": (EXCLUSIVE_PRODUCTS, Run("", "fedmerge", "adamw", 1e-3)),
+}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """``updates`` take the place of the members ``replaced_indices``; index 0 is the largest member."""
+
+    updates: list[Update]
+    replaced_indices: tuple[int, ...] = ()
+    is_honest: bool = False
+
+
+def select_samples(samples, selection):
+    return Samples(samples.inputs[selection], samples.labels[selection])
+
+
+def scale_tensors(update, names, factor):
+    scaled = {f"weight/{name}": update.tensors[name] * np.float32(factor) for name in names}
+    return Update(update.arrays | scaled, update.sample_count, update.base_version)
+
+
+def train_member(federation, samples, rate_factor=1.0, start_state=None, step_factor=1):
+    """Return the update of a new member in a list, which is empty if ``create_update`` refuses its model."""
+    run, task, number = federation.run, federation.task, max(federation.versions)
+    member = Federation(
+        replace(run, learning_rate=run.learning_rate * rate_factor),
+        replace(task, epoch_count=task.epoch_count * step_factor, step_count=task.step_count * step_factor),
+        replace(federation.data, members=[samples]),
+        MergeStrategy,
+    )
+    member.versions = federation.versions if start_state is None else {0: Version(start_state)}
+    try:
+        update = member.train_member(0, max(member.versions))
+    except InvalidInputError:
+        return []
+    return [Update(update.arrays, update.sample_count, number)]
+
+
+def create_scenarios(federation, updates, pool, first_new_class):
+    train, members = partial(train_member, federation), federation.data.members
+    largest, small_index, class_count = members[0], len(members) * 2 // 3, federation.data.class_count
+    spec, initial_state = federation.strategy.spec, federation.initial_state
+    parameter_names = [tensor.name for tensor in spec.tensors if tensor.has_importance]
+    generator = torch.Generator().manual_seed(federation.run.seed)
+    random_state = initial_state | {
+        name: torch.randn(tensor.shape, generator=generator) * tensor.std()
+        for name, tensor in initial_state.items()
+        if tensor.ndim > 1
+    }
+    label_order = torch.randperm(class_count, generator=generator)
+    mean_names = [tensor.name for tensor in spec.tensors if tensor.role == "running_mean"]
+    scenarios = {
+        "learning rate x3": Scenario(train(largest, 3), (0,)),
+        "learning rate x5": Scenario(train(largest, 5), (0,)),
+        "x5, small member": Scenario(train(members[small_index], 5), (small_index,)),
+        "label order": Scenario(train(Samples(largest.inputs, label_order[largest.labels])), (0,)),
+        "trained from version 0": Scenario(train(largest, start_state=initial_state), (0,)),
+        "running_mean x900": Scenario([scale_tensors(updates[0], mean_names, 900)] * bool(mean_names), (0,)),
+        "random weights": Scenario(train(largest, 0, random_state), (0,)),
+        "3 exploded": Scenario([scale_tensors(u, parameter_names, 5) for u in updates[:3]], (0, 1, 2)),
+    }
+    common_class = pool.labels.bincount()[:first_new_class].argmax()
+    honest_scenarios = {
+        "largest": Scenario(updates[:1], (0,)),
+        "smallest": Scenario(updates[-1:], (len(updates) - 1,)),
+        "largest, 3x the steps": Scenario(train(largest, step_factor=3), (0,)),
+        "one class": Scenario(train(select_samples(pool, pool.labels == common_class))),
+        "late, new classes": Scenario(train(select_samples(pool, pool.labels >= first_new_class))),
+    }
+    scenarios |= {name: replace(scenario, is_honest=True) for name, scenario in honest_scenarios.items()}
+    return {name: scenario for name, scenario in scenarios.items() if scenario.updates}
+
+
+def prepare_round(task, run, cache_path):
+    """Return the federation, and the base model, honest updates and scenarios of its last round."""
+    data = task.create_data(run.seed)
+    first_new_class = data.class_count * 9 // 10
+    members = [select_samples(member, member.labels < first_new_class) for member in data.members]
+    members = sorted(members[:MAX_MEMBER_COUNT], key=len, reverse=True)
+    federation = Federation(run, task, replace(data, members=members), MergeStrategy)
+    if not cache_path.exists():
+        federation.initial_state = training.copy_state(federation.model)
+        for number in range(run.round_count):
+            updates = [federation.train_member(index, number) for index in range(len(members))]
+            if number + 1 < run.round_count:
+                federation.publish_version(number + 1, dict(enumerate(updates)))
+        base_model = convert_to_arrays(federation.versions[number].state)
+        scenarios = create_scenarios(federation, updates, data.pool_members(), first_new_class)
+        cache_path.write_bytes(pickle.dumps((base_model, updates, scenarios)))
+    return federation, *pickle.loads(cache_path.read_bytes())
+
+
+def score_merge(federation, base_model, updates, bound_influence=True):
+    """Return the merge's accuracy in percent, and the weight factor of each update."""
+    plan, read_tensor = prepare_merge(federation.strategy.spec, updates, base_model)
+    parameters = replace(get_algorithm(NEWEST_ALGORITHM_VERSION).parameters, bound_influence=bound_influence)
+    graph = build_task_graph(plan, parameters)
+    result = create_merge_result(graph, run_task_graph(graph, read_tensor, 1))
+    accuracy = federation.compute_accuracy({name: torch.tensor(a) for name, a in result.tensors.items()})
+    return 100 * accuracy, [result.input_reports[update.digest].weight_factor for update in updates]
+
+
+def score_scenario(score, others, scenario):
+    """Return the changes in accuracy without and with bounds, and the scenario's and others' least factor."""
+    updates = [*others, *scenario.updates]
+    accuracy, factors = score(updates)
+    unbounded_accuracy = accuracy if min(factors) == 1 else score(updates, bound_influence=False)[0]
+    reference = unbounded_accuracy if scenario.is_honest else score(others)[0]
+    own_factor, other_factor = min(factors[len(others) :]), min(factors[: len(others)])
+    return unbounded_accuracy - reference, accuracy - reference, own_factor, other_factor
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--seeds", nargs="+", type=int, default=[100, 101])
+    parser.add_argument("--round", type=int, default=4)
+    parser.add_argument("--cache-directory", type=Path, required=True, help="Keeps the trained members.")
+    arguments = parser.parse_args()
+    arguments.cache_directory.mkdir(parents=True, exist_ok=True)
+    torch.set_num_threads(1)
+    for case in arguments.cases:
+        rows = defaultdict(list)
+        for seed in arguments.seeds:
+            task, run = CASES[case]
+            cache_path = arguments.cache_directory / f"{case}-{seed}-{arguments.round}.pickle"
+            run = replace(run, seed=seed, round_count=arguments.round)
+            federation, base_model, updates, scenarios = prepare_round(task, run, cache_path)
+            score = partial(score_merge, federation, base_model)
+            for name, scenario in scenarios.items():
+                others = [u for index, u in enumerate(updates) if index not in scenario.replaced_indices]
+                for peers, subset in (("all", others), ("2", [others[0], others[len(others) // 2]])):
+                    rows[name, peers].append(score_scenario(score, subset, scenario))
+        print(f"\n{case:24} peers  unbounded  bounded (worst)  own factors  least other factor", flush=True)
+        for (name, peers), results in rows.items():
+            unbounded, bounded, own_factors, other_factors = zip(*results, strict=True)
+            print(
+                f"{name:24} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})  "
+                f"{' '.join(f'{factor:.2g}' for factor in own_factors):12} {min(other_factors):.2g}"
+            )
+
+
+if __name__ == "__main__":
+    main()
