@@ -176,8 +176,8 @@ def main():
         for (name, peers), results in rows.items():
             unbounded, bounded, own_factors, other_factors = zip(*results, strict=True)
             print(
-                f"{name:24} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})  "
-                f"{' '.join(f'{factor:.2g}' for factor in own_factors):12} {min(other_factors):.2g}"
+                f"{name:24} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})"
+                f"  {' '.join(f'{factor:.2g}' for factor in own_factors):12} {min(other_factors):.2g}"
             )
 
 

@@ -272,3 +272,20 @@ def test_a_single_input_needs_no_alignment():
     spec, generator = SPECS["mlp"], np.random.default_rng(12)
     update = create_update(spec, create_model(spec, generator), "diagonal", 9, generator)
     assert build_alignment(prepare_merge(spec, [update])[0], get_algorithm(2).parameters).tasks == ()
+
+
+@pytest.mark.parametrize("dtype", ["F32", "BF16"])
+def test_units_move_only_among_those_that_a_frozen_tensor_does_not_tell_apart(dtype):
+    spec, generator = create_mlp_spec([6, 16, 3], dtype), np.random.default_rng(7)
+    model = create_model(spec, generator)
+    model["layers.0.bias"][:] = [0.5, *[1] * 10, *[0] * 5]
+    order = np.array([0, *np.roll(np.arange(1, 11), 3), *np.roll(np.arange(11, 16), 1)])
+    permuted = {t.name: permute_tensor(model[t.name], t, {"layers.0": order}) for t in spec.tensors}
+    unrelated = create_model(spec, generator) | {"layers.0.bias": model["layers.0.bias"]}
+    updates = [
+        create_update(spec, tensors, "diagonal", 4 ** (3 - index), generator)
+        for index, tensors in enumerate([model, permuted, unrelated])
+    ]
+    found = run_alignment(spec, updates)[0]["layers.0"]
+    assert np.array_equal(order[found[1]], found[0])
+    assert (model["layers.0.bias"][found] == model["layers.0.bias"]).all()

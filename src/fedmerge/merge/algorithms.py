@@ -40,7 +40,9 @@ ALGORITHMS = {
         Algorithm(
             2,
             build_guarded_graph,
-            AveragingParameters(),
+            AveragingParameters(
+                align_equal_units=True, use_size_classes=True, bound_influence=True, use_buffer_rules=True
+            ),
             accepts_carried_inputs=True,
             accepts_old_bases=True,
         ),

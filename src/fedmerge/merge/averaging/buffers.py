@@ -24,7 +24,7 @@ def is_discrete(tensor: TensorSpec) -> bool:
 
 
 def vote_on_buffer(inputs: AlignedInputs, name: str) -> Array:
-    """Return, per element, the value of a majority; else the mean of floats, and the base's value of others.
+    """Return, per element, a majority's finite value; else the mean of floats, or the base's value.
 
     A counter such as ``num_batches_tracked`` is proportional to a sample count, and its mean or median would
     publish that. So an integer needs ``MIN_VOTE_COUNT`` votes, or those of all inputs. Without a base, an
@@ -44,7 +44,8 @@ def vote_on_buffer(inputs: AlignedInputs, name: str) -> Array:
         default = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)
     else:
         default = np.zeros_like(candidate)
-    return np.where((values == candidate).sum(axis=0) >= vote_count, candidate, default)
+    has_majority = (values == candidate).sum(axis=0) >= vote_count
+    return np.where(has_majority & np.isfinite(candidate), candidate, default)
 
 
 def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:

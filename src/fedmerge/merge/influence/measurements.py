@@ -10,6 +10,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
 from fedmerge.merge.averaging.classifier import list_classifier_reads, read_class_statistics
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_floats
@@ -21,6 +22,10 @@ MAX_TESTED_CLASS_COUNT = 512
 NORM, BASE_NORM, DISTANCE, BASE_DISTANCE = range(4)
 """The columns of a measurement: the root mean squares of w, of its base b, of w - b, and of b minus the
 plan's base. The last three are 0 for an input without a base."""
+
+CLEARLY_WRONG, WRONG, RIGHT = -2, -1, 1
+CLEAR_LOGIT_MARGIN = 1.0
+"""Features adapt even to a random classifier, as in a first round, but its logits stay closer than this."""
 
 _BLOCK_ELEMENT_COUNT = 1 << 16  # Both sums over a block read it from the cache.
 _MAX_SQUARE_SUM = 1e76
@@ -54,6 +59,10 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
         values, base_index = inputs.read_float32_matrix(index, name).ravel(), plan.get_base_index(index)
         if base_index is None:
             return _compare_vectors(values, None)[0], 0.0, 0.0, 0.0
+        if (row_weights := read_row_weights(inputs.context, plan, index, name)) is not None:
+            # The base's rows stand in for absent classes, but alignment has permuted them with the input's.
+            is_held = np.repeat(row_weights == 1, values.size // row_weights.size)
+            values = np.where(is_held, values, bases[base_index])
         norm, distance = _compare_vectors(values, bases[base_index])
         return norm, base_sums[base_index][0], distance, base_sums[base_index][1]
 
@@ -94,8 +103,8 @@ def measure_running_statistics(inputs: AlignedInputs, layer: LayerSpec) -> Array
 
 
 def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
-    """Return int8 (K, classes): 1 where the classifier of an input's base assigns the input's mean feature of
-    a class to that class, -1 where it assigns another, and 0 where there is no such mean or no base."""
+    """Return int8 (K, classes): whether the classifier of an input's base assigns the input's mean feature
+    of a class to that class, as ``RIGHT``, ``WRONG`` or ``CLEARLY_WRONG``; 0 without a mean or a base."""
     assert layer.weight is not None
     plan, class_count = inputs.plan, inputs.get_tensor_spec(layer.weight).shape[0]
     stride = -(-class_count // MAX_TESTED_CLASS_COUNT)
@@ -118,8 +127,17 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
             weight, bias = classifiers[base_index]
             logits = multiply_matrices(statistics.means[is_tested].astype(np.float32), weight) + bias
             labels = statistics.classes[is_tested] // stride
-            outcomes[index, labels] = np.where(logits.argmax(axis=1) == labels, 1, -1)
+            outcomes[index, labels] = _grade_logits(logits, labels)
 
     indices = sorted({read.input_index for read in list_classifier_reads(plan, layer)})
     map_in_parallel(classify_input, indices, inputs.get_tensor_spec(layer.weight).element_count)
     return outcomes
+
+
+def _grade_logits(logits: Array, labels: Array) -> Array:
+    rows = np.arange(len(labels))
+    own_logits = logits[rows, labels]
+    logits[rows, labels] = -np.inf
+    with np.errstate(over="ignore", invalid="ignore"):
+        margins = own_logits - logits.max(axis=1)
+    return np.select([margins > 0, margins < -CLEAR_LOGIT_MARGIN], [RIGHT, CLEARLY_WRONG], WRONG)

@@ -11,7 +11,13 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.graph import InputReport, MergePlan
-from fedmerge.merge.influence.measurements import BASE_DISTANCE, BASE_NORM, DISTANCE, NORM
+from fedmerge.merge.influence.measurements import (
+    BASE_DISTANCE,
+    BASE_NORM,
+    CLEARLY_WRONG,
+    DISTANCE,
+    NORM,
+)
 from fedmerge.merge.kernels.floats import sum_rows
 
 MIN_WEIGHT_FACTOR = 1 / 16
@@ -21,8 +27,8 @@ MIN_LAYER_SCALE = 0.01
 """Added to a layer's root mean square, so that a layer that starts at 0 has a scale."""
 
 FREE_CHANGE = 0.02
-MAX_CHANGE_RATIO = 1.3
-SIZE_ALLOWANCES = (1.0, 1.3, 1.7, 2.2, 2.9, 3.7, 4.8, 6.3, 8.2)
+MAX_CHANGE_RATIO = 1.15
+SIZE_ALLOWANCES = (1.0, 1.2, 1.45, 1.8, 2.3, 3.0, 4.0, 5.5, 8.0)
 """How much further an input may move than one with 2⁰, 2¹, 2², ... times fewer samples."""
 NOVELTY_ALLOWANCE = 8.0
 MIN_REJECTED_CHANGE, MIN_REJECTED_EXCESS = 0.5, 4.0
@@ -30,8 +36,8 @@ HALF_SUSPECT_GROWTH, ALL_SUSPECT_GROWTH = 2.0, 10.0
 
 MAX_LAYER_EXCESS, MIN_REJECTED_LAYER_EXCESS = 3.0, 12.0
 MAX_UNRELATED_COSINE, MIN_RELATED_COSINE = 0.3, 0.7
-MIN_LABEL_AGREEMENT, MAX_REJECTED_LABEL_AGREEMENT = 0.5, 0.1
-MIN_PEER_LABEL_ACCURACY = 0.9
+MIN_LABEL_AGREEMENT, MAX_REJECTED_LABEL_AGREEMENT = 0.5, 0.2
+MIN_PEER_LABEL_ACCURACY = 0.6
 
 
 class Fault(IntEnum):
@@ -101,16 +107,15 @@ def judge_inputs(plan: MergePlan, evidence: Evidence) -> tuple[Array, Array]:
 
     is_current = has_base & [not (summary.age or summary.is_carried) for summary in plan.inputs]
     movements = _Movements(evidence, sizes)
-    labels = _LabelTest(evidence.label_outcomes)
     for index in np.flatnonzero(has_base).tolist():
         # Earlier rounds moved further, so their inputs are peers only where current ones are too few.
         is_peer = (is_current if is_current.sum() - is_current[index] >= 2 else has_base).copy()
         is_peer[index] = False
         if is_peer.any():
-            verdicts[index].append(
-                movements.judge_input(index, is_peer, labels.compute_novelty(index, is_peer))
-            )
-            verdicts[index].append(labels.judge_input(index, is_peer))
+            classes = np.flatnonzero(evidence.label_outcomes[index])
+            outcomes = evidence.label_outcomes[index, classes], evidence.label_outcomes[:, classes][is_peer]
+            verdicts[index].append(movements.judge_input(index, is_peer, _compute_novelty(*outcomes)))
+            verdicts[index].append(_judge_labels(*outcomes))
     factors, faults = zip(*(min(options) for options in verdicts), strict=True)
     return np.array(factors), np.array(faults, np.int8)
 
@@ -183,28 +188,19 @@ class _Movements:
         return _discount(excess), Fault.DISTANCE
 
 
-class _LabelTest:
-    """Compares an input's outcomes with those of its peers on the same classes."""
+def _compute_novelty(outcomes: Array, peer_outcomes: Array) -> float:
+    """Return the fraction of an input's classes that the base recognises in no input."""
+    return int(((outcomes < 0) & ~(peer_outcomes > 0).any(axis=0)).sum()) / max(outcomes.size, 1)
 
-    def __init__(self, outcomes: Array) -> None:
-        self._outcomes = outcomes
 
-    def _count_peer_outcomes(self, index: int, is_peer: Array) -> tuple[Array, Array, Array]:
-        """Return, for the input's classes, whether it is right, and how many peers are right and hold it."""
-        own = self._outcomes[index]
-        peers = self._outcomes[np.ix_(is_peer, own != 0)]
-        return own[own != 0] > 0, (peers > 0).sum(axis=0), (peers != 0).sum(axis=0)
-
-    def compute_novelty(self, index: int, is_peer: Array) -> float:
-        """Return the fraction of the input's classes that the base recognises in no input."""
-        is_right, right_counts, _ = self._count_peer_outcomes(index, is_peer)
-        return int((~is_right & (right_counts == 0)).sum()) / max(is_right.size, 1)
-
-    def judge_input(self, index: int, is_peer: Array) -> tuple[float, Fault]:
-        """The agreement is (right + 1) / (count + 1), over the classes that the base recognises in peers."""
-        is_right, right_counts, peer_counts = self._count_peer_outcomes(index, is_peer)
-        is_known = (right_counts > 0) & (right_counts >= MIN_PEER_LABEL_ACCURACY * peer_counts)
-        agreement = (int(is_right[is_known].sum()) + 1) / (int(is_known.sum()) + 1)
-        if agreement <= MAX_REJECTED_LABEL_AGREEMENT:
-            return 0.0, Fault.LABELS
-        return _discount(MIN_LABEL_AGREEMENT / agreement), Fault.LABELS
+def _judge_labels(outcomes: Array, peer_outcomes: Array) -> tuple[float, Fault]:
+    """Of the n classes that the base recognises in the peers, it clearly assigns m to other labels
+    in this input. The agreement is (n - m + 1) / (n + 1), so few classes are weak evidence."""
+    right_counts, holder_counts = (
+        (peer_outcomes > 0).sum(axis=0),
+        (peer_outcomes != 0).sum(axis=0),
+    )
+    known = outcomes[right_counts > MIN_PEER_LABEL_ACCURACY * holder_counts]
+    agreement = (int((known != CLEARLY_WRONG).sum()) + 1) / (known.size + 1)
+    is_rejected = agreement <= MAX_REJECTED_LABEL_AGREEMENT
+    return 0.0 if is_rejected else _discount(MIN_LABEL_AGREEMENT / agreement), Fault.LABELS
