@@ -32,18 +32,19 @@ async def test_rejected_cancelled_and_pruned_chunks_stay_until_the_backup_ends(s
         result = await asyncio.to_thread(run_command, "cluster", *arguments, "--config", node.config_path)
         assert result.exit_code == 0, result
 
-    published = upload_updates(federation, 4)
-    federation.clients["member-00"].wait_for_version(published[0], DEFAULT_TIMEOUT_SECONDS)
-    early, *late = (receipt.upload_id for receipt in upload_updates(federation, 3, base_version=1))
-    held_ids = {*late, *(receipt.upload_id for receipt in published)}
+    pruned = upload_updates(federation, 4)
+    federation.clients["member-00"].wait_for_version(pruned[0], DEFAULT_TIMEOUT_SECONDS)
+    federation.run_round()  # A prune spares the updates that a later round can still carry.
+    early, *late = (receipt.upload_id for receipt in upload_updates(federation, 3, base_version=2))
+    held_ids = {*late, *(receipt.upload_id for receipt in pruned)}
     await run_backup_command("backup", "--output", tmp_path / "first")
-    federation.operator.reject_input("member-00", round_number=2)
+    federation.operator.reject_input("member-00", round_number=3)
     await run_backup_command("backup", "--output", tmp_path / "second")
     held_files = list_chunk_files(cluster, held_ids)
     assert {path.stem for path in held_files} == held_ids
 
-    federation.operator.reject_input("member-01", round_number=2)
-    federation.operator.cancel_round(round_number=2)
+    federation.operator.reject_input("member-01", round_number=3)
+    federation.operator.cancel_round(round_number=3)
     federation.operator.prune_inputs(1)
     async with node.config.create_store() as store:
         mirror = CatalogMirror(store)

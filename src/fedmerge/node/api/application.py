@@ -64,7 +64,7 @@ class Api:
             self._node.watcher.check_running()
         call = request[_CALL_KEY] = Call(self._node, route, request)
         is_exempt = route.access in ("public", "metrics") or call.is_operator
-        with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
+        async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
             await call.authenticate_caller()
             result = await handler(call)
         if isinstance(result, Schema):

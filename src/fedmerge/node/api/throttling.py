@@ -1,9 +1,10 @@
 """Limits on one member's requests to one node. See journal/request-limits.md."""
 
+import asyncio
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -13,6 +14,8 @@ from fedmerge.protocol.routes import Route
 MAX_MEMBER_REQUEST_COUNT = 64
 
 _MAX_BUCKET_COUNT = 2**16
+# A refusal costs almost as much as an answer. The delay slows a loop that ignores Retry-After.
+_REFUSAL_DELAY_SECONDS = 0.5
 
 
 @dataclass(frozen=True)
@@ -33,17 +36,14 @@ class _TokenBucket:
         self._balance = float(limit.burst_count)
         self._update_time = time.monotonic()
 
-    def charge_request(self) -> None:
+    def try_charge(self) -> bool:
         limit, now = self._limit, time.monotonic()
         refill = (now - self._update_time) * limit.requests_per_second
         self._balance, self._update_time = min(self._balance + refill, limit.burst_count), now
         if self._balance < 1:
-            raise RateLimitedError(
-                "rate_limited",
-                f"The token exceeds {limit.requests_per_second} {limit.subject} per second on this node. "
-                "To wait for a change, use the wait parameter instead of polling.",
-            )
+            return False
         self._balance -= 1
+        return True
 
 
 class MemberThrottle:
@@ -51,16 +51,22 @@ class MemberThrottle:
         self._get_bucket = lru_cache(_MAX_BUCKET_COUNT)(lambda token_hash, limit: _TokenBucket(limit))
         self._request_counts: Counter[str] = Counter()
 
-    @contextmanager
-    def admit_request(self, token_hash: str, route: Route) -> Iterator[None]:
+    @asynccontextmanager
+    async def admit_request(self, token_hash: str, route: Route) -> AsyncIterator[None]:
         """The limits apply to a token, valid or not, so that a refusal needs no metadata read."""
-        is_transfer = bytes in (route.request, route.response)
-        self._get_bucket(token_hash, TRANSFER_LIMIT if is_transfer else DOCUMENT_LIMIT).charge_request()
         if self._request_counts[token_hash] >= MAX_MEMBER_REQUEST_COUNT:  # Each holds a read buffer.
             message = f"The member already has {MAX_MEMBER_REQUEST_COUNT} requests in progress on this node."
             raise UnavailableError("too_many_requests", message)
         self._request_counts[token_hash] += 1
         try:
+            limit = TRANSFER_LIMIT if bytes in (route.request, route.response) else DOCUMENT_LIMIT
+            if not self._get_bucket(token_hash, limit).try_charge():
+                await asyncio.sleep(_REFUSAL_DELAY_SECONDS)
+                raise RateLimitedError(
+                    "rate_limited",
+                    f"The token exceeds {limit.requests_per_second} {limit.subject} per second on this node. "
+                    "To wait for a change, use the wait parameter instead of polling.",
+                )
             yield
         finally:
             self._request_counts[token_hash] -= 1
