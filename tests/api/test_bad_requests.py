@@ -75,6 +75,7 @@ def create_federation_request(**changes):
         "spec": SPEC.model_dump(mode="json"),
         "members": members,
         "quorum": 1,
+        "allow_small_quorum": True,
         "deadline_seconds": 9,
     }
     return request | changes

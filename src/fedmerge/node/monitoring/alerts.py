@@ -109,7 +109,8 @@ def _check_round(status: RoundStatus) -> Iterator[Alert]:
     if status.state == "delayed":
         message = (
             f"Round {status.round} is past its deadline with {len(status.accepted_members):,} of the "
-            f"{status.quorum:,} required uploads. Missing: {_abbreviate_names(status.missing_members)}."
+            f"{status.quorum:,} required uploads. "
+            f"Missing: {_abbreviate_names(status.missing_members) or 'only removed members'}."
         )
         yield Alert(name="round_delayed", severity="warning", subject=status.federation, message=message)
     if status.discounts:
