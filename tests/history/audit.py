@@ -6,6 +6,7 @@ from functools import partial
 import fedmerge
 from fedmerge.client import OperatorClient
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.merge.api import OldBase
 from tests.history.checker import list_manifests, list_receipts
 from tests.history.http_client import HttpClient
 from tests.history.record import OPERATOR
@@ -33,7 +34,7 @@ def audit_federation(operator_config_path, history):
             http.repeat_request("get_version", version=number)
             http.repeat_request("download_model", version=number)
             history.record_call(
-                OPERATOR, "read_inputs", partial(_read_inputs, operator, number), version=number
+                OPERATOR, "read_inputs", partial(_read_inputs, history, operator, number), version=number
             )
         if latest_version:
             replay = partial(operator.replay_on_cluster, latest_version)
@@ -42,27 +43,38 @@ def audit_federation(operator_config_path, history):
     return history
 
 
-def _read_inputs(operator, version):
+def _read_inputs(history, operator, version):
     with tempfile.TemporaryDirectory() as directory:
         export = operator.export_version(version, directory)
-        inputs = operator.get_version(version).manifest.inputs
-        paths = [export.get_input_path(item.member) for item in inputs]
+        manifest = operator.get_version(version).manifest
+        old_bases = [model.version for model in export.load_request(manifest).old_bases]
+        history.record_fact(OPERATOR, "read_old_bases", old_bases, version=version)
+        paths = [export.get_input_path(item.member) for item in manifest.inputs + manifest.carried_inputs]
         return [fedmerge.Update.load(path).digest for path in paths if path.exists()]
 
 
 def _merge_offline(history):
-    """The inputs are generated again from their seeds, and each base is the previous offline result."""
+    """The inputs are generated again from their seeds, and each base is an earlier offline result."""
     settings = FederationSettings(**history.settings)
     created = {event.arguments["digest"]: event.arguments for event in history.list_answers("create_update")}
-    base_model = None
+    old_bases = {e.arguments["version"]: e.result for e in history.list_answers("read_old_bases")}
+    models = {0: None}
     for number, manifest in sorted(list_manifests(history).items()):
-        inputs = [created.get(item["digest"]) for item in manifest["inputs"]]
+        inputs = [
+            created.get(item["digest"]) for item in manifest["inputs"] + manifest.get("carried_inputs", [])
+        ]
         if None in inputs:
             return  # The checker reports the unknown input.
+        updates = [settings.create_update(item["seed"], item["base_version"]) for item in inputs]
         result = fedmerge.merge_updates(
             settings.spec,
-            [settings.create_update(item["seed"], item["base_version"]) for item in inputs],
-            base_model=base_model,
+            updates[: len(manifest["inputs"])],
+            carried_updates=updates[len(manifest["inputs"]) :],
+            base_model=models.get(number - 1),
+            old_bases={
+                old: OldBase(number - 1 - old, models.get(old) if old in old_bases.get(number, ()) else None)
+                for old in {update.base_version for update in updates} - {number - 1}
+            },
             thread_count=1,
             settings=MergeSettings(importance=settings.importance, realignment_count=REALIGNMENT_COUNT),
         )
@@ -70,4 +82,4 @@ def _merge_offline(history):
         history.record_fact(
             OPERATOR, "merge_offline", {f: getattr(result, f) for f in fields}, version=number
         )
-        base_model = result.tensors
+        models[number] = result.tensors

@@ -12,7 +12,6 @@ from typing import NamedTuple
 _EXPECTED_SDK_ERRORS = {
     "sdk_upload": {
         "already_uploaded",
-        "base_version_too_old",
         "rejected_by_operator",
         "round_closed",
         "round_not_open",
@@ -62,8 +61,8 @@ def _list_final_uploads(history):
     return {event.result["upload_id"]: event.result for event in events if event.arguments.get("is_final")}
 
 
-def _list_inputs(manifest):
-    return [(item["member"], item["digest"]) for item in manifest["inputs"]]
+def _list_inputs(manifest, field="inputs"):
+    return [(item["member"], item["digest"]) for item in manifest.get(field, [])]
 
 
 def _check_durability(history):
@@ -141,7 +140,8 @@ def _check_reproducibility(history):
                 yield f"Version {number} has the {field} {manifest[field]}; expected {value}"
         if unknown_inputs := set(_list_inputs(manifest)) - created:
             yield f"Version {number} has inputs that their members did not send: {unknown_inputs}"
-        if stored.get(number) != [digest for _, digest in _list_inputs(manifest)]:
+        inputs = _list_inputs(manifest) + _list_inputs(manifest, "carried_inputs")
+        if stored.get(number) != [digest for _, digest in inputs]:
             yield f"The inputs of version {number} cannot be read back unchanged"
     for event in history.list_answers("download_model", "sdk_download", "replay_on_cluster"):
         if event.result != manifests.get(event.arguments["version"], {}).get("model_digest"):
@@ -219,6 +219,22 @@ def _check_missing_members(history):
         yield f"Only {len(manifests)} of {history.settings['round_count']} rounds were published"
 
 
+def _check_carried_inputs(history):
+    """Each absent member's last merged update is carried. A merge that failed may go on without it."""
+    last_digests, statuses = {}, [event.result for event in history.list_answers("get_status")]
+    failed_rounds = {
+        status["round"] for status in statuses if status["state"] == "sealed" and status["delay_reason"]
+    }
+    for number, manifest in sorted(list_manifests(history).items()):
+        expected = sorted(item for item in last_digests.items() if item[0] in manifest["missing_members"])
+        carried = _list_inputs(manifest, "carried_inputs")
+        if carried != [
+            item for item in expected if item in carried or manifest["round"] not in failed_rounds
+        ]:
+            yield f"Version {number} carries {carried}; expected {expected}"
+        last_digests.update(_list_inputs(manifest))
+
+
 def _check_privacy(history):
     owners = {str(e.arguments["sample_count"]): e.actor for e in history.list_answers("create_update")}
     owners |= {upload_id: upload["member"] for upload_id, upload in _list_final_uploads(history).items()}
@@ -237,6 +253,9 @@ def _check_privacy(history):
         for rejection in event.result["rejected_uploads"]:
             if rejection["message"] and event.actor not in ("operator", rejection["member"]):
                 yield f"{event.actor} saw the rejection message of {rejection['member']}"
+        for discount in event.result["discounts"]:
+            if event.actor not in ("operator", discount["member"]):
+                yield f"{event.actor} saw the discount of {discount['member']}"
     for number, manifest in list_manifests(history).items():
         if _list_inputs(manifest) != sorted(_list_inputs(manifest)):
             yield f"The inputs of version {number} are not sorted by member name"
@@ -269,6 +288,7 @@ _CHECKS = {
     "quorum": _check_quorum,
     "objective": _check_objective,
     "missing_members": _check_missing_members,
+    "carried_inputs": _check_carried_inputs,
     "privacy": _check_privacy,
     "weekly_limit": _check_weekly_limit,
     "availability": _check_availability,

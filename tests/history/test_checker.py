@@ -59,6 +59,11 @@ def leak_sample_count(history):
     status.result["samples"] = created.arguments["sample_count"]
 
 
+def leak_discount(history):
+    status = next(e for e in history.list_answers("get_status") if e.actor != "operator")
+    status.result["discounts"] = [{"member": "member-99"}]
+
+
 def accept_probe(history, probe):
     next(event for event in history.events if event.arguments.get("probe") == probe).status = 200
 
@@ -77,7 +82,10 @@ FALSIFICATIONS = [
     ("monotonic_versions", lambda h: find_answer(h, "get_status", is_final=True).result.update(round=1)),
     ("objective", lambda h: change_manifests(h, objective=1e30)),
     ("missing_members", lambda h: change_manifests(h, missing_members=["member-99"])),
+    ("carried_inputs", lambda h: change_manifests(h, carried_inputs=[{"member": "member-00", "digest": ""}])),
+    ("carried_inputs", lambda h: change_manifests(h, missing_members=["member-00"])),
     ("privacy", leak_sample_count),
+    ("privacy", leak_discount),
     ("privacy", lambda h: accept_probe(h, "privacy")),
     ("privacy", lambda h: accept_probe(h, "revoked_token")),
     ("weekly_limit", lambda h: h.settings.update(round_count=2)),

@@ -2,6 +2,7 @@ import random
 
 import pytest
 
+from fedmerge import UploadRejectedError
 from fedmerge.errors import ConflictError
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.node.clock import ClusterClock
@@ -110,3 +111,16 @@ def test_cluster_clock_ignores_a_wall_clock_step_within_the_skew_and_takes_a_lar
     assert host.clock.get_time() == START_TIME
     host.wall_offset = WEEK
     assert host.clock.get_time() == START_TIME + WEEK
+
+
+@pytest.mark.parametrize(("elapsed_days", "oldest"), [(6.9, 0), (7.1, 1), (9.1, 2), (11.1, 2), (400, 2)])
+def test_base_is_accepted_for_a_week_after_it_stopped_being_the_latest(elapsed_days, oldest):
+    federation = create_federation()
+    for day in (0, 2, 4):
+        now = START_TIME + day * 24 * HOUR
+        federation = publish_round(lifecycle.seal_round(federation, "seal", 2), now)
+    now = START_TIME + elapsed_days * 24 * HOUR
+    for base_version in range(oldest, 4):
+        lifecycle.check_base_version(federation, base_version, now)
+    with pytest.raises(UploadRejectedError, match=f"older than {oldest}"):
+        lifecycle.check_base_version(federation, oldest - 1, now)

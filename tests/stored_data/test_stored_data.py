@@ -9,20 +9,21 @@ from contextlib import AsyncExitStack, contextmanager
 import pytest
 
 from fedmerge import Client, OperatorClient
+from fedmerge.client.transport import RetryTimer
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import build_resume_command, derive_peer_url, run_member
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION
 from fedmerge.errors import FedmergeError
 from fedmerge.membership.records import build_record_writes, read_node_records
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.store import Put
 from fedmerge.node.config import NodeConfig
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, NODE_COUNT, create_update
 from tests.support.cluster import FaultCluster
 from tests.support.commands import run_json_command
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
-ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz"))
+ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("storage-*.tar.xz"))
+SEALED_ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("sealed-*.tar.xz"))
 
 
 async def update_stored_urls(configs):
@@ -101,10 +102,9 @@ def assert_open_round_publishes(operator, stored, directory):
 
 
 @pytest.mark.parametrize("backend", ["sqlite", "etcd"])
-def test_first_and_current_formats_have_an_archive(backend):
-    for storage_version, algorithm_version in ((1, 1), (STORAGE_FORMAT_VERSION, NEWEST_ALGORITHM_VERSION)):
-        name = f"storage-{storage_version}-algorithm-{algorithm_version}-{backend}.tar.xz"
-        assert ARCHIVE_DIRECTORY / name in ARCHIVE_PATHS
+def test_each_storage_format_has_an_archive(backend):
+    for storage_version in range(1, STORAGE_FORMAT_VERSION + 1):
+        assert any(path.match(f"storage-{storage_version}-*-{backend}.tar.xz") for path in ARCHIVE_PATHS)
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
@@ -120,6 +120,75 @@ def test_stored_versions_replay_and_the_open_round_publishes(archive_path, tmp_p
         assert [entry.action for entry in operator.list_audit_entries()].count("rolled_back") == len(
             federations
         )
+
+
+@pytest.mark.parametrize("archive_path", SEALED_ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_sealed_round_publishes_and_a_stored_state_directory_verifies_it(archive_path, tmp_path):
+    with resume_archive(archive_path, tmp_path) as (cluster, (stored,)):
+        config_path = cluster.bundles.operator_config_path
+        operator = OperatorClient(config_path, stored["name"])
+        client = Client(operator.rotate_token("member-00", tmp_path), state_directory=tmp_path / "state")
+        client.get_version(1)
+        (history_path,) = (tmp_path / "state").rglob("versions.json")
+        digests = {item["number"]: item["manifest_digest"] for item in stored["versions"]}
+        history_path.write_text(json.dumps({"manifest_digests": digests}))
+
+        version = client.wait_for_newer_version(2, DEFAULT_TIMEOUT_SECONDS)
+        assert client.verify_model(client.download_model(version)) == version
+        assert [item.digest for item in version.manifest.inputs] == stored["sealed_digests"]
+        assert version.manifest.carried_inputs == operator.get_version(1).manifest.inputs[3:]
+        assert operator.replay_on_cluster(3) == version.model_digest
+        assert_versions_replay(operator, config_path, stored["versions"])
+
+        # The SDK of release 0.1.0 sends this header, and would hash the manifest without carried_inputs.
+        def request_version(number):
+            path, headers = (
+                {"federation": client.federation, "version": number},
+                {"User-Agent": "python-urllib3/2"},
+            )
+            with client.transport.open_response(
+                "get_version", path, RetryTimer(60), headers=headers
+            ) as response:
+                return response.status
+
+        assert request_version(1) == 200
+        with pytest.raises(FedmergeError, match="Upgrade fedmerge") as raised:
+            request_version(3)
+        assert raised.value.code == "sdk_too_old"
+
+
+def test_export_of_release_0_1_0_replays_without_a_merge_request(tmp_path):
+    with resume_archive(ARCHIVE_DIRECTORY / "storage-1-algorithm-1-sqlite.tar.xz", tmp_path) as (
+        cluster,
+        federations,
+    ):
+        operator = OperatorClient(cluster.bundles.operator_config_path, federations[1]["name"])
+        export = operator.export_version(2, tmp_path / "export")
+        operator.get_spec().save(export.spec_path)  # That release indented the spec.
+    export.request_path.unlink()
+    assert run_json_command("replay", "--from-export", export.path)["matches"]
+
+
+def test_conversion_waits_for_older_nodes_and_resumes_after_a_crash(start_cluster):
+    cluster = start_cluster(node_count=3)
+    node = cluster.nodes["node-1"]
+
+    async def exchange_marker(marker=None):
+        async with node.config.create_store() as store:
+            if marker:
+                await store.commit([], [Put(FORMAT_MARKER_NAME, marker)])
+            return (await store.get(FORMAT_MARKER_NAME)).value
+
+    asyncio.run(exchange_marker(b"1"))  # The nodes that keep running now count as release 0.1.0.
+    cluster.start("node-1")
+    wait_until(
+        lambda: "still runs on node-2, node-3" in node.log_path.read_text(), "the upgraded node to wait"
+    )
+    assert asyncio.run(exchange_marker()) == b"1"
+    cluster.kill(*cluster.nodes)
+    asyncio.run(exchange_marker(b"1-to-2"))
+    cluster.restart(*cluster.nodes)
+    assert int(asyncio.run(exchange_marker())) == STORAGE_FORMAT_VERSION
 
 
 @pytest.mark.parametrize("source", ["data directory", "metadata store"])

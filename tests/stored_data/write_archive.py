@@ -1,9 +1,10 @@
 """Writes this release's archives for test_stored_data.py: ``python -m tests.stored_data.write_archive``.
 
-Run it once for each release that changes ``STORAGE_FORMAT_VERSION`` or ``NEWEST_ALGORITHM_VERSION``. It never
-replaces an archive, because every later release must read the existing ones.
+Run it once for each release that changes ``STORAGE_FORMAT_VERSION``. It never replaces an archive, because
+every later release must read the existing ones.
 """
 
+import itertools
 import json
 import tarfile
 import tempfile
@@ -19,6 +20,7 @@ from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from tests.support.cluster import FaultCluster
 from tests.support.federations import SMALL_SPEC, create_random_update, start_federation
+from tests.support.waiting import wait_until
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
 NODE_COUNT = 2  # etcd then has one voter, which can move to other ports without a quorum of others.
@@ -51,10 +53,44 @@ def fill_federation(cluster, directory, importance, initial_model):
     client.report_evaluation(version, published_score=0.25, own_score=0.5)
     latest = federation.operator.roll_back(1, "Version 2 scored worse.", round_number=3)
     receipt = client.upload(create_update(importance, 20, latest.number))
-    versions = map(client.get_version, range(0 if initial_model else 1, latest.number + 1))
+    return describe_federation(federation, 0 if initial_model else 1) | {
+        "open_round_receipt": receipt.model_dump()
+    }
+
+
+def seal_federation(cluster, directory):
+    """Publish two merges, the second with a member absent. Stop the cluster while round 3 is sealed."""
+    federation = start_federation(cluster, directory, 4, quorum=3, max_rounds_per_week=100)
+    federation.run_round([create_update("diagonal", seed, 0) for seed in range(4)])
+    clients, operator = list(federation.clients.values()), federation.operator
+
+    def upload_updates(base_version):
+        seeds = range(10 * base_version, 10 * base_version + 3)
+        return [clients[seed % 10].upload(create_update("diagonal", seed, base_version)) for seed in seeds]
+
+    upload_updates(1)
+    operator.change_round(deadline_seconds=0.001, round_number=2)
+    operator.wait_for_newer_version(1)
+    receipts = upload_updates(2)
+    # Without the replicas of one input, the merge fails and the round stays sealed.
+    paths = list(cluster.data_directory.rglob(f"chunks/{receipts[0].upload_id}*"))
+    hidden_paths = [path.rename(directory / f"hidden-{index}") for index, path in enumerate(paths)]
+    cluster.restart(*cluster.nodes)
+    operator.change_round(deadline_seconds=0.001, round_number=3)
+    wait_until(lambda: operator.get_status().state == "sealed", "the seal")
+    stored = describe_federation(federation, 1) | {"sealed_digests": [receipt.digest for receipt in receipts]}
+    cluster.kill(*cluster.nodes)
+    for hidden_path, path in zip(hidden_paths, paths, strict=True):
+        hidden_path.rename(path)
+    return stored
+
+
+def describe_federation(federation, first_number):
+    operator = federation.operator
+    versions = map(operator.get_version, range(first_number, operator.get_version().number + 1))
     return {
         "name": federation.name,
-        "importance": importance,
+        "importance": federation.importance,
         "versions": [
             {
                 "number": item.number,
@@ -63,7 +99,6 @@ def fill_federation(cluster, directory, importance, initial_model):
             }
             for item in versions
         ],
-        "open_round_receipt": receipt.model_dump(),
     }
 
 
@@ -73,24 +108,28 @@ def remove_owner(member):
     return member
 
 
-def write_archive(backend, directory):
+def write_archive(backend, directory, is_sealed):
     initial_model = directory / "initial.safetensors"
     write_model_file(initial_model, create_random_update(seed=99).tensors)
     with FaultCluster(directory / "cluster", NODE_COUNT, backend) as cluster:
-        federations = [
-            fill_federation(cluster, directory, "diagonal", initial_model),
-            fill_federation(cluster, directory, "kronecker", None),
-        ]
+        federations = (
+            [seal_federation(cluster, directory)]
+            if is_sealed
+            else [
+                fill_federation(cluster, directory, "diagonal", initial_model),
+                fill_federation(cluster, directory, "kronecker", None),
+            ]
+        )
     root = cluster.data_directory
     (root / "expected.json").write_text(json.dumps({"backend": backend, "federations": federations}))
     name = f"storage-{STORAGE_FORMAT_VERSION}-algorithm-{NEWEST_ALGORITHM_VERSION}-{backend}.tar.xz"
-    with tarfile.open(ARCHIVE_DIRECTORY / name, "x:xz") as archive:
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{'sealed-' * is_sealed}{name}", "x:xz") as archive:
         for pattern in _STORED_PATTERNS:
             for path in sorted(root.glob(pattern)):
                 archive.add(path, path.relative_to(root), filter=remove_owner)
 
 
 if __name__ == "__main__":
-    for backend in ("sqlite", "etcd"):
+    for backend, is_sealed in itertools.product(("sqlite", "etcd"), (False, True)):
         with tempfile.TemporaryDirectory() as directory:
-            write_archive(backend, Path(directory))
+            write_archive(backend, Path(directory), is_sealed)
