@@ -21,6 +21,8 @@ COVARIANCE_BASIS_KEY = CLASSIFIER_PREFIX + "covariance_basis"
 COVARIANCE_DIAGONAL_KEY = CLASSIFIER_PREFIX + "covariance_diagonal"
 CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVARIANCE_DIAGONAL_KEY)
 CLASS_NAMES_KEY = "catalog/class_names"
+CLASS_STATISTICS_PREFIX = "class_statistics/"
+ACCURACY_GAIN_KEY = "training/accuracy_gain"
 MAX_RANK = 128
 _RANK = -1
 
@@ -44,13 +46,29 @@ class KroneckerKeys(NamedTuple):
     output_diagonal: str
 
 
+class ClassStatisticKeys(NamedTuple):
+    """The statistics of only the stocked classes. They replace the dense ``CLASSIFIER_KEYS`` of format 1."""
+
+    classes: str
+    counts: str
+    means: str
+    feature_mean: str
+    covariance_basis: str
+    covariance_diagonal: str
+
+
+CLASS_STATISTIC_KEYS = ClassStatisticKeys(
+    *(CLASS_STATISTICS_PREFIX + field for field in ClassStatisticKeys._fields)
+)
+
+
 def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
     return KroneckerKeys(*(f"{KRONECKER_PREFIX}{layer_name}/{field}" for field in KroneckerKeys._fields))
 
 
 def is_nonnegative_statistic(key: str) -> bool:
     """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
-    return key.startswith(FISHER_PREFIX) or key.endswith("_diagonal") or key == CLASS_COUNTS_KEY
+    return key.startswith(FISHER_PREFIX) or key.endswith(("_diagonal", "counts"))
 
 
 def detect_importance(keys: Iterable[str]) -> ImportanceKind:
@@ -104,6 +122,22 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
                 yield key, ExpectedTensor(statistic_shape, is_required=False)
 
 
+def _list_class_statistics(spec: ModelSpec, entries: Sequence[TensorEntry]) -> dict[str, ExpectedTensor]:
+    """The length of ``classes`` among ``entries``, at most the class count, sets the number of rows."""
+    keys = CLASS_STATISTIC_KEYS
+    class_count, input_count = spec.tensors_by_name[spec.class_tensor_names[0]].shape
+    lengths = (entry.shape[0] for entry in entries if entry.key == keys.classes and entry.shape)
+    row_count = max(1, min(next(lengths, 1), class_count))
+    return {
+        keys.classes: ExpectedTensor((row_count,), ("I32",)),
+        keys.counts: ExpectedTensor((row_count,)),
+        keys.means: ExpectedTensor((row_count, input_count), ("BF16", "F32")),
+        keys.feature_mean: ExpectedTensor((input_count,)),
+        keys.covariance_basis: ExpectedTensor((_RANK, input_count)),
+        keys.covariance_diagonal: ExpectedTensor((input_count,)),
+    }
+
+
 def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Sequence[TensorEntry]) -> None:
     """Raise ``InvalidInputError`` unless the keys, dtypes and shapes are those of a valid update."""
     if names_entry := next((entry for entry in entries if entry.key == CLASS_NAMES_KEY), None):
@@ -120,7 +154,12 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
             "wrong_importance",
             f"The update holds {actual_importance} importance; expected importance={importance!r}.",
         )
-    if any(key.startswith(CLASSIFIER_PREFIX) for key in keys):
+    if importance == "kronecker":
+        expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
+    if CLASS_MEANS_KEY in expected and not keys.isdisjoint(CLASS_STATISTIC_KEYS):
+        expected = {key: tensor for key, tensor in expected.items() if key not in CLASSIFIER_KEYS}
+        expected |= _list_class_statistics(spec, entries)
+    elif any(key.startswith(CLASSIFIER_PREFIX) for key in keys):
         for key in expected:
             if key.startswith(CLASSIFIER_PREFIX):
                 expected[key] = expected[key]._replace(is_required=True)

@@ -12,6 +12,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update_schema import (
     CLASS_MEANS_KEY,
+    CLASS_STATISTIC_KEYS,
     WEIGHT_PREFIX,
     is_nonnegative_statistic,
     validate_model_entries,
@@ -31,6 +32,14 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     any other tensor. The sum serves outlier screening only: its rounding depends on the CPU.
     """
     dtype = DTYPE_NAMES[array.dtype]
+    if (
+        key == CLASS_STATISTIC_KEYS.classes
+        and (np.diff(array, prepend=-1, append=spec.class_count) <= 0).any()
+    ):
+        raise InvalidInputError(
+            "invalid_labels",
+            f"Tensor {key!r} must hold ascending class indices from 0 to {spec.class_count - 1}.",
+        )
     if dtype not in FLOAT_DTYPES:
         return 0.0
     is_weight = key.startswith(WEIGHT_PREFIX)

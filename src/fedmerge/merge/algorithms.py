@@ -41,7 +41,14 @@ ALGORITHMS = {
             2,
             build_guarded_graph,
             AveragingParameters(
-                align_equal_units=True, use_size_classes=True, bound_influence=True, use_buffer_rules=True
+                align_equal_units=True,
+                use_size_classes=True,
+                bound_influence=True,
+                use_buffer_rules=True,
+                gradient_step=0.0,
+                use_shrunk_discriminant=True,
+                adapt_to_training=True,
+                rebase_stale_inputs=True,
             ),
             accepts_carried_inputs=True,
             accepts_old_bases=True,

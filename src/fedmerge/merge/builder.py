@@ -17,6 +17,7 @@ import numpy as np
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import Alignment, build_alignment
+from fedmerge.merge.averaging.adaptation import adapt_parameters, build_adaptation_tasks
 from fedmerge.merge.averaging.components import (
     Component,
     list_component_reads,
@@ -26,6 +27,7 @@ from fedmerge.merge.averaging.components import (
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebased_inputs
 from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext, TaskGraph
 from fedmerge.merge.importance import has_kronecker_factors
 from fedmerge.merge.influence.tasks import (
@@ -54,6 +56,9 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
     if parameters.bound_influence:
         influence_tasks = build_influence_tasks(plan, parameters, alignment, components)
     influence_keys = tuple(task.key for task in influence_tasks[-1:])
+    adaptation_tasks = build_adaptation_tasks(plan, parameters)
+    parameters = replace(parameters, adapt_to_training=bool(adaptation_tasks))
+    shared_keys = (*influence_keys, *(task.key for task in adaptation_tasks))
     candidate_tasks, publish_tasks = [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
@@ -66,7 +71,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
             f"unaligned/{component.name}",
             partial(merge, None),
             list_component_reads(plan, parameters, component),
-            influence_keys,
+            shared_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
             memory_bytes=estimate_component_bytes(
                 plan.spec, plan.settings.importance, len(plan.inputs), component
@@ -75,7 +80,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         candidates = [unaligned]
         if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):
             key = f"aligned/{component.name}"
-            dependencies += influence_keys
+            dependencies += shared_keys
             candidates.append(
                 replace(unaligned, key=key, function=partial(merge, alignment), dependencies=dependencies)
             )
@@ -101,6 +106,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
     tasks = (
         *(alignment.tasks if alignment else ()),
         *influence_tasks,
+        *adaptation_tasks,
         *candidate_tasks,
         guard,
         *publish_tasks,
@@ -133,7 +139,11 @@ def _merge_candidate(
     plan = replace(plan, inputs=tuple(plan.inputs[index] for index in indices))
     weights = compute_size_weights(plan, parameters)
     shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
-    inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations)
+    parameters = adapt_parameters(parameters, context) if parameters.adapt_to_training else parameters
+    context = SubsetContext(context, indices)
+    if list_rebased_inputs(plan, parameters):
+        context = RebasedContext(context, plan, parameters, permutations)
+    inputs = AlignedInputs(context, plan, parameters, shares, permutations)
     if needs_equal_shares(inputs, component):
         inputs = replace(inputs, shares=normalize_weights(factors))
     tensors, objective = merge_component(inputs, component)

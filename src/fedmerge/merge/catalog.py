@@ -20,6 +20,7 @@ from fedmerge.formats.update_schema import (
     CLASS_COUNTS_KEY,
     CLASS_MEANS_KEY,
     CLASS_NAMES_KEY,
+    CLASS_STATISTIC_KEYS,
     FISHER_PREFIX,
     WEIGHT_PREFIX,
     get_kronecker_keys,
@@ -58,6 +59,13 @@ def _compute_mean_row(array: Array) -> Array:
     matrix = array.reshape(len(array), -1).astype(np.float64)
     mean: Array = (sum_rows(matrix) / len(matrix)).reshape(array.shape[1:]).astype(array.dtype)
     return mean
+
+
+def _translate_rows(own_rows: Array, rows: Array) -> Array:
+    """Return the class of each of an input's ``own_rows``, or -1 for a row that the input does not have."""
+    classes = np.full(rows.size, -1, np.int32)
+    classes[rows[rows >= 0]] = np.flatnonzero(rows >= 0)
+    return classes[own_rows]
 
 
 class _Catalog:
@@ -109,6 +117,8 @@ class _CatalogReader:
         if key == _ROWS_KEY:
             return self.catalog.read_rows(self.context, input_index)
         array, axis = self.context.read_tensor(input_index, key), self.catalog.axes.get(key)
+        if key == CLASS_STATISTIC_KEYS.classes:
+            return _translate_rows(array, self.catalog.read_rows(self.context, input_index))
         if axis is None:
             return array
         rows = self.catalog.read_rows(self.context, input_index)
@@ -133,7 +143,7 @@ def _run_task(catalog: _Catalog, task: Task, context: TaskContext) -> Arrays:
 
 
 def _wrap_task(catalog: _Catalog, task: Task) -> Task:
-    class_reads = [read for read in task.reads if read.key in catalog.axes]
+    class_reads = [read for read in task.reads if read.key in (*catalog.axes, CLASS_STATISTIC_KEYS.classes)]
     if not class_reads:
         return task
     reads = [*task.reads]

@@ -1,60 +1,22 @@
-"""The pooled classifier: linear discriminant analysis on the members' class statistics."""
+"""The pooled classifier of algorithm 1: linear discriminant analysis on the members' class statistics."""
 
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.formats.update_schema import CLASSIFIER_KEYS
-from fedmerge.merge.averaging.factors import Factor, InverseFactor, take_columns
+from fedmerge.merge.averaging.class_statistics import (
+    ClassStatistics,
+    list_classifier_reads,
+    read_class_statistics,
+)
+from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import compute_discounts
-from fedmerge.merge.graph import MergePlan, TensorReference
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
 from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, map_in_parallel
-from fedmerge.merge.permutation import compute_column_index
-
-
-def list_classifier_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
-    """Return the class statistics of the inputs that have them, if ``layer`` is the classifier."""
-    if layer.name != plan.spec.classifier:
-        return []
-    return [
-        TensorReference(index, key)
-        for index, summary in enumerate(plan.inputs)
-        for key in CLASSIFIER_KEYS
-        if key in summary.keys
-    ]
-
-
-class ClassStatistics(NamedTuple):
-    """The ``classes`` (C',) with samples, their float64 ``frequencies`` and ``means`` (C', D), and the
-    within-class covariance."""
-
-    classes: Array
-    frequencies: Array
-    means: Array
-    covariance: Factor
-
-    def compute_energy(self) -> float:
-        """Return the mean squared norm of the features."""
-        return dot_all(self.frequencies, dot_rows(self.means, self.means)) + self.covariance.compute_trace()
-
-
-def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:
-    assert layer.weight is not None
-    counts, means, basis, diagonal = (inputs.context.read_tensor(index, key) for key in CLASSIFIER_KEYS)
-    classes = np.flatnonzero(counts > 0)
-    columns = compute_column_index(inputs.get_tensor_spec(layer.weight), inputs.permutations[index])
-    return ClassStatistics(
-        classes,
-        counts[classes].astype(np.float64) / sum_floats(counts),
-        take_columns(means[classes], columns),
-        Factor(take_columns(basis, columns), take_columns(diagonal, columns).astype(np.float64)),
-    )
 
 
 def _pool_class_statistics(
@@ -99,7 +61,7 @@ def _pool_class_statistics(
     return ClassStatistics(classes, frequencies, means[classes], Factor.average(covariances, shares))
 
 
-def _compute_midpoint_biases(rows: Array, means: Array) -> Array:
+def compute_midpoint_biases(rows: Array, means: Array) -> Array:
     """Return b_c = -w_c · (μ_c + μ) / 2 with mean 0, for ``rows`` w_c with mean 0 and class ``means`` μ_c.
 
     By least squares over all pairs of classes, this puts each decision boundary midway between their means.
@@ -131,7 +93,7 @@ def compute_classifier_target(
     inverse = InverseFactor(covariance.add_damping(inputs.parameters.classifier_damping))
     center = sum_rows(means) / len(means)
     rows = inverse.multiply_right((means - center).astype(np.float32)).astype(np.float64)
-    biases = _compute_midpoint_biases(rows, means)
+    biases = compute_midpoint_biases(rows, means)
     if merged.shape[1] > input_count:
         rows = np.column_stack([rows, biases])
     else:
@@ -150,6 +112,6 @@ def compute_classifier_target(
     if merged.shape[1] > input_count and inputs.plan.has_base:
         weight = inputs.parameters.classifier_weight
         blend = (merged[classes] + weight * target[classes]) / (1 + weight) - mean_row
-        errors = _compute_midpoint_biases(blend[:, :-1], means) - blend[:, -1]
+        errors = compute_midpoint_biases(blend[:, :-1], means) - blend[:, -1]
         target[classes, -1] += errors * (1 + weight) / weight
     return target

@@ -12,12 +12,13 @@ from fedmerge.merge.averaging.buffers import (
     is_discrete,
     vote_on_buffer,
 )
-from fedmerge.merge.averaging.classifier import list_classifier_reads
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.corrections import list_gradient_reads
 from fedmerge.merge.averaging.diagonal import merge_buffer, merge_diagonal_layer
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.kronecker import KroneckerLayer
 from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.averaging.rebasing import list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads
 
@@ -81,7 +82,10 @@ def list_component_reads(
     keys += [WEIGHT_PREFIX + name for name in component.tensor_names]
     reads = [TensorReference(index, key) for index in range(len(plan.inputs)) for key in keys]
     for layer in component.layers:
-        reads += list_gradient_reads(plan, layer) + list_classifier_reads(plan, layer)
+        reads += list_classifier_reads(plan, layer)
+        if parameters.gradient_step:
+            reads += list_gradient_reads(plan, layer)
+    reads += list_rebasing_reads(plan, parameters, component.tensor_names)
     if parameters.use_buffer_rules and plan.has_base:
         names = (name for name in component.tensor_names if is_discrete(plan.spec.tensors_by_name[name]))
         reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]

@@ -11,6 +11,7 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
+from fedmerge.merge.averaging.rebasing import list_rebased_inputs
 from fedmerge.merge.catalog import is_class_tensor, read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import list_parameter_names, read_fisher_scale
@@ -54,7 +55,8 @@ def average_tensor(
 
     starts = range(0, row_count if column_count else 0, block_row_count)
     accumulated: dict[int, WeightedMoments] = {}
-    if is_class_tensor(inputs.plan, name):  # Each read copies the whole tensor, so all blocks share it.
+    if is_class_tensor(inputs.plan, name) or list_rebased_inputs(inputs.plan, inputs.parameters):
+        # Each read copies the whole tensor, so all blocks share it.
         accumulated = {start: create_moments(start) for start in starts}
         for first in inputs.indices[::COPIED_BATCH_SIZE]:
             indices = inputs.indices[first : first + COPIED_BATCH_SIZE]

@@ -69,6 +69,14 @@ class Factor:
         """Return self + rowsᵀ rows."""
         return Factor(np.concatenate([self.basis, rows], dtype=np.float32), self.diagonal)
 
+    def invert_cholesky_factor(self) -> Array:
+        """Return the float32 (N, N) matrix R with Rᵀ R = self⁻¹. The diagonal must be positive."""
+        dense = np.diag(self.diagonal.astype(np.float32))
+        for start in range(0, len(self.basis), DEPTH_BLOCK):  # A transposed block stays in the cache.
+            block = self.basis[start : start + DEPTH_BLOCK]
+            multiply_matrices(block.T, block, add_to=dense)
+        return invert_cholesky_factor(dense, float(self.diagonal.min()))
+
     def compute_row_forms(self, matrix: Array) -> Array:
         """Return diag(matrix · self · matrixᵀ) as float64 (M,), for a float32 ``matrix`` (M, N)."""
         projection = multiply_matrices(matrix, self.basis.T)
@@ -93,11 +101,7 @@ class InverseFactor:
             core = multiply_matrices(scaled, factor.basis.T, add_to=np.eye(rank))
             self._matrix = multiply_matrices(invert_cholesky_factor(core, 1.0), scaled).astype(np.float32)
         else:
-            dense = np.diag(factor.diagonal.astype(np.float32))
-            for start in range(0, rank, DEPTH_BLOCK):  # Transposing a block at a time stays in the cache.
-                block = factor.basis[start : start + DEPTH_BLOCK]
-                multiply_matrices(block.T, block, add_to=dense)
-            root = invert_cholesky_factor(dense, float(factor.diagonal.min()))
+            root = factor.invert_cholesky_factor()
             self._matrix = multiply_matrices(root.T, root)
 
     def multiply_right(self, matrix: Array) -> Array:

@@ -11,6 +11,7 @@ from fedmerge.merge.averaging.batch_norm import pool_statistics
 from fedmerge.merge.averaging.classifier import compute_classifier_target
 from fedmerge.merge.averaging.corrections import ActivationTarget, compute_descent_direction
 from fedmerge.merge.averaging.diagonal import merge_buffer
+from fedmerge.merge.averaging.discriminant import compute_discriminant_target
 from fedmerge.merge.averaging.factors import Factor, InverseFactor, pool_moments, read_factors
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
@@ -115,9 +116,13 @@ class KroneckerLayer:
     def _correct_classifier(self, plain: Array) -> Correction:
         """J gains c ⟨W - V, H (W - V)⟩ for the target V, and is least at (plain + c V) / (1 + c)."""
         objective, weight = self._objective, self._parameters.classifier_weight
-        target = (
-            compute_classifier_target(self._inputs, self._layer, plain, self._pooled.mean) if weight else None
-        )
+        if not weight:
+            target = None
+        elif self._parameters.use_shrunk_discriminant:
+            input_means = np.array([member.mean[: self._folded.input_count] for member in self._moments])
+            target = compute_discriminant_target(self._inputs, self._layer, plain, input_means)
+        else:
+            target = compute_classifier_target(self._inputs, self._layer, plain, self._pooled.mean)
         if target is None:
             return plain, objective.evaluate
         return (

@@ -40,6 +40,21 @@ class AveragingParameters:
     classifier_weight: float = 2.0
     classifier_damping: float = 0.1
 
+    use_shrunk_discriminant: bool = False
+    """The classifier's target comes from ``discriminant.py`` instead of ``classifier.py``."""
+    class_mean_noise: float = 4.0
+    stale_error_compensation: float = 0.5
+
+    adapt_to_training: bool = False
+    """``adaptation.py`` derives the dampings and the classifier weight from the inputs' accuracy gains."""
+    max_classifier_weight: float = 12.0
+    min_classifier_weight: float = 1.0
+
+    rebase_stale_inputs: bool = False
+    """``rebasing.py`` moves late and carried inputs to the newest base."""
+    late_step: float = 1.0
+    carried_step: float = 1.0
+
     max_input_damping_without_base: float = 0.1
     max_classifier_weight_without_base: float = 0.4
 

@@ -8,7 +8,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
-from fedmerge.merge.averaging.classifier import list_classifier_reads, read_class_statistics
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads, read_class_statistics
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import BASE_INDEX, MergePlan

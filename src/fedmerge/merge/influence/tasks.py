@@ -15,7 +15,7 @@ from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.averaging.batch_norm import has_statistics
-from fedmerge.merge.averaging.classifier import list_classifier_reads
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters

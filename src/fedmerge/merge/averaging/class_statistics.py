@@ -1,0 +1,85 @@
+"""Reads an input's class statistics, which it stores for every class or only for those that it stocks."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS, CLASSIFIER_KEYS
+from fedmerge.merge.averaging.factors import Factor, take_columns
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.graph import MergePlan, TensorReference
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.permutation import compute_column_index
+
+_DENSE_SAMPLE_COUNT = 2048
+"""Dense counts are scaled to the member's whole data set, from a sample of at most this size."""
+
+
+class ClassStatistics(NamedTuple):
+    """The ascending ``classes`` (C',) with samples, their float64 ``frequencies``, their float32 ``means``
+    (C', D), and the within-class covariance."""
+
+    classes: Array
+    frequencies: Array
+    means: Array
+    covariance: Factor
+
+    def compute_energy(self) -> float:
+        """Return the mean squared norm of the features."""
+        return dot_all(self.frequencies, dot_rows(self.means, self.means)) + self.covariance.compute_trace()
+
+
+def list_classifier_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    """Return the class statistics of the inputs that have them, if ``layer`` is the classifier."""
+    if layer.name != plan.spec.classifier:
+        return []
+    return [
+        TensorReference(index, key)
+        for index, summary in enumerate(plan.inputs)
+        for key in (*CLASSIFIER_KEYS, *CLASS_STATISTIC_KEYS)
+        if key in summary.keys
+    ]
+
+
+def _is_sparse(inputs: AlignedInputs, index: int) -> bool:
+    return CLASS_STATISTIC_KEYS.classes in inputs.plan.inputs[index].keys
+
+
+def _get_columns(inputs: AlignedInputs, layer: LayerSpec, index: int) -> Array | None:
+    return compute_column_index(inputs.get_tensor_spec(str(layer.weight)), inputs.permutations[index])
+
+
+def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:
+    keys = CLASS_STATISTIC_KEYS
+    sparse_keys = (keys.counts, keys.means, keys.covariance_basis, keys.covariance_diagonal)
+    is_sparse = _is_sparse(inputs, index)
+    counts, means, basis, diagonal = (
+        inputs.context.read_tensor(index, key) for key in (sparse_keys if is_sparse else CLASSIFIER_KEYS)
+    )
+    classes = inputs.context.read_tensor(index, keys.classes) if is_sparse else np.arange(len(counts))
+    rows = np.flatnonzero((counts > 0) & (classes >= 0))
+    rows = rows[np.argsort(classes[rows], kind="stable")]
+    columns = _get_columns(inputs, layer, index)
+    return ClassStatistics(
+        classes[rows],
+        counts[rows].astype(np.float64) / sum_floats(counts),
+        take_columns(means[rows], columns).astype(np.float32, copy=False),
+        Factor(take_columns(basis, columns), take_columns(diagonal, columns).astype(np.float64)),
+    )
+
+
+def read_sample_count(inputs: AlignedInputs, index: int) -> float:
+    """Return the number of samples behind all class means of an input."""
+    if _is_sparse(inputs, index):
+        return sum_floats(inputs.context.read_tensor(index, CLASS_STATISTIC_KEYS.counts))
+    return min(sum_floats(inputs.context.read_tensor(index, CLASS_COUNTS_KEY)), _DENSE_SAMPLE_COUNT)
+
+
+def read_feature_mean(inputs: AlignedInputs, layer: LayerSpec, index: int, member: ClassStatistics) -> Array:
+    """Return the float64 mean (D,) of the features behind ``member``, under the member's own class mix."""
+    if not _is_sparse(inputs, index):
+        return sum_rows(member.frequencies[:, None] * member.means)
+    mean = inputs.context.read_tensor(index, CLASS_STATISTIC_KEYS.feature_mean)
+    return take_columns(mean, _get_columns(inputs, layer, index)).astype(np.float64)

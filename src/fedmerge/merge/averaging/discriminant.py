@@ -1,0 +1,178 @@
+"""The pooled classifier of algorithm 2: a linear discriminant with shrunk class means.
+
+All estimation happens in whitened coordinates, in which the within-class covariance is the identity.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.merge.averaging.class_pooling import (
+    ClassMeans,
+    divide_sums,
+    get_relative_shares,
+    pool_class_means,
+    pool_covariance,
+    round_counts,
+)
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads, read_class_statistics
+from fedmerge.merge.averaging.classifier import compute_midpoint_biases
+from fedmerge.merge.averaging.factors import Factor, InverseFactor
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.outliers import compute_discounts
+from fedmerge.merge.averaging.stale_classes import update_class_means
+from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_cholesky_factor
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.shares import compute_size_weights
+
+_MAX_DENSE_SIZE = 4096
+_MAX_PRIOR_CLASS_COUNT = 8192
+_SPAN_DAMPING = 1e-5
+
+
+def compute_discriminant_target(
+    inputs: AlignedInputs, layer: LayerSpec, merged: Array, input_means: Array
+) -> Array | None:
+    """Return the float32 target V of the classifier, or None without statistics of two classes.
+
+    ``merged`` (C, D) or (C, D + 1) is the plain solution, and ``input_means`` (K, D) has each input's own
+    mean feature. The class means are shifted together, so that their features have that mean on average.
+    V is scaled to the centred norm of ``merged`` and given its mean row, which the softmax ignores. A class
+    without statistics keeps its row of ``merged``.
+    """
+    groups = _group_inputs_by_age(inputs, layer)
+    if not groups:
+        return None
+    newest = pool_class_means(inputs, layer, groups[0])
+    covariance, feature_mean = pool_covariance(inputs, layer, groups[0], newest)
+    if not (newest.classes.size and covariance.compute_trace() > 0):
+        return None
+    covariance = covariance.add_damping(
+        inputs.parameters.classifier_damping / covariance.compute_inverse_mean()
+    )
+    stale = [pool_class_means(inputs, layer, factors) for factors in groups[1:]]
+    whitening = _compute_whitening(covariance, [newest, *stale], feature_mean)
+    (classes, counts, means), errors = _add_stale_means(newest, stale, whitening, len(merged))
+    if classes.size < 2:
+        return None
+
+    center = sum_rows(means) / len(means)
+    offsets = means - center.astype(np.float32)
+    whitened = multiply_matrices(offsets, whitening.T)
+    shrunk = _shrink_means(whitened, inputs.parameters.class_mean_noise / round_counts(counts))
+    rows = multiply_matrices(shrunk, whitening)
+    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
+    center += (
+        sum_rows(get_relative_shares(inputs, groups[0])[:, None] * input_means[[*groups[0]]]) - feature_mean
+    )
+    # A stale mean is further from its class's samples than its count explains, which the bias offsets.
+    biases = 0.5 * (inputs.parameters.stale_error_compensation * errors - dot_rows(shrunk, shrunk))
+    biases -= multiply_vector(rows, center)
+    biases -= sum_floats(biases) / len(biases)
+    if merged.shape[1] > rows.shape[1]:
+        rows = np.column_stack([rows, biases.astype(np.float32)])
+    else:
+        _absorb_biases(rows, biases, covariance, center)
+    return _scale_to_classifier(inputs, merged, classes, rows, offsets + center.astype(np.float32))
+
+
+def _group_inputs_by_age(inputs: AlignedInputs, layer: LayerSpec) -> list[dict[int, float]]:
+    """Return, from the newest age to the oldest, the factor in (0, 1] of each input with class statistics."""
+    indices = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)})
+
+    def measure_input(index: int) -> float:
+        member = read_class_statistics(inputs, layer, index)
+        return member.compute_energy() if member.classes.size else 0.0
+
+    element_count = inputs.get_tensor_spec(str(layer.weight)).element_count
+    energies = dict(zip(indices, map_in_parallel(measure_input, indices, element_count), strict=True))
+    energies = {index: energy for index, energy in energies.items() if energy > 0}
+    if not energies:
+        return []
+    # The ratio of a share to its size weight is the input's discount in this layer.
+    ratios = np.array(inputs.shares) / compute_size_weights(inputs.plan, inputs.parameters)
+    groups: dict[int, dict[int, float]] = defaultdict(dict)
+    for index, discount in zip(energies, compute_discounts([*energies.values()]), strict=True):
+        summary = inputs.plan.inputs[index]
+        groups[max(summary.age, summary.is_carried)][index] = discount * ratios[index] / ratios.max()
+    return [groups[age] for age in sorted(groups)]
+
+
+def _compute_whitening(covariance: Factor, groups: Sequence[ClassMeans], origin: Array) -> Array:
+    """Return float32 P (M, D) with Pᵀ P = S⁻¹, for S = ``covariance``.
+
+    With very many features and fewer means, that holds only on the span of the means around ``origin``,
+    which is all that a discriminant needs, and no (D, D) matrix is formed.
+    """
+    size = covariance.diagonal.size
+    if size <= max(_MAX_DENSE_SIZE, sum(len(group.means) for group in groups)):
+        return covariance.invert_cholesky_factor()
+    offsets = np.concatenate([group.means for group in groups]) - origin.astype(np.float32)
+    solved = InverseFactor(covariance).multiply_right(offsets).astype(np.float64)
+    gram = multiply_matrices(solved, offsets.T)
+    damping = _SPAN_DAMPING * sum_floats(gram.diagonal()) / len(gram) or 1.0
+    gram[np.diag_indices(len(gram))] += damping
+    return multiply_matrices(invert_cholesky_factor(gram, damping), solved).astype(np.float32)
+
+
+def _add_stale_means(
+    newest: ClassMeans, stale: Sequence[ClassMeans], whitening: Array, class_count: int
+) -> tuple[ClassMeans, Array]:
+    """Return the means of all ages in the newest features, and the squared whitened error that ages add."""
+    if not stale:
+        return newest, np.zeros(newest.classes.size)
+    counts, errors = np.zeros((2, class_count))
+    sums = np.zeros((class_count, newest.means.shape[1]), np.float32)
+    for group, error in ((newest, 0.0), *(update_class_means(group, newest, whitening) for group in stale)):
+        counts[group.classes] += group.counts
+        sums[group.classes] += group.counts[:, None].astype(np.float32) * group.means
+        errors[group.classes] += error * np.square(group.counts)
+    pooled = divide_sums(counts, sums)
+    return pooled, errors[pooled.classes] / np.square(pooled.counts)
+
+
+def _shrink_means(means: Array, noise_variances: Array) -> Array:
+    """Return m B (B + λ I)⁻¹ for each centred, whitened mean m with noise variance λ.
+
+    B is the covariance between classes. This is the posterior mean under the prior N(0, B): it removes the
+    part of a mean's sampling noise that lies in directions in which classes do not differ.
+    """
+    sample = means[:: -(-len(means) // _MAX_PRIOR_CLASS_COUNT)]
+    between = multiply_matrices(sample.T, sample) / np.float32(len(sample))
+    shrunk = means.copy()
+    for variance in np.unique(noise_variances).tolist():
+        selected = noise_variances == variance
+        shrunk[selected] -= np.float32(variance) * divide_by_damped(means[selected], between, variance)
+    return shrunk
+
+
+def _absorb_biases(rows: Array, biases: Array, covariance: Factor, center: Array) -> None:
+    """Without a bias, add to ``rows`` multiples of the linear function of the inputs that is closest to 1."""
+    direction = InverseFactor(covariance).multiply_right(center[None].astype(np.float32))
+    response = multiply_vector(direction, center)[0]
+    if response > 0:
+        multiply_matrices((biases[:, None] / response).astype(np.float32), direction, add_to=rows)
+
+
+def _scale_to_classifier(
+    inputs: AlignedInputs, merged: Array, classes: Array, rows: Array, means: Array
+) -> Array | None:
+    """With a base, the biases also move those of ``merged`` midway between the ``means``, in the blend."""
+    input_count = means.shape[1]
+    mean_row = (sum_rows(merged[classes]) / len(classes)).astype(np.float32)
+    centered = merged[classes] - mean_row
+    weights = centered[:, :input_count]
+    squared_norm = dot_all(rows[:, :input_count], rows[:, :input_count])
+    if not squared_norm > 0:
+        return None
+    target = merged.copy()
+    target[classes] = mean_row + rows * np.float32(np.sqrt(dot_all(weights, weights) / squared_norm))
+    if merged.shape[1] > input_count and inputs.plan.has_base:
+        errors = compute_midpoint_biases(weights, means) - centered[:, -1]
+        target[classes, -1] += errors / inputs.parameters.classifier_weight
+    return target

@@ -1,0 +1,83 @@
+"""Presents a late or carried input as the newest base plus the change that its member trained.
+
+Merged as it is, such an input would pull every weight back toward its old base.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import TensorSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.inputs import round_to_tensor
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext, TensorReference
+from fedmerge.merge.permutation import Permutations, permute_tensor
+
+
+def list_rebased_inputs(plan: MergePlan, parameters: AveragingParameters) -> dict[int, int]:
+    """Return the index of the old base of each input that has one."""
+    if not (parameters.rebase_stale_inputs and plan.has_base):
+        return {}
+    base_indices = enumerate(map(plan.get_base_index, range(len(plan.inputs))))
+    return {index: base for index, base in base_indices if base is not None and base != BASE_INDEX}
+
+
+def _is_trained(tensor: TensorSpec) -> bool:
+    return tensor.has_importance or tensor.role in ("running_mean", "running_var")
+
+
+def list_rebasing_reads(
+    plan: MergePlan, parameters: AveragingParameters, names: Iterable[str]
+) -> list[TensorReference]:
+    old_indices = sorted(set(list_rebased_inputs(plan, parameters).values()))
+    return [
+        TensorReference(index, WEIGHT_PREFIX + name)
+        for name in names
+        if old_indices and _is_trained(plan.spec.tensors_by_name[name])
+        for index in (BASE_INDEX, *old_indices)
+    ]
+
+
+@dataclass(frozen=True)
+class RebasedContext:
+    """Reads a weight w of an input from the old base θ' as θ + s (w - θ'), in the input's own unit order.
+
+    A running variance reads as θ (1 + s (w / θ' - 1)), which stays positive. The step s of a carried input
+    falls with its age, since every round of its member's absence repeats it.
+    """
+
+    context: TaskContext
+    plan: MergePlan
+    parameters: AveragingParameters
+    permutations: Sequence[Permutations]
+
+    def get_result(self, task_key: str) -> Arrays:
+        return self.context.get_result(task_key)
+
+    def read_tensor(self, input_index: int, key: str) -> Array:
+        array = self.context.read_tensor(input_index, key)
+        if input_index < 0 or not key.startswith(WEIGHT_PREFIX):
+            return array
+        tensor = self.plan.spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)]
+        old_index = self.plan.get_base_index(input_index)
+        if old_index is None or old_index == BASE_INDEX or not _is_trained(tensor):
+            return array
+        inverses = {
+            group: np.argsort(permutation, kind="stable").astype(np.int32)
+            for group, permutation in self.permutations[input_index].items()
+        }
+        dtype = np.promote_types(array.dtype, np.float32)
+        base, old_base = (
+            permute_tensor(self.context.read_tensor(index, key), tensor, inverses).astype(dtype, copy=False)
+            for index in (BASE_INDEX, old_index)
+        )
+        change = array.astype(dtype, copy=False) - old_base
+        if tensor.role == "running_var":
+            change = np.where(old_base > 0, change / old_base * base, change)
+        summary, parameters = self.plan.inputs[input_index], self.parameters
+        step = parameters.carried_step / max(summary.age, 1) if summary.is_carried else parameters.late_step
+        rebased = np.where(change == 0, base, base + dtype.type(step) * change)
+        return rebased if rebased.dtype == array.dtype else round_to_tensor(rebased, tensor)

@@ -1,0 +1,48 @@
+"""Carries class means that were measured on an older base over to the features of the newest one."""
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.averaging.class_pooling import ClassMeans
+from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+
+_MAX_SHARED_CLASS_COUNT = 2048
+_MAX_SHARED_WEIGHT = 10.0  # Beyond this count, the error of an affine map exceeds the sampling noise.
+
+
+def update_class_means(stale: ClassMeans, newest: ClassMeans, whitening: Array) -> tuple[ClassMeans, float]:
+    """Return ``stale`` in the newest features, and the squared error of one such mean after ``whitening``.
+
+    The classes that both hold show how the features have moved. A ridge regression on them, in its kernel
+    form, predicts that movement as an affine function of the stale mean. Its leave-one-out error, less the
+    sampling noise, lowers the returned counts.
+    """
+    _, stale_rows, newest_rows = np.intersect1d(stale.classes, newest.classes, True, return_indices=True)
+    if not stale_rows.size:
+        return stale, 0.0
+    weights = 1 / (1 / stale.counts[stale_rows] + 1 / newest.counts[newest_rows])
+    shared = np.argsort(-weights, kind="stable")[:_MAX_SHARED_CLASS_COUNT]
+    stale_rows, newest_rows, weights = stale_rows[shared], newest_rows[shared], weights[shared]
+    noise_variances = len(whitening) / weights
+    weights = np.minimum(weights, _MAX_SHARED_WEIGHT)
+
+    center = (sum_rows(stale.means) / len(stale.means)).astype(np.float32)
+    features = multiply_matrices(stale.means - center, whitening.T)
+    intercept = np.float32(np.sqrt(dot_all(features, features) / len(features) + len(whitening)))
+    features = np.column_stack([features, np.full(len(features), intercept)])
+    shared_features = features[stale_rows].astype(np.float64)
+    kernel = multiply_matrices(shared_features, shared_features.T)
+    ridges = len(whitening) / weights
+    kernel[np.diag_indices(len(kernel))] += ridges
+    root = invert_cholesky_factor(kernel, float(ridges.min()))
+    movements = newest.means[newest_rows] - stale.means[stale_rows]
+    coefficients = multiply_matrices(root.T, multiply_matrices(root, movements))
+
+    residuals = multiply_matrices(coefficients / sum_rows(np.square(root))[:, None], whitening.T)
+    excess = dot_rows(residuals, residuals) - noise_variances
+    error = max(dot_all(weights, excess) / sum_floats(weights), 0.0)
+    similarities = multiply_matrices(features, features[stale_rows].T)
+    means = multiply_matrices(similarities, coefficients.astype(np.float32), add_to=stale.means.copy())
+    return ClassMeans(stale.classes, 1 / (1 / stale.counts + error / len(whitening)), means), error
