@@ -18,6 +18,7 @@ TEXT = "\n".join(NAMES)
         (".txt", "\r".join(f" {name}\t" for name in NAMES)),
         (".csv", "\n\n".join(f'"{name}"' for name in NAMES)),
         (".csv", "\n".join(f'="{name}"' for name in NAMES)),
+        (".csv", ";\n".join(NAMES) + ";\n;\n"),
         (".json", str(NAMES).replace("'", '"')),
     ],
 )

@@ -39,7 +39,7 @@ def show_catalog(
         return
     # Rich takes seconds to lay out a table of this length.
     rows = (f"{row:>6}  {escape_control_characters(name)}" for row, name in enumerate(catalog.class_names))
-    print("\n".join([f"{'Row':>6}  Class", *rows]))
+    typer.echo("\n".join([f"{'Row':>6}  Class", *rows]))
 
 
 @catalog_app.command("add")

@@ -66,8 +66,8 @@ def decode_class_names(text: str | bytes, subject: str) -> RowNames:
     """Parse a JSON list whose entries are distinct names or null."""
     try:
         names = json.loads(text)
-    except (ValueError, RecursionError):
-        names = None
+    except (ValueError, RecursionError) as error:
+        raise InvalidInputError("invalid_class_names", f"{subject} is not JSON: {error}") from None
     if not isinstance(names, list):
         raise InvalidInputError("invalid_class_names", f"{subject} is not a JSON list of strings.")
     validate_class_names([name for name in names if name is not None], subject)

@@ -31,9 +31,11 @@ def read_class_list(path: Path, catalog: Sequence[str] = ()) -> list[str]:
         listed = decode_class_names(text, str(path))
         validate_class_names(listed, str(path))
         return [*map(str, listed)]
-    lines = {number: line.strip() for number, line in enumerate(text.split("\n"), 1) if line.strip()}
+    is_csv = path.suffix.lower() == ".csv"
+    cells = (line.strip().rstrip(",;" if is_csv else "").strip() for line in text.split("\n"))
+    lines = {number: line for number, line in enumerate(cells, 1) if line}
     names = {number: _unquote_cell(line) for number, line in lines.items()}
-    checker = _LineChecker([*names.values()], catalog, is_csv=path.suffix.lower() == ".csv")
+    checker = _LineChecker([*names.values()], catalog, is_csv)
     for number, name in names.items():
         if problem := checker.find_problem(name, is_quoted=name != lines[number]):
             raise InvalidInputError(
