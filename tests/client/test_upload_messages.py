@@ -21,13 +21,16 @@ def test_ordinary_rounds_log_no_warning(create_federation, caplog):
     assert caplog.messages == []
 
 
-def test_omitted_base_version_is_reported(create_federation, caplog):
+def test_omitted_base_version_is_reported(create_federation, caplog, tmp_path):
     federation = create_federation(1)
     federation.run_round()
     federation.run_round([federation.create_update(1)])
     assert "round 2 with base_version 0" in caplog.text
-    with pytest.raises(UploadRejectedError, match="created without base_version"):
-        federation.run_round([federation.create_update(2)])
+    federation.create_update(2).save(tmp_path / "update")
+    for update in (federation.create_update(2), tmp_path / "update"):
+        with pytest.raises(UploadRejectedError, match="created without base_version"):
+            federation.run_round([update])
+    assert federation.run_round([federation.create_update(2, base_version=0)]).number == 3
 
 
 def test_update_of_an_earlier_round_is_reported(create_federation, caplog):

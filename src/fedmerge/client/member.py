@@ -66,7 +66,7 @@ class Client(BaseClient):
                 time.sleep(_STATUS_POLL_SECONDS)
             refused_round_number = round_number
         # The cluster accepts a base that is one version behind, so it cannot refuse an omitted base_version.
-        if update.base_version == 0 and receipt.round > 1:
+        if update.is_base_omitted and receipt.round > 1:
             logger.warning(
                 "The update counts in round %d with base_version 0, the default. If training started from a "
                 "later version, create updates with base_version.",

@@ -42,12 +42,14 @@ class UpdateDescriptor(Schema):
     """Everything about an update except its tensors' values.
 
     ``base_digest`` is the model digest of ``base_version``. If it is None, it is not serialised or hashed.
+    ``is_base_omitted`` says that ``base_version`` is 0 only by default. It is not hashed.
     """
 
     format_version: Literal[1] = 1
     sample_count: int = Field(strict=True, gt=0, le=MAX_SAMPLE_COUNT)
     base_version: int = Field(strict=True, ge=0, lt=2**31)
     base_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
+    is_base_omitted: bool = Field(default=False, exclude_if=lambda value: not value)
     tensors: tuple[TensorDescriptor, ...] = Field(max_length=6 * MAX_TENSOR_COUNT, fail_fast=True)
 
     @cached_property
@@ -66,7 +68,8 @@ class UpdateDescriptor(Schema):
     def digest(self) -> str:
         """The SHA-256 of this document as compact ASCII JSON, with fields and tensors sorted by key."""
         tensors = tuple(sorted(self.tensors, key=lambda tensor: tensor.key))
-        return hashlib.sha256(encode_canonical_json(self.model_copy(update={"tensors": tensors}))).hexdigest()
+        hashed = self.model_copy(update={"tensors": tensors, "is_base_omitted": False})
+        return hashlib.sha256(encode_canonical_json(hashed)).hexdigest()
 
 
 def compute_file_digest(path: str | os.PathLike[str]) -> str:

@@ -71,6 +71,7 @@ class Update:
         self.base_version = _parse_integer(
             "base_version", 0 if base_version is None else base_version, 0, 2**31 - 1
         )
+        self.is_base_omitted = base_version is None
         self.base_digest = _parse_base_digest(
             getattr(base_version, "model_digest", None) if base_digest is None else base_digest
         )
@@ -124,7 +125,9 @@ class Update:
         return cls(
             arrays,
             _parse_integer("sample_count", metadata["sample_count"], 1, MAX_SAMPLE_COUNT),
-            _parse_integer("base_version", metadata.get("base_version", "0"), 0, 2**31 - 1),
+            _parse_integer("base_version", metadata["base_version"], 0, 2**31 - 1)
+            if "base_version" in metadata
+            else None,
             metadata.get("base_digest"),
         )
 
@@ -160,6 +163,7 @@ class Update:
                 "sample_count": self.sample_count,
                 "base_version": self.base_version,
                 "base_digest": self.base_digest,
+                "is_base_omitted": self.is_base_omitted,
                 "tensors": _describe_tensors(self.arrays),
             }
             self._descriptor = UpdateDescriptor.parse_document(document, "invalid_file", "The update")
@@ -210,7 +214,7 @@ def build_update_metadata(update: Update | UpdateDescriptor) -> dict[str, str]:
     metadata = {
         "format_version": FORMAT_VERSION,
         "sample_count": update.sample_count,
-        "base_version": update.base_version,
+        "base_version": None if update.is_base_omitted else update.base_version,
         "base_digest": update.base_digest,
     }
     return {key: str(value) for key, value in metadata.items() if value is not None}

@@ -265,11 +265,16 @@ def change_round(
     return _replace_round(federation, quorum=quorum or current.quorum, deadline=deadline)
 
 
-def check_base_version(federation: Federation, base_version: int, now: float) -> None:
-    """Accept the previous version, and any that was the latest within a week, but none before a rollback."""
+def check_base_version(
+    federation: Federation, base_version: int, now: float, is_omitted: bool = False
+) -> None:
+    """Accept the previous version, and any that was the latest within a week, but none before a rollback.
+
+    An omitted base counts as 0 but can be any version, so it does not get the week.
+    """
     latest = federation.latest_version.number if federation.latest_version else 0
     recent_count = sum(time >= now - MAX_BASE_AGE_SECONDS for time in federation.publication_times)
-    oldest = max(latest - max(recent_count, 1), federation.oldest_base_version)
+    oldest = max(latest - (1 if is_omitted else max(recent_count, 1)), federation.oldest_base_version)
     if federation.is_lost_version(base_version):
         raise UploadRejectedError(
             "unknown_base_version",

@@ -1,7 +1,6 @@
 """The transactions that advance a round. Any number of coordinators may run them at once."""
 
 import asyncio
-import math
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
@@ -220,12 +219,11 @@ async def publish_version(
 
 
 def _list_discounts(request: MergeRequest, reports: Mapping[str, InputReport]) -> tuple[Discount, ...]:
-    """The exact factor depends on the other members' updates, so it is rounded down to two decimals."""
     return tuple(
         Discount(
             member=item.member,
             round=item.round,
-            weight_factor=math.floor(100 * report.weight_factor) / 100,
+            weight_factor=report.weight_factor,
             message=report.message or "",
         )
         for item in request.list_inputs("current")

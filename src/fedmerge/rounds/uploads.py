@@ -111,7 +111,9 @@ async def start_upload(
         if reference.digest == descriptor.digest:
             upload = await read_upload(transaction, federation_name, reference.upload_id)
             return await resolve_upload(transaction, federation, upload), False
-    lifecycle.check_base_version(federation, descriptor.base_version, transaction.now)
+    lifecycle.check_base_version(
+        federation, descriptor.base_version, transaction.now, descriptor.is_base_omitted
+    )
     await _check_base_digest(transaction, federation, descriptor)
     if participation.upload_count >= MAX_UPLOAD_COUNT:
         raise ConflictError(
