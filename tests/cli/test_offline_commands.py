@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedmerge import merge_updates
+from fedmerge import Update, merge_updates
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.spec import FrozenGroup
 from tests.support.commands import assert_command_fails, run_command, run_json_command
@@ -31,6 +31,15 @@ def test_merge_writes_the_model_of_its_digest_in_any_argument_order():
             "aligned": True,
         }
         assert document["model_digest"] == expected.model_digest
+
+
+def test_merge_names_the_file_that_it_leaves_out():
+    arrays = create_random_update(seed=3).arrays
+    Update(arrays | {"weight/layers.1.weight": 1000 * arrays["weight/layers.1.weight"]}, 100).save("exploded")
+    document = run_json_command("merge", "--spec", "spec.json", "--output", "merged", *"abc", "exploded")
+    (discount,) = document["discounts"]
+    assert (discount["update"], discount["rejection_code"]) == ("exploded", "outlier_norm")
+    assert document["model_digest"] == merge_updates(SMALL_SPEC, list("abc")).model_digest
 
 
 def test_merge_does_not_overwrite_an_input():

@@ -4,6 +4,7 @@ import errno
 import os
 import re
 from collections import Counter
+from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -24,7 +25,7 @@ from fedmerge.system import raise_open_file_limit
 
 if TYPE_CHECKING:
     from fedmerge.client import Client
-    from fedmerge.merge.api import OldBase
+    from fedmerge.merge.api import MergeResult, OldBase
 
 app = typer.Typer()
 spec_app = typer.Typer(no_args_is_help=True, help="Examine a model spec.")
@@ -52,6 +53,15 @@ def _parse_old_base(text: str) -> tuple[int, "OldBase"]:
     if match is None:
         raise InvalidInputError("invalid_arguments", f"--old-base is {text!r}; expected VERSION:AGE:FILE.")
     return int(match[1]), OldBase(int(match[2]), match[3] or None)
+
+
+def _list_discounts(update_paths: list[Path], result: "MergeResult") -> list[dict[str, object]]:
+    from fedmerge.formats.update import Update
+
+    if all(report.weight_factor == 1 for report in result.input_reports.values()):
+        return []  # Finding a file's report hashes the file again.
+    reports = ((path, result.input_reports[Update.load(path).digest]) for path in update_paths)
+    return [{"update": str(path), **asdict(report)} for path, report in reports if report.weight_factor < 1]
 
 
 @app.command("merge")
@@ -93,12 +103,14 @@ def merge_files(
             on_progress=on_progress,
         )
         model_digest = write_model_file(output, result.tensors)
-    document = {
+    document: dict[str, object] = {
         "model_digest": model_digest,
         "objective": result.objective,
         "unaligned_objective": result.unaligned_objective,
         "aligned": result.aligned,
     }
+    if discounts := _list_discounts(update_paths, result):
+        document["discounts"] = discounts
     print_result(document, as_json)
 
 

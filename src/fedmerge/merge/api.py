@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Any
 
@@ -106,6 +106,8 @@ def merge_updates(
     ``carried_updates`` are earlier updates of absent members. An update whose ``base_version`` is a key of
     ``old_bases`` was trained from that entry, and every other update from ``base_model``.
 
+    A faulty update is discounted or left out; ``MergeResult.input_reports`` says which, and why.
+
     Raise ``InvalidInputError`` if an update or the base does not fit ``spec``, an update is listed twice,
     or its declared base is not the given one. Raise ``IntegrityError`` if an input changes during the call.
     """
@@ -121,7 +123,15 @@ def merge_updates(
         carried_updates=carried_updates,
         old_bases=old_bases,
     )
-    return _run_plan(plan, reader, thread_count, on_progress)
+    reports: dict[str, InputReport] = {}
+    while True:  # A cluster also revokes rejected inputs and merges again, so that the manifest lists none.
+        result = _run_plan(plan, reader, thread_count, on_progress)
+        reports |= result.input_reports
+        indices = [index for index, item in enumerate(plan.inputs) if not reports[item.digest].rejection_code]
+        if len(indices) == len(plan.inputs):
+            return replace(result, input_reports=reports)
+        plan = replace(plan, inputs=tuple(plan.inputs[index] for index in indices))
+        reader = reader.select_inputs(indices)
 
 
 def run_merge_request(

@@ -117,6 +117,11 @@ class LoadedInputReader:
     def __call__(self, input_index: int, key: str) -> Array:
         return self._inputs[input_index].read_tensor(key)
 
+    def select_inputs(self, indices: Sequence[int]) -> "LoadedInputReader":
+        """Return a reader with the same base models, whose updates 0, 1, ... are this one's ``indices``."""
+        bases = {index: item for index, item in self._inputs.items() if index < 0}
+        return LoadedInputReader(bases | dict(enumerate(self._inputs[index] for index in indices)))
+
     @contextmanager
     def detect_changes(self, thread_count: int) -> Iterator[None]:
         """Raise ``input_changed`` after the block, also instead of an error that the change caused."""

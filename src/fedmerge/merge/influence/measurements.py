@@ -1,6 +1,7 @@
 """The evidence about each input: one streaming pass over its weights, and a test of its labels."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_floats
 from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.permutation import is_identity
 
 MAX_TESTED_CLASS_COUNT = 512
 """The label test takes evenly spaced classes of a larger catalog, so that its cost is bounded."""
@@ -26,6 +28,8 @@ plan's base. The last three are 0 for an input without a base."""
 CLEARLY_WRONG, WRONG, RIGHT = -2, -1, 1
 CLEAR_LOGIT_MARGIN = 1.0
 """Features adapt even to a random classifier, as in a first round, but its logits stay closer than this."""
+MAX_SHARED_PREDICTION_COUNT = 2
+"""Another label order maps classes one to one, whereas unfamiliar images collapse onto a few classes."""
 
 _BLOCK_ELEMENT_COUNT = 1 << 16  # Both sums over a block read it from the cache.
 _MAX_SQUARE_SUM = 1e76
@@ -38,8 +42,22 @@ def list_base_indices(plan: MergePlan) -> list[int]:
     )
 
 
-def measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
-    """Return the float64 measurements (K, 4) of the aligned tensors ``names``, taken as one vector."""
+def measure_in_nearer_order(inputs: AlignedInputs, names: list[str]) -> tuple[Array, AlignedInputs]:
+    """Measure each input aligned or unaligned, whichever is nearer its base. Also return it in that order.
+
+    Inputs are aligned to the first one. If that is broken, its units mislead the matching of the others.
+    """
+    aligned = _measure_parameters(inputs, names)
+    if all(is_identity(order) for by_group in inputs.permutations for order in by_group.values()):
+        return aligned, inputs
+    unaligned = _measure_parameters(replace(inputs, permutations=[{}] * len(aligned)), names)
+    is_nearer = aligned[:, DISTANCE] < unaligned[:, DISTANCE]
+    permutations = [inputs.permutations[index] if is_nearer[index] else {} for index in inputs.indices]
+    return np.where(is_nearer[:, None], aligned, unaligned), replace(inputs, permutations=permutations)
+
+
+def _measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
+    """Return the float64 measurements (K, 4) of the tensors ``names``, taken as one vector."""
     plan = inputs.plan
     sums = np.zeros((len(plan.inputs), 4))
     for name in names:
@@ -135,9 +153,12 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
 
 
 def _grade_logits(logits: Array, labels: Array) -> Array:
-    rows = np.arange(len(labels))
+    rows, predictions = np.arange(len(labels)), logits.argmax(axis=1)
+    is_distinct = np.bincount(predictions)[predictions] <= MAX_SHARED_PREDICTION_COUNT
     own_logits = logits[rows, labels]
     logits[rows, labels] = -np.inf
     with np.errstate(over="ignore", invalid="ignore"):
         margins = own_logits - logits.max(axis=1)
-    return np.select([margins > 0, margins < -CLEAR_LOGIT_MARGIN], [RIGHT, CLEARLY_WRONG], WRONG)
+    return np.select(
+        [margins > 0, is_distinct & (margins < -CLEAR_LOGIT_MARGIN)], [RIGHT, CLEARLY_WRONG], WRONG
+    )

@@ -24,7 +24,7 @@ from fedmerge.merge.importance import list_parameter_names
 from fedmerge.merge.influence.measurements import (
     classify_class_means,
     list_base_indices,
-    measure_parameters,
+    measure_in_nearer_order,
     measure_running_statistics,
 )
 from fedmerge.merge.influence.verdicts import Evidence, create_report, judge_inputs
@@ -112,11 +112,12 @@ def _measure_layers(
     for layer in layers:
         tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
         if tensors := [tensor for tensor in tensors if tensor.element_count]:
-            measurements.append(measure_parameters(inputs, [tensor.name for tensor in tensors]))
+            measurement, ordered_inputs = measure_in_nearer_order(inputs, [tensor.name for tensor in tensors])
+            measurements.append(measurement)
             sizes.append(sum(tensor.element_count for tensor in tensors))
             ranks.append(max(len(tensor.shape) for tensor in tensors))
             if list_base_indices(plan) and list_classifier_reads(plan, layer):
-                result["label_outcomes"] = classify_class_means(inputs, layer)
+                result["label_outcomes"] = classify_class_means(ordered_inputs, layer)
         if has_statistics(plan.spec, layer) and inputs.get_tensor_spec(layer.tensor_names[0]).element_count:
             measurements.append(measure_running_statistics(inputs, layer))
             sizes.append(1)

@@ -30,14 +30,17 @@ FREE_CHANGE = 0.02
 MAX_CHANGE_RATIO = 1.15
 SIZE_ALLOWANCES = (1.0, 1.2, 1.45, 1.8, 2.3, 3.0, 4.0, 5.5, 8.0)
 """How much further an input may move than one with 2⁰, 2¹, 2², ... times fewer samples."""
+STEEP_SIZE_ALLOWANCES = (1.0, 1.5, 2.2, 3.3, 5.0, 7.5, 11.0, 17.0, 25.0)
+"""The same where the peers' own changes grow faster than ``SIZE_ALLOWANCES``, as early in training."""
 NOVELTY_ALLOWANCE = 8.0
 MIN_REJECTED_CHANGE, MIN_REJECTED_EXCESS = 0.5, 4.0
 HALF_SUSPECT_GROWTH, ALL_SUSPECT_GROWTH = 2.0, 10.0
 
 MAX_LAYER_EXCESS, MIN_REJECTED_LAYER_EXCESS = 3.0, 12.0
 MAX_UNRELATED_COSINE, MIN_RELATED_COSINE = 0.3, 0.7
-MIN_LABEL_AGREEMENT, MAX_REJECTED_LABEL_AGREEMENT = 0.5, 0.2
+MIN_LABEL_AGREEMENT, MAX_REJECTED_LABEL_AGREEMENT = 0.95, 0.4
 MIN_PEER_LABEL_ACCURACY = 0.6
+MIN_REJECTED_CONFLICT_COUNT = 3
 
 
 class Fault(IntEnum):
@@ -126,8 +129,9 @@ def _discount(excess: float) -> float:
     return max(math.ldexp(1.0, 1 - math.frexp(square * square)[1]), MIN_WEIGHT_FACTOR)
 
 
-def _get_size_allowances(size_differences: Array) -> Array:
-    allowances: Array = np.array(SIZE_ALLOWANCES)[np.clip(size_differences, 0, len(SIZE_ALLOWANCES) - 1)]
+def _get_size_allowances(size_differences: Array, is_steep: bool = False) -> Array:
+    table = np.array(STEEP_SIZE_ALLOWANCES if is_steep else SIZE_ALLOWANCES)
+    allowances: Array = table.take(size_differences, mode="clip")
     return allowances
 
 
@@ -139,6 +143,14 @@ def _get_low_median(values: Array) -> Array:
 def _get_high_median(values: Array) -> Array:
     median: Array = np.sort(values, axis=-1)[..., values.shape[-1] // 2]
     return median
+
+
+def _grows_steeply(changes: Array, sizes: Array) -> bool:
+    """Compare the larger half of the inputs, which come first, with the smaller half."""
+    count = -(-len(sizes) // 2)
+    size_difference = _get_high_median(sizes[:count]) - _get_low_median(sizes[-count:])
+    limit = _get_low_median(changes[-count:]) * _get_size_allowances(size_difference)
+    return bool(size_difference > 0 and _get_high_median(changes[:count]) > limit)
 
 
 def _compute_layer_excesses(layers: Array, has_base: Array, sizes: Array) -> Array:
@@ -170,7 +182,8 @@ class _Movements:
 
     def judge_input(self, index: int, is_peer: Array, novelty: float) -> tuple[float, Fault]:
         change, growth = self._changes[index], self._growths[index]
-        allowed = self._changes[is_peer] * _get_size_allowances(self._sizes[index] - self._sizes[is_peer])
+        changes, sizes = self._changes[is_peer], self._sizes[is_peer]
+        allowed = changes * _get_size_allowances(self._sizes[index] - sizes, _grows_steeply(changes, sizes))
         # Peers that hardly trained look like the honest minority of an exploded majority, but for the growth.
         if growth > ALL_SUSPECT_GROWTH:
             typical = allowed.min()
@@ -195,12 +208,13 @@ def _compute_novelty(outcomes: Array, peer_outcomes: Array) -> float:
 
 def _judge_labels(outcomes: Array, peer_outcomes: Array) -> tuple[float, Fault]:
     """Of the n classes that the base recognises in the peers, it clearly assigns m to other labels
-    in this input. The agreement is (n - m + 1) / (n + 1), so few classes are weak evidence."""
+    in this input. The agreement is 1 - m / (n + 1), so few classes are weak evidence."""
     right_counts, holder_counts = (
         (peer_outcomes > 0).sum(axis=0),
         (peer_outcomes != 0).sum(axis=0),
     )
     known = outcomes[right_counts > MIN_PEER_LABEL_ACCURACY * holder_counts]
-    agreement = (int((known != CLEARLY_WRONG).sum()) + 1) / (known.size + 1)
-    is_rejected = agreement <= MAX_REJECTED_LABEL_AGREEMENT
+    conflict_count = int((known == CLEARLY_WRONG).sum())
+    agreement = 1 - conflict_count / (known.size + 1)
+    is_rejected = agreement <= MAX_REJECTED_LABEL_AGREEMENT and conflict_count >= MIN_REJECTED_CONFLICT_COUNT
     return 0.0 if is_rejected else _discount(MIN_LABEL_AGREEMENT / agreement), Fault.LABELS
