@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedmerge import FedmergeError, Update, create_mlp_spec, merge_updates, read_model
+from fedmerge.client.transport import RetryTimer
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import CLASS_NAMES_KEY
@@ -119,6 +120,27 @@ def test_node_refuses_updates_whose_classes_are_unclear(create_federation, monke
         assert_refused(code, text, client.upload, update)
     assert not client.get_status().accepted_members
     assert run_round(federation, [CATALOG, CATALOG]).number == 1
+
+
+def test_update_file_names_its_classes_in_one_request(create_federation, tmp_path):
+    federation = create_federation(1, spec=SPEC)
+    client, path = federation.clients["member-00"], tmp_path / "update.safetensors"
+
+    def send_update(class_names):
+        tensors = create_random_update(SPEC.resize_classifier(len(class_names))).tensors
+        fisher = {name: np.ones(array.shape) for name, array in tensors.items()}
+        Update.from_arrays(tensors, fisher, 100, class_names=class_names).save(path)
+        headers, parameters = {"Content-Length": str(path.stat().st_size)}, {"federation": federation.name}
+        with client.transport.open_response(
+            "upload_file", parameters, RetryTimer(0), headers=headers, body=[path.read_bytes()]
+        ) as response:
+            response.read()
+        return tensors
+
+    assert_refused("unknown_class", "牛乳", send_update, CATALOG + NEW_NAMES)
+    tensors = send_update(CATALOG[:1:-1])
+    model_path = client.download_model(client.wait_for_newer_version(None, DEFAULT_TIMEOUT_SECONDS))
+    np.testing.assert_array_equal(read_model(model_path, CATALOG[:1:-1])[BIAS], tensors[BIAS])
 
 
 def test_member_with_all_classes_is_no_outlier_among_members_with_few(create_federation):

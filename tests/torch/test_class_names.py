@@ -115,6 +115,13 @@ def test_update_names_the_rows_as_they_were_trained(spec, base_path, class_names
     assert compute_merged_accuracy(spec, update, base_path, class_names) > 0.95
 
 
+def test_constant_prediction_does_not_change_the_loaded_order(base_path):
+    model, class_names = create_model(), (CATALOG[5], CATALOG[3])
+    load_model(model, base_path)
+    model[2].bias.data[0] = 100
+    assert create_update(model, create_loader(class_names), class_names=class_names).class_names == CATALOG
+
+
 def test_without_a_catalog_only_label_order_is_accepted(spec):
     loader, rows = create_loader(SUBSET), torch.tensor([CATALOG.index(name) for name in SUBSET])
     model = train_model(create_model(), loader)

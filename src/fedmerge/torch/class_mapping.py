@@ -191,8 +191,7 @@ def resolve_mapping(
         raise _create_order_error(row_count)
     hits = {item: item.label_rows.numpy()[labels] == predictions for item in (*mappings, label_order)}
     default, best = mappings[0], max(hits, key=lambda item: hits[item].sum())
-    gain = hits[best].sum() - hits[default].sum()
-    if gain <= _MIN_ORDER_Z_SCORE * math.sqrt((hits[best] != hits[default]).sum()):
+    if not _is_clearly_better(labels, hits[best], hits[default]):
         return default
     logger.warning(
         "The model was trained with its rows in %s order, so class_names is read that way. To start from "
@@ -200,6 +199,23 @@ def resolve_mapping(
         "label" if best == label_order else "catalog",
     )
     return best
+
+
+def _is_clearly_better(labels: Array, hits: Array, default_hits: Array) -> bool:
+    """Compare two orders by the samples that each predicts correctly.
+
+    Even an untrained model predicts one row for all samples of a label, so a gain over samples is not enough:
+    it must also hold over the labels, or reach a mean accuracy per label above one half.
+    """
+
+    def is_significant(differences: Array) -> bool:  # The sign test.
+        signs = np.sign(differences)
+        return bool(signs.sum() > _MIN_ORDER_Z_SCORE * math.sqrt(np.count_nonzero(signs)))
+
+    _, indices, counts = np.unique(labels, return_inverse=True, return_counts=True)
+    differences = hits.astype(np.int64) - default_hits
+    is_accurate = bool((np.bincount(indices, hits) / counts).mean() > 0.5)
+    return is_significant(differences) and (is_accurate or is_significant(np.bincount(indices, differences)))
 
 
 def predict_samples(

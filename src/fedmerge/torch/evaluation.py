@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import compute_log_prior
 from fedmerge.torch.batches import Batch, BatchUnpacker, LabeledBatches
@@ -57,6 +58,10 @@ def score_models(
         if class_names is not None:
             published = read_model_source(published_model).apply_catalog(spec)
             tensor_names = published.class_tensor_names or tensor_names
+            if not tensor_names:
+                raise InvalidInputError(
+                    "missing_class_names", "published_model has no class names; pass spec=client.get_spec()."
+                )
             read_samples = partial(predict_samples, root, loader, unpack_batch)
             mapping = resolve_mapping(root, tensor_names, class_names, spec, published, read_samples)
             batches, row_names = mapping.map_batches(batches), mapping.row_names

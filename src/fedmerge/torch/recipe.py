@@ -121,9 +121,8 @@ def load_start_model(
     previous_path = None
     if manifest.base_version is not None and manifest.restores_version is None and momentum:
         previous_path = client.download_model(manifest.base_version)
-    arrays = read_model_source(path)
-    spec = None if class_names is None and arrays.class_names is None else client.get_spec()
-    load_model(model, arrays, class_names=class_names, spec=spec)
+    spec = client.get_spec()
+    load_model(model, path, class_names=class_names, spec=spec)
     if previous_path is not None:
         extrapolate_model(model, read_model_source(previous_path).apply_catalog(spec), momentum)
     return path
