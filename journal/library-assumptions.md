@@ -49,9 +49,5 @@ its range, float16, for both importance kinds.
 ## Not settled
 
 - etcd 3.6 and 3.7 were not run, and are refused: neither Debian nor conda-forge has a build.
-- etcd issue 20418: a paused member can answer a linearizable read with stale data. The operator guide asks for
-  the latest patch release. Transactions are guarded, and the SDK refuses an older version than it has seen;
-  a member that uses `curl` has no such check. The latest version is therefore now read in a transaction that
-  goes through etcd's log. Doing so for every read would put an fsync before each chunk request. The stale read
-  itself was not reproduced.
+- The stale read of etcd issue 20418 was not reproduced. `request-limits.md` has the design that avoids it.
 - The listing of members' evaluations has the same full scan as the object records had, on smaller values.
