@@ -10,15 +10,16 @@ without that member, and an honest update against the merge without bounds.
 import argparse
 import pickle
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from statistics import mean
 
 import numpy as np
 import torch
 
-from benchmarks.quality import training
+from benchmarks.quality.accidents import ACCIDENTS, AccidentFederation
 from benchmarks.quality.baselines import Version
 from benchmarks.quality.datasets import Samples
 from benchmarks.quality.merging import MergeStrategy, convert_to_arrays
@@ -55,13 +56,14 @@ def select_samples(samples, selection):
     return Samples(samples.inputs[selection], samples.labels[selection])
 
 
-def scale_tensors(update, names, factor):
-    scaled = {f"weight/{name}": update.tensors[name] * np.float32(factor) for name in names}
+def scale_parameters(update, spec, factor):
+    keys = [f"weight/{tensor.name}" for tensor in spec.tensors if tensor.has_importance]
+    scaled = {key: update.arrays[key] * np.float32(factor) for key in keys}
     return Update(update.arrays | scaled, update.sample_count, update.base_version)
 
 
-def train_member(federation, samples, rate_factor=1.0, start_state=None, step_factor=1):
-    """Return the update of a new member in a list, which is empty if ``create_update`` refuses its model."""
+def train_new_member(federation, samples, rate_factor=1.0, start_state=None, step_factor=1):
+    """Return, in a list, the update of a member that joins in this round."""
     run, task, number = federation.run, federation.task, max(federation.versions)
     member = Federation(
         replace(run, learning_rate=run.learning_rate * rate_factor),
@@ -70,46 +72,44 @@ def train_member(federation, samples, rate_factor=1.0, start_state=None, step_fa
         MergeStrategy,
     )
     member.versions = federation.versions if start_state is None else {0: Version(start_state)}
-    try:
-        update = member.train_member(0, max(member.versions))
-    except InvalidInputError:
-        return []
+    update = member.train_member(0, max(member.versions))
     return [Update(update.arrays, update.sample_count, number)]
 
 
-def create_scenarios(federation, updates, pool, first_new_class):
-    train, members = partial(train_member, federation), federation.data.members
-    largest, small_index, class_count = members[0], len(members) * 2 // 3, federation.data.class_count
-    spec, initial_state = federation.strategy.spec, federation.initial_state
-    parameter_names = [tensor.name for tensor in spec.tensors if tensor.has_importance]
+def create_accidents(federation, updates):
+    """Return the quality benchmark's accidents, and two that it lacks."""
+    members, initial_state = federation.data.members, federation.initial_state
+    shares = np.array([len(samples) for samples in members]) / sum(map(len, members))
+    scenarios = {}
+    for name, accident in ACCIDENTS.items():
+        if any(key.endswith(accident.scaled_suffix) for key in initial_state):
+            index = int(np.abs(shares - accident.sample_share).argmin())
+            with suppress(InvalidInputError):  # create_update refuses a model that is not finite.
+                scenarios[name] = Scenario([federation.create_faulty_update(accident, index)], (index,))
     generator = torch.Generator().manual_seed(federation.run.seed)
     random_state = initial_state | {
         name: torch.randn(tensor.shape, generator=generator) * tensor.std()
         for name, tensor in initial_state.items()
         if tensor.ndim > 1
     }
-    label_order = torch.randperm(class_count, generator=generator)
-    mean_names = [tensor.name for tensor in spec.tensors if tensor.role == "running_mean"]
-    scenarios = {
-        "learning rate x3": Scenario(train(largest, 3), (0,)),
-        "learning rate x5": Scenario(train(largest, 5), (0,)),
-        "x5, small member": Scenario(train(members[small_index], 5), (small_index,)),
-        "label order": Scenario(train(Samples(largest.inputs, label_order[largest.labels])), (0,)),
-        "trained from version 0": Scenario(train(largest, start_state=initial_state), (0,)),
-        "running_mean x900": Scenario([scale_tensors(updates[0], mean_names, 900)] * bool(mean_names), (0,)),
-        "random weights": Scenario(train(largest, 0, random_state), (0,)),
-        "3 exploded": Scenario([scale_tensors(u, parameter_names, 5) for u in updates[:3]], (0, 1, 2)),
+    exploded = [scale_parameters(update, federation.strategy.spec, 5) for update in updates[:3]]
+    return scenarios | {
+        "Random weights": Scenario(train_new_member(federation, members[0], 0, random_state), (0,)),
+        "Three members' weights x 5": Scenario(exploded, (0, 1, 2)),
     }
+
+
+def create_honest_scenarios(federation, updates, pool, first_new_class):
+    train, largest = partial(train_new_member, federation), federation.data.members[0]
     common_class = pool.labels.bincount()[:first_new_class].argmax()
-    honest_scenarios = {
+    scenarios = {
         "largest": Scenario(updates[:1], (0,)),
         "smallest": Scenario(updates[-1:], (len(updates) - 1,)),
         "largest, 3x the steps": Scenario(train(largest, step_factor=3), (0,)),
         "one class": Scenario(train(select_samples(pool, pool.labels == common_class))),
         "late, new classes": Scenario(train(select_samples(pool, pool.labels >= first_new_class))),
     }
-    scenarios |= {name: replace(scenario, is_honest=True) for name, scenario in honest_scenarios.items()}
-    return {name: scenario for name, scenario in scenarios.items() if scenario.updates}
+    return {f"Honest: {name}": replace(scenario, is_honest=True) for name, scenario in scenarios.items()}
 
 
 def prepare_round(task, run, cache_path):
@@ -118,15 +118,15 @@ def prepare_round(task, run, cache_path):
     first_new_class = data.class_count * 9 // 10
     members = [select_samples(member, member.labels < first_new_class) for member in data.members]
     members = sorted(members[:MAX_MEMBER_COUNT], key=len, reverse=True)
-    federation = Federation(run, task, replace(data, members=members), MergeStrategy)
+    federation = AccidentFederation(run, task, replace(data, members=members))
     if not cache_path.exists():
-        federation.initial_state = training.copy_state(federation.model)
         for number in range(run.round_count):
             updates = [federation.train_member(index, number) for index in range(len(members))]
             if number + 1 < run.round_count:
                 federation.publish_version(number + 1, dict(enumerate(updates)))
         base_model = convert_to_arrays(federation.versions[number].state)
-        scenarios = create_scenarios(federation, updates, data.pool_members(), first_new_class)
+        scenarios = create_accidents(federation, updates)
+        scenarios |= create_honest_scenarios(federation, updates, data.pool_members(), first_new_class)
         cache_path.write_bytes(pickle.dumps((base_model, updates, scenarios)))
     return federation, *pickle.loads(cache_path.read_bytes())
 
@@ -136,14 +136,19 @@ def score_merge(federation, base_model, updates, bound_influence=True):
     plan, read_tensor = prepare_merge(federation.strategy.spec, updates, base_model)
     parameters = replace(get_algorithm(NEWEST_ALGORITHM_VERSION).parameters, bound_influence=bound_influence)
     graph = build_task_graph(plan, parameters)
-    result = create_merge_result(graph, run_task_graph(graph, read_tensor, 1))
+    try:
+        result = create_merge_result(graph, run_task_graph(graph, read_tensor, 1))
+    except InvalidInputError:
+        if bound_influence:
+            raise
+        return 0.0, [1.0] * len(updates)  # The merge overflowed.
     accuracy = federation.compute_accuracy({name: torch.tensor(a) for name, a in result.tensors.items()})
     return 100 * accuracy, [result.input_reports[update.digest].weight_factor for update in updates]
 
 
 def score_scenario(score, others, scenario):
     """Return the changes in accuracy without and with bounds, and the scenario's and others' least factor."""
-    updates = [*others, *scenario.updates]
+    updates = (*others, *scenario.updates)
     accuracy, factors = score(updates)
     unbounded_accuracy = accuracy if min(factors) == 1 else score(updates, bound_influence=False)[0]
     reference = unbounded_accuracy if scenario.is_honest else score(others)[0]
@@ -156,7 +161,9 @@ def main():
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seeds", nargs="+", type=int, default=[100, 101])
     parser.add_argument("--round", type=int, default=4)
-    parser.add_argument("--cache-directory", type=Path, required=True, help="Keeps the trained members.")
+    parser.add_argument(
+        "--cache-directory", type=Path, required=True, help="Trained members, for this commit."
+    )
     arguments = parser.parse_args()
     arguments.cache_directory.mkdir(parents=True, exist_ok=True)
     torch.set_num_threads(1)
@@ -167,16 +174,16 @@ def main():
             cache_path = arguments.cache_directory / f"{case}-{seed}-{arguments.round}.pickle"
             run = replace(run, seed=seed, round_count=arguments.round)
             federation, base_model, updates, scenarios = prepare_round(task, run, cache_path)
-            score = partial(score_merge, federation, base_model)
+            score = cache(partial(score_merge, federation, base_model))
             for name, scenario in scenarios.items():
                 others = [u for index, u in enumerate(updates) if index not in scenario.replaced_indices]
                 for peers, subset in (("all", others), ("2", [others[0], others[len(others) // 2]])):
-                    rows[name, peers].append(score_scenario(score, subset, scenario))
-        print(f"\n{case:24} peers  unbounded  bounded (worst)  own factors  least other factor", flush=True)
+                    rows[name, peers].append(score_scenario(score, tuple(subset), scenario))
+        print(f"\n{case:44} peers  unbounded  bounded (worst)  own factors  least other factor", flush=True)
         for (name, peers), results in rows.items():
             unbounded, bounded, own_factors, other_factors = zip(*results, strict=True)
             print(
-                f"{name:24} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})"
+                f"{name:44} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})"
                 f"  {' '.join(f'{factor:.2g}' for factor in own_factors):12} {min(other_factors):.2g}"
             )
 
