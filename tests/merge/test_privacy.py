@@ -46,6 +46,7 @@ def merge_buffer_values(dtype, values, sample_counts, base_value=None):
         ("BOOL", [False, False, True, True], True, True),
         ("F32", [1e15, 0.5, 0.5], 0.5, 0.5),
         ("BF16", [64, 0.5, 0.5], 0.5, 0.5),
+        ("F32", [1e15, 1, 2], 0.5, 1.5),
         ("F64", [12, 1, 2], 0.5, 5),
     ],
 )

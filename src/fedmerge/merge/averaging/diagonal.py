@@ -114,7 +114,7 @@ def compute_weighted_mean(inputs: AlignedInputs, name: str) -> Array:
     return average_tensor(inputs, name, read_member, np.dtype(np.float64))[0]
 
 
-def _merge_infinite_buffer(inputs: AlignedInputs, name: str) -> Array:
+def average_finite_values(inputs: AlignedInputs, name: str) -> Array:
     """Return Σ n_k w_k / Σ n_k over the finite w_k of each element, or the first input's value if none is.
 
     So a mask keeps the infinities on which all members agree, and no single member can add one.
@@ -136,7 +136,7 @@ def merge_buffer(inputs: AlignedInputs, name: str) -> Array:
         return np.array(inputs.read_aligned(0, name))
     if tensor.dtype in FLOAT_DTYPES:
         if any(np.isinf(inputs.read_aligned(index, name)).any() for index in inputs.indices):
-            return _merge_infinite_buffer(inputs, name)
+            return average_finite_values(inputs, name)
         return round_to_tensor(compute_weighted_mean(inputs, name), tensor)
     lowest = highest = inputs.read_aligned(0, name)
     mean = np.zeros(tensor.shape)
