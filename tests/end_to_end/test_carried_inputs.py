@@ -89,14 +89,18 @@ def test_prune_spares_an_update_until_no_merge_needs_it(trained, shared_cluster)
     trained.operator.prune_inputs(1)
     second = trained.run_round(PRESENT)
     assert list_carried(second) == [("member-04", spared.digest)]
-    wait_until(lambda: not list_replicas(shared_cluster, superseded.upload_id), "a superseded input to go")
+    wait_until(
+        lambda: not list_replicas(shared_cluster, superseded.upload_id), "the superseded input to be deleted"
+    )
 
     superseded = trained.receipts[0]
     trained.run_round(ALL)
     assert_replays(trained, second)  # Only this replay still needs the update.
     trained.operator.prune_inputs(2)
     for receipt in (superseded, spared):
-        wait_until(lambda r=receipt: not list_replicas(shared_cluster, r.upload_id), "the inputs to go")
+        wait_until(
+            lambda r=receipt: not list_replicas(shared_cluster, r.upload_id), "the inputs to be deleted"
+        )
 
 
 @pytest.mark.parametrize("is_name_reused", [False, True])
@@ -127,6 +131,18 @@ def test_rollback_carries_only_what_the_restored_version_holds(trained):
         old_bases={0: OldBase(1, trained.read_model(0))},
     )
     assert version.model_digest == expected.model_digest
+
+
+def test_round_publishes_after_a_rollback_to_a_version_whose_inputs_are_deleted(trained, shared_cluster):
+    trained.run_round(ALL)
+    deleted_id = trained.receipts[4].upload_id
+    trained.run_round(ALL)
+    trained.operator.prune_inputs(1)
+    wait_until(lambda: not list_replicas(shared_cluster, deleted_id), "the input to be deleted")
+    trained.operator.roll_back(1, round_number=3)
+    version = trained.run_round(PRESENT)
+    assert list_carried(version) == []
+    assert_replays(trained, version)
 
 
 def corrupt_replicas(paths):
