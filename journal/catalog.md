@@ -1,0 +1,63 @@
+# Class names and catalog growth
+
+## Problem
+
+The merge matched classifier rows by index. In `benchmarks/catalog.py`, members that number their own labels publish
+0.3% where one order publishes 99.5%, with no message. A larger classifier got `wrong_shape`.
+
+## Where labels are mapped
+
+| Option | Result |
+| --- | --- |
+| `create_update` writes rows in catalog order, with the catalog's digest | Not built. Without a base model it does not know the catalog, and a member with 10% of the classes would upload 90% padding. |
+| `upload` reorders the rows | Not built. The saved file and the uploaded one would differ in digest, and offline merges and HTTP members would need the same code. |
+| **The update names its rows, and the merge reads them in catalog order** | Chosen. An update is valid for every later catalog, so late and carried updates need no further rule. The names are a tensor, so the digest covers them and the descriptor of 0.1.0 is unchanged. |
+
+The cost is a copy per read of a reordered classifier. Eight updates of 20,000 x 256, with almost no other layer, on
+one thread of a loaded machine (CPU seconds, one run each):
+
+| Rows | Diagonal | Kronecker |
+| --- | --- | --- |
+| Catalog order, read without a copy | 3.2 | 3.5 |
+| A permutation | 5.1 | 6.3 |
+| A random 20% | 7.0 | 5.8 |
+
+`average_tensor` read every member once per block, which would have repeated that copy for each block. For class
+tensors it keeps the moments of all blocks and reads each member once, with the same bits.
+
+## Rows that an input lacks
+
+Zero importance is not enough, because damping still gives such a row weight. The damping is multiplied by 2⁻⁶⁰, not
+by 0, so that a row without any holder stays defined until the last task replaces it.
+
+The stand-in values matter to everything that is not a weighted mean. Zeros would make a member with few classes look
+far from its base, and one with all classes look exploded, so tasks see the base's rows. Alignment sees zeros: the
+base's rows would vote for the identity permutation, and outnumber the member's own.
+
+A new row starts as the mean row. Its logit is the mean logit, which never exceeds the largest. A zero row has no such
+bound, because the softmax ignores a common offset of the rows.
+
+## When a change applies
+
+The next round opens at publication, so an operator who adds classes "after round 3" does so during round 4. Deferring
+the change to round 5 would delay new products by a whole exchange and protect nothing: accepted updates stay valid.
+So it applies to every round that is not yet sealed.
+
+## A permutation of the whole catalog
+
+The row count cannot tell label order from catalog order there. `load_model` records the order on the model, which
+settles it unless the training loop ignored that order; then the predictions on 256 samples decide. The first version
+used a sign test over samples, and an untrained model that predicted one row for everything passed it. The gain must
+now hold over labels too.
+
+## Further measurements
+
+One seed each, Kronecker importance; old classes after rounds 3 and 4, then the added classes.
+
+| Case | Catalog-sized classifier | Own classes only |
+| --- | --- | --- |
+| Each class is stocked by one member (`--stocked-fraction 0`) | 99.0, 98.9, 98.3 | 99.0, 98.8, 98.8 |
+| Only the smallest member stocks the added classes | 99.5, 99.5, 97.0 | 99.5, 99.5, 97.9 |
+
+With diagonal importance, classifiers of own classes reached 99.3 after round 3, and catalog-sized ones 96.6. Giving a
+catalog-sized update no weight in the classes that it does not stock may gain as much; that was not tried.
