@@ -72,7 +72,7 @@ def test_kronecker_update_fits_the_spec_and_keeps_the_remaining_fisher(name):
     base_model = {key: tensor.numpy() for key, tensor in create_model(name, seed=1).state_dict().items()}
     update = create_update(model, LOADER, importance="kronecker", base_model=base_model)
     update.validate(derive_spec(model, IMAGES), "kronecker")
-    assert "classifier/class_means" in update.arrays
+    assert "class_statistics/means" in update.arrays
     names = {key.removeprefix("fisher/") for key in update.arrays if key.startswith("fisher/")}
     if names:
         assert_fisher_matches_autograd(model, update, names)
@@ -195,10 +195,13 @@ def test_class_statistics_mix_the_features_of_the_base_and_of_the_member():
     model, base = create_model("lenet").eval(), create_model("lenet").eval()
     with torch.no_grad():
         base[6].weight *= 2
-        features = 0.75 * base[:-1](IMAGES) + 0.25 * model[:-1](IMAGES)
+        features = 0.8 * base[:-1](IMAGES) + 0.2 * model[:-1](IMAGES)
     base_model = {name: tensor.numpy() for name, tensor in base.state_dict().items()}
     update = create_update(model, LOADER, importance="kronecker", base_model=base_model, sample_count=330)
     means = torch.stack([features[label == LABELS].mean(0) for label in range(CLASS_COUNT)])
-    np.testing.assert_array_equal(update.arrays["classifier/class_counts"], [70, 70, 70, 60, 60])
-    np.testing.assert_allclose(update.arrays["classifier/class_means"], means, atol=1e-6)
-    assert_factor_equals(update, "classifier/covariance", features - means[LABELS], is_centered=False)
+    np.testing.assert_array_equal(update.arrays["class_statistics/counts"], [7, 7, 7, 6, 6])
+    np.testing.assert_allclose(update.arrays["class_statistics/means"].astype(np.float32), means, rtol=2**-8)
+    counts = LABELS.bincount()[LABELS, None]
+    variances = ((features - means[LABELS]).square() * counts / (counts - 1)).mean(0)
+    basis, diagonal = (update.arrays[f"class_statistics/covariance_{part}"] for part in ("basis", "diagonal"))
+    np.testing.assert_allclose(np.square(basis).sum(0) + diagonal, variances, rtol=1e-4, atol=1e-9)

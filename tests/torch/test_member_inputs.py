@@ -243,14 +243,14 @@ def test_large_data_set_is_sampled_throughout_without_being_read():
     update = create_update(create_model("mlp"), DataLoader(dataset, batch_size=64), importance="kronecker")
     assert update.sample_count == 100_000
     assert len(set(dataset.read_indices)) == len(dataset.read_indices) == 2048
-    np.testing.assert_allclose(update.arrays["classifier/class_counts"], 20_000, rtol=0.15)
+    np.testing.assert_allclose(update.arrays["class_statistics/counts"], 2048 / CLASS_COUNT, rtol=0.15)
 
 
 def test_list_sorted_by_class_is_sampled_throughout():
     images, labels = create_samples(1000)
     loader = list(zip(images.split(7), labels.sort().values.split(7), strict=True))
     update = create_update(create_model("mlp"), loader, importance="kronecker", importance_sample_count=300)
-    np.testing.assert_allclose(update.arrays["classifier/class_counts"], 200, rtol=0.3)
+    np.testing.assert_allclose(update.arrays["class_statistics/counts"], 60, rtol=0.3)
 
 
 def test_distributed_sampler_counts_the_whole_data_set():

@@ -97,7 +97,7 @@ LOADERS = {
 def test_sampling_changes_neither_the_sample_count_nor_the_class_counts(model, name):
     update = create_update(model, LOADERS[name])
     assert update.sample_count == 100
-    assert update.arrays["classifier/class_counts"].tolist() == CLASS_COUNTS
+    assert update.arrays["class_statistics/counts"].tolist() == CLASS_COUNTS
 
 
 @pytest.mark.parametrize(
@@ -107,13 +107,13 @@ def test_sampling_changes_neither_the_sample_count_nor_the_class_counts(model, n
 )
 def test_samples_that_a_sampler_never_draws_do_not_count(model, sampler):
     update = create_update(model, data.DataLoader(DATASET, 8, sampler=sampler))
-    assert (update.sample_count, update.arrays["classifier/class_counts"].tolist()) == (85, [60, 25, 0])
+    assert (update.sample_count, update.arrays["class_statistics/counts"].tolist()) == (85, [60, 25])
 
 
 def test_a_balanced_sampler_of_unknown_type_counts_the_samples_of_many_passes(model):
     update = create_update(model, data.DataLoader(DATASET, 8, sampler=BalancedSampler()))
     assert 98 <= update.sample_count <= 100
-    np.testing.assert_allclose(update.arrays["classifier/class_counts"], CLASS_COUNTS, atol=2)
+    np.testing.assert_allclose(update.arrays["class_statistics/counts"], CLASS_COUNTS, atol=2)
 
 
 def test_a_subclass_that_transforms_batches_counts_its_whole_data_set(model):
@@ -134,8 +134,9 @@ def test_ignored_labels_give_the_result_of_the_other_samples(model, ignore_index
     for loader in (data.DataLoader(dataset, 10), list(data.DataLoader(dataset, 20))):
         update = create_update(model, loader)
         assert update.sample_count == 100
-        for key in ("classifier/class_counts", "classifier/class_means", "kronecker/0/input_mean"):
-            np.testing.assert_allclose(update.arrays[key], expected.arrays[key], atol=1e-6)
+        for key in ("class_statistics/counts", "class_statistics/means", "kronecker/0/input_mean"):
+            actual = update.arrays[key].astype(np.float32)
+            np.testing.assert_allclose(actual, expected.arrays[key].astype(np.float32), atol=1e-6)
         assert score_models(model, published, loader) == score_models(model, published, BATCHES)
 
 

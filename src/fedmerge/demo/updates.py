@@ -8,12 +8,11 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.importance import (
+    ClassStatistics,
+    FeatureMixer,
     KroneckerFactors,
-    compress_gradient,
-    compute_class_statistics,
-    compute_loss_gradient,
+    compute_accuracy_gain,
     compute_probe,
-    mix_features,
 )
 
 
@@ -44,18 +43,12 @@ def create_update(
         factors.inputs.add_rows(inputs)
         factors.output_gradients.add_rows(gradients)
         arrays |= factors.compute_arrays(name)
-    base_features = None
+    features = activations[-2]
     if base_model:
-        base_activations = network.compute_activations(base_model, samples.inputs)
-        base_features = base_activations[-2]
-        errors = compute_loss_gradient(base_activations[-1] + log_prior, samples.labels) / sample_count
-        gradients_by_name = network.sum_parameter_gradients(
-            base_activations, network.backpropagate_gradients(base_model, base_activations, errors)
-        )
-        for name in network.LAYER_NAMES[:-1]:
-            arrays |= compress_gradient(
-                name, gradients_by_name[f"{name}.weight"], gradients_by_name[f"{name}.bias"]
-            )
-    features = mix_features(activations[-2], base_features)
-    arrays |= compute_class_statistics(features, samples.labels, network.CLASS_COUNT, sample_count)
+        *_, base_features, base_logits = network.compute_activations(base_model, samples.inputs)
+        predictions = (activations[-1] + log_prior).argmax(axis=1)
+        arrays |= compute_accuracy_gain(predictions, base_logits.argmax(axis=1), samples.labels)
+        features = FeatureMixer(features, base_features).mix_features(features, base_features)
+    statistics = ClassStatistics(features, samples.labels, network.CLASS_COUNT)
+    arrays |= statistics.compute_arrays(noise_seed=int(generator.integers(2**63)))
     return Update(arrays, sample_count, base_version)

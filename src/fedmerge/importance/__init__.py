@@ -1,8 +1,8 @@
 """The parts of importance estimation that do not depend on a training framework."""
 
-from fedmerge.importance.class_statistics import compute_class_statistics, mix_features
+from fedmerge.importance.base_comparison import FeatureMixer, compute_accuracy_gain
+from fedmerge.importance.class_statistics import CLASS_SAMPLE_COUNT, ClassStatistics
 from fedmerge.importance.factors import KroneckerFactors, MomentSketch
-from fedmerge.importance.gradients import compress_gradient, compute_loss_gradient
 from fedmerge.importance.probe import (
     IMPORTANCE_SAMPLE_COUNT,
     compute_log_prior,
@@ -11,14 +11,14 @@ from fedmerge.importance.probe import (
 )
 
 __all__ = [
+    "CLASS_SAMPLE_COUNT",
     "IMPORTANCE_SAMPLE_COUNT",
+    "ClassStatistics",
+    "FeatureMixer",
     "KroneckerFactors",
     "MomentSketch",
-    "compress_gradient",
-    "compute_class_statistics",
+    "compute_accuracy_gain",
     "compute_log_prior",
-    "compute_loss_gradient",
     "compute_probe",
-    "mix_features",
     "select_sample_indices",
 ]

@@ -1,49 +1,21 @@
-"""Class means and the within-class covariance of the classifier's input."""
+"""Class means and the within-class covariance of the classifier's input, for every class that is stocked."""
+
+import hashlib
 
 import numpy as np
+from scipy import sparse
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.dtypes import Array
-from fedmerge.formats.update_schema import (
-    CLASS_COUNTS_KEY,
-    CLASS_MEANS_KEY,
-    COVARIANCE_BASIS_KEY,
-    COVARIANCE_DIAGONAL_KEY,
-)
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, MAX_RANK
 from fedmerge.importance.factors import MomentSketch
 
-BASE_FEATURE_WEIGHT = 0.75
-COVARIANCE_RANK = 32
-# The operator can read an update, and the mean of fewer samples would describe single images.
-MIN_CLASS_SAMPLE_COUNT = 5
-_CORRELATION_ROW_COUNT = 256
-_MIN_ORDER_Z_SCORE = 3.0
+CLASS_SAMPLE_COUNT = 16
+"""The samples behind the mean of each class that has so many."""
 
-
-def mix_features(member_features: Array, base_features: Array | None) -> Array:
-    """Estimate the merged model's features [N, D] as 0.75 h_base + 0.25 h_member; h_member without a base."""
-    if base_features is None:
-        return member_features
-    base_features = _match_units(member_features, base_features)
-    return BASE_FEATURE_WEIGHT * base_features + (1 - BASE_FEATURE_WEIGHT) * member_features
-
-
-def _match_units(member_features: Array, base_features: Array) -> Array:
-    """Return ``base_features`` in the member's unit order, if the member reordered its units.
-
-    The order counts as kept if units of equal index correlate significantly more than arbitrary pairs do.
-    """
-    step = -(-len(member_features) // _CORRELATION_ROW_COUNT)
-    centered = [rows[::step] - rows[::step].mean(axis=0) for rows in (member_features, base_features)]
-    member, base = (rows / np.maximum(np.linalg.norm(rows, axis=0), 1e-30) for rows in centered)
-    correlations = member.T @ base
-    excess = correlations.diagonal().mean() - correlations.mean()
-    if not excess < _MIN_ORDER_Z_SCORE * correlations.std() / np.sqrt(len(correlations)):
-        return base_features
-    from scipy.optimize import linear_sum_assignment  # Rarely needed, and large for 1,000 processes.
-
-    matched: Array = base_features[:, linear_sum_assignment(correlations, maximize=True)[1]]
-    return matched
+# The operator can read an update, and the exact mean of fewer samples would describe single images.
+MIN_EXACT_SAMPLE_COUNT = 5
+_MIN_NOISE_DEGREES_OF_FREEDOM = 64
 
 
 def validate_labels(labels: Array, row_count: int, class_count: int) -> None:
@@ -53,27 +25,98 @@ def validate_labels(labels: Array, row_count: int, class_count: int) -> None:
         )
 
 
-def compute_class_statistics(
-    features: Array, labels: Array, class_count: int, sample_count: int
-) -> dict[str, Array]:
-    """Return the four float32 ``classifier/...`` arrays of an update.
+class _ClassSums:
+    def __init__(self, class_count: int, feature_count: int) -> None:
+        self.counts = np.zeros(class_count, np.int64)
+        self.sums = np.zeros((class_count, feature_count), np.float32)
 
-    ``features`` [N, D] and integer ``labels`` [N] are a uniform sample of the member's ``sample_count``
-    samples, so the counts are scaled by ``sample_count / N``. A class with fewer than
-    MIN_CLASS_SAMPLE_COUNT rows has count 0 and mean 0, and takes no part in the covariance.
+    def add_samples(self, features: Array, labels: Array) -> None:
+        validate_labels(labels, len(features), len(self.counts))
+        classes, rows, counts = np.unique(labels, return_inverse=True, return_counts=True)
+        indicator = sparse.csr_array((np.ones(len(rows), np.float32), (rows, np.arange(len(rows)))))
+        self.sums[classes] += indicator @ features
+        self.counts[classes] += counts
+
+
+class ClassStatistics:
+    """Starts from float32 ``features`` [N, D] and integer ``labels`` [N], a member's uniform sample.
+
+    With many classes, that sample holds few images of most of them, or none. ``add_samples`` takes a second
+    sample for those, which may repeat images of the first. Each class uses the larger of the two.
     """
-    validate_labels(labels, len(features), class_count)
-    counts = np.bincount(labels, minlength=class_count)
-    counts[counts < MIN_CLASS_SAMPLE_COUNT] = 0
-    means = np.zeros((class_count, features.shape[1]), np.float32)
-    for label in np.flatnonzero(counts):
-        means[label] = features[labels == label].mean(axis=0, dtype=np.float64)
-    sketch = MomentSketch(features.shape[1], is_centered=False)
-    sketch.add_rows((features - means[labels])[counts[labels] > 0].astype(np.float32))
-    _, basis, diagonal = sketch.compute_factor(COVARIANCE_RANK)
-    return {
-        CLASS_COUNTS_KEY: (counts * (sample_count / len(labels))).astype(np.float32),
-        CLASS_MEANS_KEY: means,
-        COVARIANCE_BASIS_KEY: basis,
-        COVARIANCE_DIAGONAL_KEY: diagonal,
-    }
+
+    def __init__(self, features: Array, labels: Array, class_count: int) -> None:
+        self._features, self._labels = features, labels
+        self._uniform, self._stratified = (_ClassSums(class_count, features.shape[1]) for _ in range(2))
+        self._uniform.add_samples(features, labels)
+
+    def count_missing_samples(self) -> Array:
+        """Return, for each class, how many samples ``add_samples`` should get if the member has them."""
+        return np.where(self._uniform.counts < CLASS_SAMPLE_COUNT, CLASS_SAMPLE_COUNT, 0)
+
+    def add_samples(self, features: Array, labels: Array) -> None:
+        self._stratified.add_samples(features, labels)
+
+    def compute_arrays(self, noise_seed: int | None = None) -> dict[str, Array]:
+        """Return the ``class_statistics/...`` arrays of an update, or none if no class can be described.
+
+        The mean of n < 5 samples gets noise with (5 / n² - 1 / n) times the covariance. It then tells as
+        little about one of its images as the mean of 5 does, and counts as n² / 5 samples. A secret
+        ``noise_seed`` repeats the noise in every round, so that it cannot be averaged away; by default the
+        seed is a hash of the features. With too few samples for a covariance, such classes are omitted.
+        """
+        is_stratified = self._stratified.counts > self._uniform.counts
+        counts = np.maximum(self._stratified.counts, self._uniform.counts)
+        if (
+            not is_stratified.any()
+            and len(self._labels) - np.count_nonzero(counts) < _MIN_NOISE_DEGREES_OF_FREEDOM
+        ):
+            counts[counts < MIN_EXACT_SAMPLE_COUNT] = 0
+        classes = np.flatnonzero(counts)
+        if not (counts[self._labels] > 1).any():
+            return {}
+        sums = np.where(
+            is_stratified[classes, None], self._stratified.sums[classes], self._uniform.sums[classes]
+        )
+        means = sums / counts[classes, None].astype(np.float32)
+
+        is_used = counts[self._labels] > 1
+        labels = self._labels[is_used]
+        residuals = self._features[is_used] - means[np.searchsorted(classes, labels)]
+        residuals *= np.sqrt(counts[labels] / (counts[labels] - 1), dtype=np.float32)[:, None]
+        # A rank near the number of rows would reproduce the rows themselves.
+        rank = min(MAX_RANK, max(len(residuals) // 4, 1))
+        sketch = MomentSketch(means.shape[1], is_centered=False, column_count=rank + MAX_RANK // 2)
+        sketch.add_rows(residuals)
+        _, basis, diagonal = sketch.compute_factor(rank)
+
+        counts = counts[classes]
+        effective_counts = np.minimum(counts, counts**2 / MIN_EXACT_SAMPLE_COUNT)
+        if (rare := np.flatnonzero(counts < MIN_EXACT_SAMPLE_COUNT)).size:
+            if noise_seed is None:
+                noise_seed = int.from_bytes(hashlib.sha256(self._features.tobytes()).digest())
+            deviations = np.sqrt(1 / effective_counts[rare] - 1 / counts[rare])
+            means[rare] += deviations[:, None] * _draw_noise(basis, diagonal, classes[rare], noise_seed)
+        keys = CLASS_STATISTIC_KEYS
+        return {
+            keys.classes: classes.astype(np.int32),
+            keys.counts: effective_counts.astype(np.float32),
+            keys.means: means.astype(NUMPY_DTYPES["BF16"]),
+            keys.feature_mean: self._features.mean(axis=0, dtype=np.float64).astype(np.float32),
+            keys.covariance_basis: basis,
+            keys.covariance_diagonal: diagonal,
+        }
+
+
+def _draw_noise(basis: Array, diagonal: Array, classes: Array, seed: int) -> Array:
+    """Return one row per class from N(0, basisᵀ basis + diag(diagonal)), for a ``basis`` of orthogonal rows.
+
+    The symmetric root makes a class's noise a continuous function of the covariance.
+    """
+    shape = (2, len(diagonal))
+    draws = np.array(
+        [np.random.default_rng([label, seed]).standard_normal(shape, np.float32) for label in classes]
+    )
+    directions = basis / np.maximum(np.linalg.norm(basis, axis=1, keepdims=True), 1e-30)
+    noise: Array = draws[:, 0] @ directions.T @ basis + draws[:, 1] * np.sqrt(diagonal)
+    return noise

@@ -12,24 +12,25 @@ from fedmerge.formats.update_schema import get_kronecker_keys
 SKETCH_COLUMN_COUNT = 64
 INPUT_RANK = 31
 OUTPUT_RANK = 32
+MAX_FULL_RANK_OUTPUT_COUNT = 1024
 MIN_RELATIVE_EIGENVALUE = 1e-6
 
 Converter = Callable[[Any], Any]
 
 
 @lru_cache(maxsize=64)
-def create_test_matrix(dimension: int) -> Array:
-    """Return Ω with orthonormal columns, float32 [dimension, min(dimension, SKETCH_COLUMN_COUNT)]."""
-    if dimension <= SKETCH_COLUMN_COUNT:
+def create_test_matrix(dimension: int, column_count: int) -> Array:
+    """Return Ω with orthonormal columns, float32 [dimension, min(dimension, column_count)]."""
+    if dimension <= column_count:
         return np.eye(dimension, dtype=np.float32)
-    gaussian = np.random.default_rng(dimension).standard_normal((dimension, SKETCH_COLUMN_COUNT))
+    gaussian = np.random.default_rng(dimension).standard_normal((dimension, column_count))
     return np.linalg.qr(gaussian)[0].astype(np.float32)
 
 
 class MomentSketch:
     """A Nyström sketch of the covariance of a stream of rows, or of their second moment.
 
-    Memory is O(dimension x SKETCH_COLUMN_COUNT). ``add_rows`` uses only operators that NumPy arrays and
+    Memory is O(dimension x column_count). ``add_rows`` uses only operators that NumPy arrays and
     torch tensors share, so the sums stay on the rows' device: ``from_numpy`` and ``to_numpy`` convert.
     """
 
@@ -38,13 +39,14 @@ class MomentSketch:
         dimension: int,
         *,
         is_centered: bool,
+        column_count: int = SKETCH_COLUMN_COUNT,
         from_numpy: Converter = np.asarray,
         to_numpy: Converter = np.asarray,
     ) -> None:
         self._is_centered = is_centered
         self._to_numpy = to_numpy
         self._row_count = 0
-        self._test_matrix = from_numpy(create_test_matrix(dimension))
+        self._test_matrix = from_numpy(create_test_matrix(dimension, column_count))
         self._product = from_numpy(np.zeros(tuple(self._test_matrix.shape), np.float32))
         self._shift, self._sum, self._square_sum = (
             from_numpy(np.zeros(dimension, np.float32)) for _ in range(3)
@@ -113,6 +115,9 @@ class KroneckerFactors:
         from_numpy: Converter = np.asarray,
         to_numpy: Converter = np.asarray,
     ) -> None:
+        # The output basis of a very wide layer, such as a large classifier, is at most 1/16 of its weight.
+        is_wide = output_count > MAX_FULL_RANK_OUTPUT_COUNT
+        self._output_rank = min(OUTPUT_RANK, max(input_count // 16, 1)) if is_wide else OUTPUT_RANK
         self.inputs = MomentSketch(input_count, is_centered=True, from_numpy=from_numpy, to_numpy=to_numpy)
         self.output_gradients = MomentSketch(
             output_count, is_centered=False, from_numpy=from_numpy, to_numpy=to_numpy
@@ -121,7 +126,7 @@ class KroneckerFactors:
     def compute_arrays(self, layer_name: str) -> dict[str, Array]:
         """Return the five ``kronecker/<layer_name>/...`` arrays of an update."""
         input_mean, input_basis, input_diagonal = self.inputs.compute_factor(INPUT_RANK)
-        _, output_basis, output_diagonal = self.output_gradients.compute_factor(OUTPUT_RANK)
+        _, output_basis, output_diagonal = self.output_gradients.compute_factor(self._output_rank)
         keys = get_kronecker_keys(layer_name)
         return {
             keys.input_mean: input_mean,

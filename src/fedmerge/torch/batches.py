@@ -140,10 +140,18 @@ class LabeledBatches:
     """The labelled samples of a loader's ``items``. ``labeled_fraction`` is that of the last full pass.
 
     A negative whole number marks a sample without a label, like ``ignore_index`` in ``cross_entropy``.
+    With ``is_subset``, the items are not representative, so their set of labels is not judged.
     """
 
-    def __init__(self, model: nn.Module, items: Iterable[Any], unpack_batch: BatchUnpacker | None) -> None:
+    def __init__(
+        self,
+        model: nn.Module,
+        items: Iterable[Any],
+        unpack_batch: BatchUnpacker | None,
+        is_subset: bool = False,
+    ) -> None:
         self._model, self._items, self._unpack_batch = model, items, unpack_batch
+        self._is_subset = is_subset
         self.labeled_fraction = 1.0
 
     def __iter__(self) -> Iterator[Batch]:
@@ -162,6 +170,8 @@ class LabeledBatches:
             labeled_count += len(batch)
             if len(batch):
                 yield batch
+        if self._is_subset:
+            return
         if labeled_count == 0:
             subject = "only negative labels, which are ignored" if row_count else "no samples"
             raise InvalidInputError("invalid_loader", f"loader yielded {subject}.")

@@ -1,32 +1,101 @@
-"""The classifier's input under the member's model and under the base model."""
+"""The classifier's input under the member's model and under the base model, and the statistics of both."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
 
 import numpy as np
-from torch import Tensor
+import torch
+from torch import Tensor, nn
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.importance import compute_class_statistics, mix_features
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.importance import ClassStatistics, FeatureMixer, compute_accuracy_gain
 from fedmerge.torch.batches import Batch
-from fedmerge.torch.model_state import convert_to_numpy
+from fedmerge.torch.inference import compute_logits
+from fedmerge.torch.model_state import convert_to_numpy, load_substitutes
+from fedmerge.torch.operations import Call, OperationMode
+
+
+class _LinearInputRecorder(OperationMode):
+    def __init__(self, weight: Tensor) -> None:
+        super().__init__()
+        self._weight = weight
+        self.features: Tensor | None = None
+
+    def handle_call(self, call: Call) -> Any:
+        if call.name == "linear" and call.get_argument(1, "weight") is self._weight:
+            self.features = call.args[0].detach()
+        return call.run()
+
+
+@torch.no_grad()
+def compute_features(
+    model: nn.Module, batch: Batch, weight: Tensor, substitutes: Mapping[str, Tensor] | None = None
+) -> tuple[Array, Tensor]:
+    """Return the float32 input [N, D] of the linear layer with ``weight``, and the logits [N, C]."""
+    recorder = _LinearInputRecorder(weight)
+    logits = compute_logits(model, batch, recorder, substitutes)
+    assert recorder.features is not None
+    return _convert_features(recorder.features), logits
+
+
+def _convert_features(features: Tensor) -> Array:
+    return convert_to_numpy(features.float()).reshape(-1, features.shape[-1])
 
 
 class FeatureCollector:
-    """Keeps one row per sample in host memory."""
+    """Keeps one row for each sample of the uniform sample in host memory, and only sums for the others."""
 
-    def __init__(self, class_count: int) -> None:
-        self._class_count = class_count
-        self._member_features: list[Array] = []
-        self._base_features: list[Array] = []
-        self._labels: list[Array] = []
+    def __init__(
+        self,
+        model: nn.Module,
+        tensors: Mapping[str, Tensor],
+        spec: ModelSpec,
+        base_arrays: Mapping[str, Array] | None,
+        log_prior: Array | None,
+    ) -> None:
+        self._model, self._class_count = model, spec.class_count
+        self._weight_name = spec.class_tensor_names[0]
+        self._classifier = [tensors[name].detach() for name in spec.class_tensor_names]
+        self._weight = tensors[self._weight_name]
+        self._log_prior = 0 if log_prior is None else torch.from_numpy(log_prior).to(self._weight.device)
+        self._base = None if base_arrays is None else load_substitutes(tensors, base_arrays)
+        self._rows: list[tuple[Array, ...]] = []
+        self._mixer: FeatureMixer | None = None
+        self._arrays: dict[str, Array] = {}
 
-    def add_batch(self, batch: Batch, member_features: Tensor, base_features: Tensor | None) -> None:
-        self._member_features.append(convert_to_numpy(member_features.float()).reshape(len(batch), -1))
-        self._labels.append(batch.get_class_indices())
-        if base_features is not None:
-            self._base_features.append(convert_to_numpy(base_features.float()).reshape(len(batch), -1))
+    def _evaluate_base(self, base: Mapping[str, Tensor], batch: Batch) -> tuple[Array, Tensor]:
+        return compute_features(self._model, batch, base[self._weight_name], base)
 
-    def compute_arrays(self, sample_count: int) -> dict[str, Array]:
-        """Return the ``classifier/...`` arrays of an update."""
-        base_features = np.concatenate(self._base_features) if self._base_features else None
-        features = mix_features(np.concatenate(self._member_features), base_features)
-        labels = np.concatenate(self._labels)
-        return compute_class_statistics(features, labels, self._class_count, sample_count)
+    def add_uniform_batch(self, batch: Batch, features: Tensor) -> None:
+        """Add samples of the uniform sample, with their ``features`` under the member's model."""
+        row = (batch.get_class_indices(), _convert_features(features))
+        if self._base is None:
+            self._rows.append(row)
+            return
+        base_features, base_logits = self._evaluate_base(self._base, batch)
+        logits = nn.functional.linear(features.to(self._weight), *self._classifier).reshape(len(batch), -1)
+        predictions = (
+            scores.argmax(dim=1).cpu().numpy() for scores in (logits + self._log_prior, base_logits)
+        )
+        self._rows.append((*row, base_features, *predictions))
+
+    def finish_uniform_sample(self) -> Array:
+        """Return how many samples of each class ``compute_arrays`` should get."""
+        labels, features, *base_columns = map(np.concatenate, zip(*self._rows, strict=True))
+        if base_columns:
+            base_features, member_predictions, base_predictions = base_columns
+            self._arrays = compute_accuracy_gain(member_predictions, base_predictions, labels)
+            self._mixer = FeatureMixer(features, base_features)
+            features = self._mixer.mix_features(features, base_features)
+        self._statistics = ClassStatistics(features, labels, self._class_count)
+        return self._statistics.count_missing_samples()
+
+    def compute_arrays(self, stratified_batches: Iterable[Batch], noise_seed: int | None) -> dict[str, Array]:
+        """Return the class statistics and the accuracy gain, under their update keys."""
+        for batch in stratified_batches:
+            features = compute_features(self._model, batch, self._weight)[0]
+            if self._base is not None and self._mixer is not None:
+                features = self._mixer.mix_features(features, self._evaluate_base(self._base, batch)[0])
+            self._statistics.add_samples(features, batch.get_class_indices())
+        return self._arrays | self._statistics.compute_arrays(noise_seed)

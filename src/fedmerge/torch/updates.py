@@ -26,8 +26,7 @@ from fedmerge.importance import (
     compute_log_prior,
 )
 from fedmerge.importance.probe import holds_frequencies, validate_class_counts
-from fedmerge.torch.base_model import BaseModelEvaluator
-from fedmerge.torch.batches import Batch, BatchUnpacker, merge_batches, sample_loader
+from fedmerge.torch.batches import Batch, BatchUnpacker, LabeledBatches, merge_batches, sample_loader
 from fedmerge.torch.class_mapping import ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.classification import refuse_embedding_output
 from fedmerge.torch.classifier_features import FeatureCollector
@@ -44,6 +43,7 @@ from fedmerge.torch.model_state import (
     read_model_arrays,
     read_model_source,
 )
+from fedmerge.torch.stratification import create_stratified_loader, select_class_samples
 from fedmerge.torch.tracing import Trace, trace_model
 
 # A batch holds at most this many activations, unless the member trains with larger batches anyway.
@@ -72,6 +72,8 @@ def create_update(
     importance_sample_count: int = IMPORTANCE_SAMPLE_COUNT,
     class_names: ClassNames | None = None,
     spec: ModelSpec | None = None,
+    sample_labels: ArrayLike | Tensor | None = None,
+    noise_seed: int | None = None,
 ) -> Update:
     """Copy the model's tensors and estimate their importance. The model is left unchanged.
 
@@ -89,6 +91,9 @@ def create_update(
         class_names: The class of each of the loader's labels, or the result of ``map_classes``. A federation
             with a catalog requires it. ``class_counts`` is indexed by label too.
         spec: The federation's current spec, for its catalog; by default that of ``base_model`` is used.
+        sample_labels: The label of each index of ``loader.dataset``, if it has no ``targets`` or ``labels``.
+            Without them, finding samples of every class may read the whole data set.
+        noise_seed: A secret integer that stays the same in every round; see ``ClassStatistics``.
     """
     if importance not in get_args(ImportanceKind):
         raise InvalidInputError(
@@ -133,14 +138,13 @@ def create_update(
         refuse_embedding_output(trace)
         layout = describe_layers(root, tensors, trace)
         _validate_arrays(layout, arrays)
-        batches: Iterable[Batch] = chain([first_batch], sample.batches)
-        row_names = get_recorded_classes(root)[0]
+        row_names, mapping = get_recorded_classes(root)[0], None
         if class_names is not None:
             read_samples = partial(predict_samples, root, loader, unpack_batch)
             mapping = resolve_mapping(
                 root, layout.class_tensor_names, class_names, spec, published, read_samples
             )
-            batches, row_names = mapping.map_batches(batches), mapping.row_names
+            row_names = mapping.row_names
             counts = None if counts is None else mapping.map_class_counts(counts)
             arrays[CLASS_NAMES_KEY] = encode_row_names(row_names)
         log_prior = None if counts is None else compute_log_prior(counts)
@@ -149,23 +153,31 @@ def create_update(
         estimator = ImportanceEstimator(
             root, tensors, layout, importance, pair, sample.selected_count, log_prior, generator
         )
-        collector = base = None
+        collector = None
         if importance == "kronecker" and layout.classifier is not None:
-            collector = FeatureCollector(layout.class_count)
-        if importance == "kronecker" and base_arrays is not None:
-            base = BaseModelEvaluator(root, tensors, layout, base_arrays, log_prior)
+            collector = FeatureCollector(root, tensors, layout, base_arrays, log_prior)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
-        for batch in merge_batches(batches, batch_size):
+
+        def prepare_batches(batches: Iterable[Batch]) -> Iterable[Batch]:
+            return batches if mapping is None else mapping.map_batches(batches)
+
+        for batch in merge_batches(prepare_batches(chain([first_batch], sample.batches)), batch_size):
             features = estimator.add_batch(batch)
-            base_features = base.add_batch(batch) if base else None
             if collector is not None and features is not None:
-                collector.add_batch(batch, features, base_features)
+                collector.add_uniform_batch(batch, features)
         sample_count = sample.total_count if sample_count is None else sample_count
         importance_arrays = estimator.compute_arrays()
         if collector is not None:
-            importance_arrays.update(collector.compute_arrays(sample_count))
-        if base is not None:
-            importance_arrays.update(base.compute_arrays())
+            missing_counts = collector.finish_uniform_sample()
+            if counts is not None:
+                missing_counts[counts == 0] = 0
+            stratified: Iterable[Batch] = ()
+            fraction = sample.selected_count / sample.total_count
+            if fraction < 1 and missing_counts.any():
+                items = create_stratified_loader(loader, sample_labels, fraction, generator)
+                candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
+                stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
+            importance_arrays.update(collector.compute_arrays(stratified, noise_seed))
     _validate_arrays(layout, importance_arrays)
     base_digest = getattr(base_version, "model_digest", None)
     if base_digest is None and base_version is not None and base_arrays is not None:
