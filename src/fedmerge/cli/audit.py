@@ -120,10 +120,12 @@ def export_version(
 ) -> None:
     """Write a version with its manifest, spec, base and inputs, for replay --from-export."""
     client = create_operator_client(config, federation)
-    export = _export_version(client, client.get_version(version).number, output_directory)
+    selected = client.get_version(version)
+    export = _export_version(client, selected.number, output_directory)
     manifest = export.load_manifest()
     document = {
         "version": manifest.version,
+        "status": selected.status,
         "model_digest": manifest.model_digest,
         "manifest_digest": manifest.digest,
         "path": str(export.path),
@@ -141,16 +143,22 @@ def verify_model(
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Check that a file is a published model, and that the manifest chain is unbroken."""
+    """Check that a file is a published model, not a withdrawn one, and that the manifest chain holds."""
     with show_progress("Verifying"):
         verified = create_client(config, federation).verify_model(file, version)
     document = {
-        "verified": True,
+        "verified": verified.status != "withdrawn",
         "version": verified.number,
+        "status": verified.status,
         "model_digest": verified.model_digest,
         "manifest_digest": verified.manifest.digest,
     }
     print_result(document, as_json)
+    if verified.status == "withdrawn":
+        print_error(
+            "version_withdrawn", f"{file} is the model of version {verified.number}, which is withdrawn."
+        )
+        raise typer.Exit(1)
 
 
 @app.command("audit")

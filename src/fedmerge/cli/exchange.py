@@ -8,6 +8,7 @@ import typer
 from fedmerge.cli.connect import create_client
 from fedmerge.cli.options import ConfigOption, FederationOption, JsonOption, VersionOption
 from fedmerge.cli.output import print_document, print_result, show_progress
+from fedmerge.errors import InvalidInputError, NotFoundError
 
 app = typer.Typer()
 evaluation_app = typer.Typer(no_args_is_help=True, help="Report and list members' scores of the versions.")
@@ -47,11 +48,20 @@ def download_model(
             "round that is sealed or holds your upload.",
         ),
     ] = False,
+    approved: Annotated[
+        bool, typer.Option("--approved", help="Download the latest approved version.")
+    ] = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Download a published model and verify it. Running it again resumes."""
     client = create_client(config, federation)
+    if approved:
+        if wait or version is not None:
+            raise InvalidInputError("invalid_arguments", "--approved excludes --version and --wait.")
+        if (approved_version := client.get_approved_version()) is None:
+            raise NotFoundError("no_version", f"Federation {client.federation!r} has no approved version.")
+        version = approved_version.number
     if wait:
         with show_progress("Waiting for the version"):
             if version is None:
@@ -61,9 +71,8 @@ def download_model(
     selected = client.get_version(version)
     with show_progress(f"Downloading version {selected.number}", in_bytes=True) as on_progress:
         client.download_model(selected, output, on_progress=on_progress)
-    print_result(
-        {"version": selected.number, "model_digest": selected.model_digest, "path": str(output)}, as_json
-    )
+    document = {"version": selected.number, "status": selected.status, "model_digest": selected.model_digest}
+    print_result(document | {"path": str(output)}, as_json)
 
 
 @app.command("manifest")
@@ -88,12 +97,13 @@ app.add_typer(evaluation_app, name="evaluation")
 def report_evaluation(
     version: Annotated[int, typer.Option(min=0, metavar="N", help="Version that was scored.")],
     published_score: Annotated[float, typer.Option(help="Score of that version on your held-out data.")],
-    own_score: Annotated[float, typer.Option(help="Score of your own model on the same data.")],
     config: ConfigOption,
+    own_score: Annotated[float | None, typer.Option(help="Score of your own model on the same data.")] = None,
+    sample_count: Annotated[int | None, typer.Option(min=1, metavar="N", help="Size of that data.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Report two scores, where higher is better. A second report for a version replaces the first."""
-    create_client(config).report_evaluation(version, published_score, own_score)
+    """Report scores, where higher is better. A second report for a version replaces the first."""
+    create_client(config).report_evaluation(version, published_score, own_score, sample_count=sample_count)
     print_result({"version": version, "published_score": published_score, "own_score": own_score}, as_json)
 
 

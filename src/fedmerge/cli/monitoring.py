@@ -82,7 +82,9 @@ def add_webhook(
     events: Annotated[
         str,
         typer.Option(
-            metavar="A,B,...", help="round_delayed, upload_rejected, version_published; all by default."
+            metavar="A,B,...",
+            help="round_delayed, upload_rejected, version_published, version_approved, version_withdrawn; "
+            "all by default.",
         ),
     ] = "",
     as_json: JsonOption = False,

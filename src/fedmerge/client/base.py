@@ -19,6 +19,7 @@ from fedmerge.client.transport import (
     Document,
     RetryTimer,
     Transport,
+    logger,
 )
 from fedmerge.client.versions import Version, VersionHistory
 from fedmerge.errors import (
@@ -35,7 +36,7 @@ from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
-from fedmerge.protocol.operator_messages import FederationList
+from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
 
 
 def iterate_long_polls(timeout: float | None, subject: str) -> Iterator[tuple[float, RetryTimer]]:
@@ -46,6 +47,11 @@ def iterate_long_polls(timeout: float | None, subject: str) -> Iterator[tuple[fl
         yield round(min(remaining_seconds, LONG_POLL_SECONDS), 3), RetryTimer(remaining_seconds)
         if time.monotonic() >= deadline:
             raise UnavailableError("wait_timeout", f"Timed out after {timeout:g} s waiting for {subject}.")
+
+
+def _warn_if_withdrawn(version: Version) -> None:
+    if version.status == "withdrawn":
+        logger.warning("Version %d is withdrawn. Do not deploy it or train from it.", version.number)
 
 
 class BaseClient:
@@ -151,6 +157,15 @@ class BaseClient:
         """Return the latest version, or None until one exists. It is never older than an earlier result."""
         return self._poll_latest_version(-1, 0, None)
 
+    def get_approved_version(self) -> Version | None:
+        """Return the latest approved version, or None. A withdrawal can lower its number."""
+        info = self._fetch("get_approved_version", messages.LatestVersion).version
+        return None if info is None else self._accept_version(info, info.number)
+
+    def list_versions(self) -> tuple[VersionOverview, ...]:
+        """Return a summary and the status of every version, the oldest first."""
+        return self._fetch("list_versions", VersionList).versions
+
     def wait_for_newer_version(self, version: Version | int | None, timeout: float | None = None) -> Version:
         """Block until the latest version is above ``version`` (exists, for None), and return it."""
         number = -1 if version is None else operator.index(version)
@@ -163,7 +178,10 @@ class BaseClient:
     def get_version(self, version: Version | int | None = None) -> Version:
         """Return one version, by default the latest. Raises ``NotFoundError`` if it does not exist."""
         if version is not None:
-            return Version.from_manifest(self._fetch_version_info(operator.index(version)).manifest)
+            number = operator.index(version)
+            return self._accept_version(
+                self._fetch("get_version", messages.VersionInfo, version=number), number
+            )
         latest = self.get_latest_version()
         if latest is None:
             raise NotFoundError("no_version", f"Federation {self.federation!r} has not published a version.")
@@ -181,26 +199,28 @@ class BaseClient:
         A verified copy is not downloaded again. Without ``output_path`` the file goes to the state directory,
         which keeps the four models returned last, and any other for a day after its last return.
         """
-        info = self._fetch_version_info(operator.index(self.get_version() if version is None else version))
+        number = operator.index(self.get_version() if version is None else version)
+        info = self._fetch("get_version", messages.VersionInfo, version=number)
+        _warn_if_withdrawn(self._accept_version(info, number))
         if output_path:
             download_model(self.transport, info, Path(output_path), on_progress)
             return Path(output_path)
-        cache_directory = self._state_directory / "models"
         with translate_state_errors():
-            path = reserve_model_path(cache_directory, info.model_digest)
+            path = reserve_model_path(self._cache_directory, info.model_digest)
             download_model(self.transport, info, path, on_progress)
-            evict_unused_models(cache_directory)
+            evict_unused_models(self._cache_directory)
         return path
 
     def verify_model(self, path: str | os.PathLike[str], version: Version | int | None = None) -> Version:
         """Check the whole manifest chain, and return the newest version whose model is the file at ``path``.
 
-        With ``version``, only that version may match.
+        With ``version``, only that version may match. The result's ``status`` can be ``withdrawn``.
         """
         digest = compute_file_digest(path)
         chain = self._list_chain(self.get_version(), 0)
         for candidate in chain if version is None else [self.get_version(version)]:
             if candidate.model_digest == digest:
+                _warn_if_withdrawn(candidate)
                 return candidate
         expected = "any version" if version is None else f"version {operator.index(version)}"
         message = f"{path} has the SHA-256 {digest}, which is not the model_digest of {expected}."
@@ -217,6 +237,10 @@ class BaseClient:
             :16
         ]
         return self._state_root / f"{cluster_id}-{self.federation}" / (self.credentials.member or "_operator")
+
+    @property
+    def _cache_directory(self) -> Path:
+        return self._state_directory / "models"
 
     @property
     def _history(self) -> VersionHistory:
@@ -269,15 +293,10 @@ class BaseClient:
             chain.append(self.get_version(manifest.parent_version))
         return chain
 
-    def _fetch_version_info(self, number: int) -> messages.VersionInfo:
-        info = self._fetch("get_version", messages.VersionInfo, version=number)
-        self._accept_version(info, number)
-        return info
-
     def _accept_version(self, info: messages.VersionInfo, number: int) -> Version:
         manifest = info.manifest
         actual = (manifest.federation, manifest.version, info.number, manifest.model_digest)
         if actual != (self.federation, number, number, info.model_digest):
             raise IntegrityError("unexpected_response", f"The manifest does not describe version {number}.")
         self._history.record_manifest(manifest)
-        return Version.from_manifest(manifest)
+        return Version(number, manifest.model_digest, manifest, info.status)

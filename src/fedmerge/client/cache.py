@@ -14,9 +14,13 @@ MIN_UNUSED_SECONDS = 24 * 3600
 _MODEL_PATTERN = "[0-9a-f]" * 64 + ".safetensors"
 
 
+def get_model_path(directory: Path, model_digest: str) -> Path:
+    return directory / f"{model_digest}.safetensors"
+
+
 def reserve_model_path(directory: Path, model_digest: str) -> Path:
     """Return the model's path, and record its use as the modification time."""
-    path = directory / f"{model_digest}.safetensors"
+    path = get_model_path(directory, model_digest)
     with suppress(FileNotFoundError, PermissionError):  # The file may belong to another user.
         os.utime(path)
     return path

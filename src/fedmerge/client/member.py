@@ -4,14 +4,24 @@ import math
 import operator
 import os
 import time
+from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedmerge.client.base import BaseClient, iterate_long_polls
+from fedmerge.client.cache import get_model_path
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import RetryTimer, logger
 from fedmerge.client.versions import Version
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, UploadRejectedError
-from fedmerge.protocol.messages import Evaluation, Receipt, RejectedUpload, RoundStatus, UploadStatus
+from fedmerge.protocol.messages import (
+    MAX_SCORE,
+    Evaluation,
+    Receipt,
+    RejectedUpload,
+    RoundStatus,
+    UploadStatus,
+)
 
 if TYPE_CHECKING:
     from fedmerge.formats.update import Update
@@ -121,18 +131,68 @@ class Client(BaseClient):
         )
         raise UploadRejectedError(code, message or f"The upload of member {member!r} was rejected: {code}.")
 
-    def report_evaluation(self, version: Version | int, published_score: float, own_score: float) -> None:
-        """Report the scores of ``version`` and of the member's own model on the member's held-out data.
+    def report_evaluation(
+        self,
+        version: Version | int,
+        published_score: float,
+        own_score: float | None = None,
+        *,
+        reference: tuple[Version | int, float] | None = None,
+        sample_count: int | None = None,
+    ) -> None:
+        """Report the scores of ``version`` and the member's own model on ``sample_count`` held-out samples.
 
-        Higher is better. Other members see only the share of reports in which the published model wins.
+        Higher is better. ``reference`` is the last approved version with its score on the same samples; the
+        default is the member's earlier report on it. Other members see only aggregates and the status.
         """
-        document = {"published_score": float(published_score), "own_score": float(own_score)}
+        document = {
+            "published_score": float(published_score),
+            "own_score": None if own_score is None else float(own_score),
+            "reference": reference
+            and {"version": operator.index(reference[0]), "score": float(reference[1])},
+            "sample_count": None if sample_count is None else operator.index(sample_count),
+        }
         self.transport.send_request(
             "report_evaluation",
             Evaluation.parse_document(document, "invalid_request", "The evaluation"),
             federation=self.federation,
             version=operator.index(version),
         )
+
+    def review_version(
+        self,
+        version: Version | int,
+        score_model: Callable[[Path], float],
+        *,
+        own_score: float | None = None,
+        sample_count: int | Callable[[], int] | None = None,
+    ) -> Version:
+        """Score ``version`` and the last approved one, report both, and return ``version`` with its status.
+
+        ``score_model`` scores a model file on the member's held-out data; NaN counts as the lowest score. The
+        approved model is scored only if the state directory has it, so the call adds no download. A callable
+        ``sample_count`` is called after the scoring.
+        """
+
+        def score_version(scored: Version) -> float:
+            score = float(score_model(self.download_model(scored)))
+            return -MAX_SCORE if math.isnan(score) else min(max(score, -MAX_SCORE), MAX_SCORE)
+
+        version, approved, reference = self.get_version(version), self.get_approved_version(), None
+        if (
+            approved is not None
+            and approved.number < version.number
+            and get_model_path(self._cache_directory, approved.model_digest).exists()
+        ):
+            reference = approved, score_version(approved)  # Before a download can evict it.
+        self.report_evaluation(
+            version,
+            score_version(version),
+            own_score,
+            reference=reference,
+            sample_count=sample_count() if callable(sample_count) else sample_count,
+        )
+        return self.get_version(version)
 
     def _check_inclusion(self, receipt: Receipt, version: Version) -> None:
         if all(item.digest != receipt.digest for item in version.manifest.inputs):

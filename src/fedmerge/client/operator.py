@@ -1,5 +1,6 @@
 """The operator's client: federations, members, rounds and audits."""
 
+import operator
 import os
 import tempfile
 from collections import Counter
@@ -19,7 +20,7 @@ from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
-from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo
+from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo, VersionStatus
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 if TYPE_CHECKING:
@@ -176,10 +177,21 @@ class OperatorClient(BaseClient):
         return self._fetch("reject_input", RoundStatus, request, round=round_number)
 
     def roll_back(self, version: int, reason: str = "", *, round_number: int) -> Version:
-        """Cancel the current round and publish the bytes of ``version`` again as the next version."""
+        """Cancel the current round and publish the bytes of ``version`` again as the next version.
+
+        That approves ``version``, and withdraws the versions that were merged after it.
+        """
         request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
+
+    def approve_version(self, version: Version | int, reason: str = "") -> Version:
+        """Approve a version, whatever the members report."""
+        return self._change_status(version, "approved", reason)
+
+    def withdraw_version(self, version: Version | int, reason: str = "") -> Version:
+        """Withdraw an earlier version. ``roll_back`` withdraws the latest one."""
+        return self._change_status(version, "withdrawn", reason)
 
     def prune_inputs(self, through_version: int) -> int:
         """Delete the inputs of all versions up to ``through_version``. Return the highest pruned version."""
@@ -224,7 +236,13 @@ class OperatorClient(BaseClient):
         self.download_model(exported, export.model_path)
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)
+        export.write_status(exported.status)
         return export
+
+    def _change_status(self, version: Version | int, status: VersionStatus, reason: str) -> Version:
+        request = _create_request(messages.ChangeVersionStatus, status=status, reason=reason)
+        info = self._fetch("change_version_status", VersionInfo, request, version=operator.index(version))
+        return self._accept_version(info, info.number)
 
     @contextmanager
     def _stage_credentials(

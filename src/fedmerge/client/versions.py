@@ -10,19 +10,20 @@ from fedmerge.client.transport import logger
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
+from fedmerge.protocol.messages import VersionStatus
 
 
 @dataclass(frozen=True)
 class Version:
-    """A published model. It converts to its ``number`` wherever an integer index is expected."""
+    """A published model. It converts to its ``number`` wherever an integer index is expected.
+
+    ``status`` is as of the call that returned the version, and is ignored by ``==``.
+    """
 
     number: int
     model_digest: str
     manifest: Manifest = field(repr=False)
-
-    @classmethod
-    def from_manifest(cls, manifest: Manifest) -> "Version":
-        return cls(manifest.version, manifest.model_digest, manifest)
+    status: VersionStatus = field(default="unreviewed", compare=False)
 
     def __index__(self) -> int:
         return self.number

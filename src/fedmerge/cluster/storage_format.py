@@ -8,6 +8,7 @@ data directory carry their own marker, because they are restored separately.
 import asyncio
 import json
 from pathlib import Path
+from typing import get_args
 
 from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
 from fedmerge.formats.files import write_file_durably
@@ -17,8 +18,11 @@ from fedmerge.membership.view import HEARTBEAT_PATH
 from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put, ValueEquals
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.monitoring.webhooks import get_webhook_key, read_subscriptions
+from fedmerge.protocol.monitoring_messages import WebhookEventKind
+from fedmerge.rounds import version_status
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
-from fedmerge.rounds.records import Federation
+from fedmerge.rounds.records import Federation, Version
 
 FORMAT_MARKER_NAME = "format-version"
 _MARKER = str(STORAGE_FORMAT_VERSION).encode()
@@ -49,6 +53,7 @@ async def ensure_formats(store: MetadataStore, config: NodeConfig) -> None:
                 await _start_conversion(store, guard)
                 continue
             await _convert_federations(store)
+            await _convert_webhooks(store)
         await store.commit([guard], [Put(FORMAT_MARKER_NAME, _MARKER)])
     path = config.data_directory / FORMAT_MARKER_NAME
     if not path.exists() or path.read_bytes() != _MARKER:
@@ -109,6 +114,7 @@ async def _convert_federations(store: MetadataStore) -> None:
         while (spec := await store.get(spec_path)) and (record := await store.get(entry.key)):
             federation = Federation.decode_stored(record.value)
             converted = federation.model_copy(update={"migrated_spec_digest": federation.spec_digest})
+            converted = await _convert_rollbacks(store, converted)
             await store.commit(
                 [ValueEquals(entry.key, record.value), KeyUnchanged(spec_path, spec.revision)],
                 [
@@ -116,4 +122,31 @@ async def _convert_federations(store: MetadataStore) -> None:
                     Delete(spec_path),
                     Put(entry.key, keys.federation.encode_record(converted)),
                 ],
+            )
+
+
+async def _convert_rollbacks(store: MetadataStore, federation: Federation) -> Federation:
+    """Give the versions the statuses that their rollbacks would set today."""
+    listing = await store.list_prefix(FederationKeys(federation.name).version_prefix)
+    manifests = [Version.decode_stored(entry.value).manifest for entry in listing.entries]
+    for manifest in sorted(manifests, key=lambda manifest: manifest.version):
+        if manifest.restores_version is not None:
+            federation = version_status.apply_rollback(
+                federation, manifest.version, manifest.restores_version
+            )
+            federation = version_status.assign_status(federation, [manifest.version], "approved")
+    return federation
+
+
+async def _convert_webhooks(store: MetadataStore) -> None:
+    """A webhook with all events of release 0.1.0, its default, gets all events of this release."""
+    for subscription in await read_subscriptions(store):
+        key, webhook = get_webhook_key(subscription.name), subscription.record.webhook
+        if set(webhook.events) == {"round_delayed", "upload_rejected", "version_published"}:
+            webhook = webhook.model_copy(update={"events": tuple(sorted(get_args(WebhookEventKind)))})
+            record = subscription.record.model_copy(
+                update={"webhook": webhook, "position": subscription.position}
+            )
+            await store.commit(
+                [KeyUnchanged(key.path, subscription.revision)], [Put(key.path, key.encode_record(record))]
             )

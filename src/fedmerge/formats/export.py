@@ -1,7 +1,9 @@
 """An exported version: a directory with everything that a replay needs, and no reference to a cluster."""
 
+import json
 import os
 from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
@@ -58,6 +60,11 @@ class ExportDirectory:
         for manifest in manifests[1:]:
             self._get_history_path(manifest.version).parent.mkdir(exist_ok=True)
             self._get_history_path(manifest.version).write_bytes(manifest.content)
+
+    def write_status(self, status: str) -> None:
+        """The status can change later, and no digest covers it."""
+        document = {"status": status, "exported_at": datetime.now(UTC).isoformat(timespec="seconds")}
+        (self.path / "status.json").write_text(json.dumps(document))
 
     def load_manifest(self) -> Manifest:
         return _load_manifest(self.manifest_path)

@@ -93,7 +93,14 @@ class NodeContext:
         return await administration.read_version(self.repository, federation_name, number)
 
     async def _read_version_overview(self, federation_name: str, number: int) -> VersionOverview:
-        return status.describe_version((await self._read_version(federation_name, number)).manifest)
+        """Return the fields that never change, so without the status and the review."""
+        manifest, outcome = (await self._read_version(federation_name, number)).manifest, None
+        if manifest.restores_version is not None:
+            key = FederationKeys(federation_name).get_outcome_key(manifest.round)
+            outcome = await self.repository.read_record(key)
+        return status.describe_version(
+            manifest, outcome.reason.message if outcome and outcome.reason else None
+        )
 
     async def _read_model_object(self, federation_name: str, number: int) -> StoredObject:
         return await self.storage.get_object((await self.get_version(federation_name, number)).object_id)

@@ -11,9 +11,12 @@ from fedmerge.protocol.operator_messages import (
     FederationOverview,
     NodeStatus,
     Overview,
+    Review,
     StorageSummary,
+    VersionOverview,
 )
 from fedmerge.rounds import evaluations, status
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 
 
@@ -23,6 +26,19 @@ async def read_round_status(node: NodeContext, federation: Federation, viewer: s
     if federation.round.seal_id is not None:
         activity = (await read_lease(node.repository)).activities.get(federation.round.seal_id)
     return status.describe_round(federation, participations, activity, node.clock.get_time(), viewer)
+
+
+async def read_versions(
+    node: NodeContext, federation: Federation, viewer: str | None
+) -> tuple[VersionOverview, ...]:
+    prefix = FederationKeys(federation.name).review_prefix
+    reviews = await node.repository.list_records(prefix, Review) if viewer is None else {}
+    versions = []
+    for number in federation.list_version_numbers():
+        overview = await node.get_version_overview(federation.name, number)
+        changes = {"status": federation.get_version_status(number), "review": reviews.get(str(number))}
+        versions.append(overview.model_copy(update=changes))
+    return tuple(versions)
 
 
 async def read_cluster_status(node: NodeContext) -> ClusterStatus:
@@ -53,11 +69,10 @@ async def read_overview(node: NodeContext) -> Overview:
 
 async def _read_federation_overview(node: NodeContext, name: str) -> FederationOverview:
     federation = await node.repository.read_federation(name)
-    numbers = federation.list_version_numbers()
     return FederationOverview(
         federation=status.describe_federation(federation),
         status=await read_round_status(node, federation, None),
         pruned_through_version=federation.pruned_through_version,
-        versions=tuple([await node.get_version_overview(name, number) for number in numbers]),
+        versions=await read_versions(node, federation, None),
         evaluations=await evaluations.summarize_for_operator(node.repository, name),
     )

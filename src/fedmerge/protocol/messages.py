@@ -1,8 +1,8 @@
 """The JSON documents that members exchange with the cluster."""
 
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
-from pydantic import AwareDatetime, Field
+from pydantic import AwareDatetime, Field, NonNegativeInt
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.manifest import Manifest
@@ -17,6 +17,13 @@ MISSED_ROUND_HEADER = "Fedmerge-Missed-Round"
 DISCOUNT_HEADER = "Fedmerge-Discount"
 """Set on each response to a member whose update the last published round discounted: ``ROUND FACTOR``."""
 
+VERSION_STATUS_HEADER = "Fedmerge-Version-Status"
+"""Set on the download of a model and of a manifest."""
+
+MAX_SCORE = 1e12
+
+Score = Annotated[float, Field(ge=-MAX_SCORE, le=MAX_SCORE)]
+VersionStatus = Literal["unreviewed", "approved", "withdrawn"]
 RoundState = Literal["scheduled", "open", "delayed", "sealed"]
 UploadState = Literal["pending", "accepted", "published", "rejected"]
 
@@ -174,7 +181,10 @@ class ModelRange(Schema):
 
 
 class VersionInfo(Schema):
+    """``status`` is the only field that changes."""
+
     number: int
+    status: VersionStatus = "unreviewed"
     model_digest: Digest
     model_size: int
     manifest: Manifest
@@ -185,15 +195,26 @@ class LatestVersion(Schema):
     version: VersionInfo | None
 
 
-class Evaluation(Schema):
-    """Scores of a version and of the member's own model on the member's held-out data; higher is better."""
+class ReferenceScore(Schema):
+    version: NonNegativeInt
+    score: Score
 
-    published_score: float = Field(ge=-1e12, le=1e12)
-    own_score: float = Field(ge=-1e12, le=1e12)
+
+class Evaluation(Schema):
+    """Scores on the member's ``sample_count`` held-out samples; higher is better.
+
+    They are those of a version, of the member's own model, and of the last approved version. Without
+    ``reference``, the version is compared with the member's earlier report on the approved one.
+    """
+
+    published_score: Score
+    own_score: Score | None = None
+    reference: ReferenceScore | None = Field(default=None, exclude_if=lambda value: value is None)
+    sample_count: int | None = Field(default=None, ge=1, le=10**12, exclude_if=lambda value: value is None)
 
 
 class EvaluationSummary(Schema):
-    """``gain_share`` is the share of reports with ``published_score > own_score``.
+    """``gain_share`` is the share of reports with ``published_score > own_score``, among those with both.
 
     A member gets its ``own`` report, and one final ``gain_share`` of at least five reports, in which at least
     two count as gains and two as losses. Only the operator gets the means and the exact, current share.

@@ -1,6 +1,6 @@
 """The JSON documents of alerts and webhooks."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 from pydantic import AfterValidator, AwareDatetime, Field, HttpUrl, JsonValue
 
@@ -14,6 +14,8 @@ AlertName = Literal[
     "round_delayed",
     "merge_failing",
     "input_discounted",
+    "version_withdrawn",
+    "approval_stalled",
     "gain_share_falling",
     "disk_filling",
     "metadata_filling",
@@ -25,7 +27,9 @@ AlertName = Literal[
     "webhook_failing",
 ]
 Severity = Literal["critical", "warning"]
-WebhookEventKind = Literal["round_delayed", "upload_rejected", "version_published"]
+WebhookEventKind = Literal[
+    "round_delayed", "upload_rejected", "version_published", "version_approved", "version_withdrawn"
+]
 
 
 class Alert(Schema):
@@ -47,7 +51,7 @@ class Webhook(StoredDocument):
 
     url: Annotated[HttpUrl, AfterValidator(_check_host_labels)] = Field(repr=False)
     secret: Token = Field(repr=False)
-    events: tuple[WebhookEventKind, ...] = Field(min_length=1, max_length=3)
+    events: tuple[WebhookEventKind, ...] = Field(min_length=1, max_length=len(get_args(WebhookEventKind)))
 
     @property
     def origin(self) -> str:

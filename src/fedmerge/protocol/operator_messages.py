@@ -15,6 +15,7 @@ from fedmerge.protocol.messages import (
     FederationInfo,
     MergeProgress,
     RoundStatus,
+    VersionStatus,
 )
 
 MAX_MEMBER_COUNT = 2000
@@ -92,6 +93,11 @@ class Rollback(Schema):
 
     version: NonNegativeInt
     round: PositiveInt
+    reason: Reason = ""
+
+
+class ChangeVersionStatus(Schema):
+    status: Literal["approved", "withdrawn"]
     reason: Reason = ""
 
 
@@ -175,8 +181,25 @@ class StorageSummary(Schema):
     replica_count_by_node: dict[str, int]
 
 
+class Review(StoredRecord):
+    """The ``verdict`` of the members' reports on a model, and the reason if the operator set its status.
+
+    ``change`` is the median relative change of the score from ``reference_version``, and ``total_change``
+    that from the best approved version. ``time`` is the last decision's, in Unix seconds.
+    """
+
+    time: float
+    verdict: VersionStatus | None = None
+    report_count: int = 0
+    reference_version: int | None = None
+    change: float = 0.0
+    total_change: float = 0.0
+    standard_error: float = 0.0
+    operator_reason: str | None = None
+
+
 class VersionOverview(Schema):
-    """A manifest with counts in place of its lists."""
+    """A manifest with counts in place of its lists, and the status. Only the operator gets ``review``."""
 
     version: int
     round: int
@@ -188,6 +211,14 @@ class VersionOverview(Schema):
     aligned: bool
     input_count: int
     missing_member_count: int
+    carried_input_count: int = 0
+    rollback_reason: str | None = None
+    status: VersionStatus = "unreviewed"
+    review: Review | None = None
+
+
+class VersionList(Schema):
+    versions: tuple[VersionOverview, ...]
 
 
 class FederationOverview(Schema):

@@ -10,7 +10,7 @@ from fedmerge.protocol.operator_messages import (
     Rollback,
     check_quorum_size,
 )
-from fedmerge.rounds import lifecycle, uploads
+from fedmerge.rounds import lifecycle, uploads, version_status
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import Federation, Round, RoundOutcome, StagedModelRecord, TokenTable, Version
 from fedmerge.rounds.repository import Reader, Transaction
@@ -190,44 +190,61 @@ async def cancel_round(transaction: Transaction, name: str, number: int, comment
     transaction.put_federation(federation, lifecycle.schedule_next_round(federation, transaction.now))
 
 
-async def roll_back(transaction: Transaction, name: str, request: Rollback) -> int:
-    """Return the number of the new version."""
-    keys, federation = FederationKeys(name), await transaction.read_federation(name)
-    outcome = await transaction.read_record(keys.get_outcome_key(request.round))
+async def roll_back(transaction: Transaction, name: str, request: Rollback, approves: bool = True) -> int:
+    """Return the number of the new version. With ``approves``, the restored model becomes approved."""
+    federation = await transaction.read_federation(name)
+    outcome = await transaction.read_record(FederationKeys(name).get_outcome_key(request.round))
     if outcome is not None and outcome.version is not None:
         published = await read_version(transaction, name, outcome.version)
         if published.manifest.restores_version == request.version:
             return outcome.version
     lifecycle.check_current_round(federation, request.round)
-    restored = await read_version(transaction, name, request.version)
+    message = f"The operator cancelled round {request.round} and restored version {request.version}."
+    reason = _describe_action("round_cancelled", message, request.reason)
+    changed = await restore_version(transaction, federation, request.version, reason, request.reason)
+    if approves:
+        changed = version_status.assign_status(changed, [request.version], "approved")
+    version_status.add_status_events(transaction, federation, changed, reason.message)
+    transaction.put_federation(federation, changed)
+    assert changed.latest_version is not None
+    return changed.latest_version.number
+
+
+async def restore_version(
+    transaction: Transaction, federation: Federation, number: int, reason: ErrorDetail, comment: str
+) -> Federation:
+    """Cancel the round for ``reason``, and publish the model of version ``number`` again.
+
+    The caller writes the returned record. ``comment`` is for the audit log.
+    """
+    name, round_number, keys = federation.name, federation.round.number, FederationKeys(federation.name)
+    restored = await read_version(transaction, name, number)
     manifest = lifecycle.create_manifest(
         federation,
         restored.manifest.model_digest,
         transaction.now,
-        restores_version=request.version,
+        restores_version=number,
         spec_digest=restored.manifest.spec_digest,
         algorithm_version=restored.manifest.algorithm_version,
     )
-    message = f"The operator cancelled round {request.round} and restored version {request.version}."
-    reason = _describe_action("round_cancelled", message, request.reason)
     transaction.put_record(
         keys.get_version_key(manifest.version), Version(manifest=manifest, object_id=restored.object_id)
     )
     transaction.put_record(
-        keys.get_outcome_key(request.round), RoundOutcome(version=manifest.version, reason=reason)
+        keys.get_outcome_key(round_number), RoundOutcome(version=manifest.version, reason=reason)
     )
     transaction.add_audit_entry(
-        "rolled_back", name, round=request.round, restores_version=request.version, reason=request.reason
+        "rolled_back", name, round=round_number, restores_version=number, reason=comment
     )
     transaction.add_event(
         "version_published",
         name,
-        round=request.round,
+        round=round_number,
         version=manifest.version,
         model_digest=manifest.model_digest,
     )
-    transaction.put_federation(federation, lifecycle.restore_version(federation, manifest, transaction.now))
-    return manifest.version
+    changed = lifecycle.restore_version(federation, manifest, transaction.now)
+    return version_status.apply_rollback(changed, manifest.version, number)
 
 
 async def prune_inputs(transaction: Transaction, name: str, through_version: int) -> int:

@@ -5,13 +5,12 @@ per model, which is stored when it is first read and never changes. The operator
 """
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection, Iterable
 from functools import partial
 from statistics import fmean
 
 from fedmerge.metadata.keys import Key
 from fedmerge.protocol.messages import Evaluation, EvaluationSummary
-from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, PublicEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
@@ -33,23 +32,23 @@ def compute_public_evaluation(reports: Collection[Evaluation]) -> PublicEvaluati
 async def summarize_for_operator(
     repository: Repository, federation_name: str
 ) -> tuple[EvaluationSummary, ...]:
-    return tuple(
-        EvaluationSummary(
-            version=version,
-            report_count=len(reports),
-            gain_share=_count_gains(reports.values()) / len(reports),
-            mean_published_score=fmean(report.published_score for report in reports.values()),
-            mean_own_score=fmean(report.own_score for report in reports.values()),
+    summaries = []
+    for version, reports in await _list_reports(repository, federation_name):
+        own_scores = [report.own_score for report in reports.values() if report.own_score is not None]
+        summaries.append(
+            EvaluationSummary(
+                version=version,
+                report_count=len(reports),
+                gain_share=_count_gains(reports.values()) / len(own_scores) if own_scores else None,
+                mean_published_score=fmean(report.published_score for report in reports.values()),
+                mean_own_score=fmean(own_scores) if own_scores else None,
+            )
         )
-        for version, reports in await _list_reports(repository, federation_name)
-    )
+    return tuple(summaries)
 
 
 async def summarize_for_member(
-    repository: Repository,
-    federation: Federation,
-    member: str,
-    get_overview: Callable[[int], Awaitable[VersionOverview]],
+    repository: Repository, federation: Federation, member: str
 ) -> tuple[EvaluationSummary, ...]:
     """A version's aggregate is stored once all members have reported, or a later version exists."""
     keys = FederationKeys(federation.name)
@@ -59,16 +58,17 @@ async def summarize_for_member(
     summaries = []
     for version, reports in await _list_reports(repository, federation.name):
         current_reports = [reports[member_id] for member_id in member_ids & reports.keys()]
+        complete_reports = [report for report in current_reports if report.own_score is not None]
         public = stored.get(str(version))
         if (
             public is None
-            and len(current_reports) >= MIN_PUBLIC_REPORT_COUNT
+            and len(complete_reports) >= MIN_PUBLIC_REPORT_COUNT
             and (version < latest_number or len(current_reports) == len(member_ids))
-            and (await get_overview(version)).restores_version is None  # That model has its own aggregate.
+            and version not in federation.rollback_origins  # That model has its own aggregate.
         ):
             key = keys.get_public_evaluation_key(version)
             public = await repository.run_transaction(
-                partial(_store_once, key=key, candidate=compute_public_evaluation(current_reports))
+                partial(_store_once, key=key, candidate=compute_public_evaluation(complete_reports))
             )
         summaries.append(
             EvaluationSummary(
@@ -102,5 +102,5 @@ async def _list_reports(
     return sorted(reports.items())
 
 
-def _count_gains(reports: Collection[Evaluation]) -> int:
-    return sum(report.published_score > report.own_score for report in reports)
+def _count_gains(reports: Iterable[Evaluation]) -> int:
+    return sum(item.own_score is not None and item.published_score > item.own_score for item in reports)

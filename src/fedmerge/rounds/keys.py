@@ -4,8 +4,7 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.metadata.keys import Key
-from fedmerge.protocol.messages import Evaluation
-from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus
+from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus, Review
 from fedmerge.rounds import records
 
 FEDERATION_PREFIX = "federations/"
@@ -34,6 +33,7 @@ class FederationKeys:
         self.reported_delay = Key(self._prefix + "reported-delay", records.ReportedDelay)
         self.version_prefix = self._prefix + "versions/"
         self.public_evaluation_prefix = self._prefix + "public-evaluations/"
+        self.review_prefix = self._prefix + "reviews/"
         self.evaluation_prefix = self._prefix + "evaluations/"
 
     def get_spec_key(self, digest: str) -> Key[ModelSpec]:
@@ -70,8 +70,14 @@ class FederationKeys:
     def get_version_key(self, number: int) -> Key[records.Version]:
         return Key(f"{self.version_prefix}{number}", records.Version)
 
-    def get_evaluation_key(self, version: int, member_id: str) -> Key[Evaluation]:
-        return Key(f"{self.evaluation_prefix}{version}/{member_id}", Evaluation)
+    def get_evaluation_prefix(self, version: int) -> str:
+        return f"{self.evaluation_prefix}{version}/"
+
+    def get_evaluation_key(self, version: int, member_id: str) -> Key[records.StoredEvaluation]:
+        return Key(self.get_evaluation_prefix(version) + member_id, records.StoredEvaluation)
+
+    def get_review_key(self, origin: int) -> Key[Review]:
+        return Key(f"{self.review_prefix}{origin}", Review)
 
     def get_public_evaluation_key(self, version: int) -> Key[records.PublicEvaluation]:
         return Key(f"{self.public_evaluation_prefix}{version}", records.PublicEvaluation)

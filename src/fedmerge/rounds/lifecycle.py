@@ -286,6 +286,8 @@ def check_base_version(
         )
     if base_version < oldest:
         hint = " An update created without base_version has base_version 0." if base_version == 0 else ""
+        if federation.get_version_status(base_version) == "withdrawn":
+            hint = f" Version {base_version} was withdrawn."
         raise UploadRejectedError(
             "base_version_too_old",
             f"base_version {base_version} is older than {oldest}, the oldest that is accepted. "

@@ -6,7 +6,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import RequestInput
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
-from fedmerge.protocol.messages import Discount, ErrorDetail, MergeProgress
+from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress, VersionStatus
 
 
 class Round(StoredRecord):
@@ -81,6 +81,21 @@ class Federation(StoredRecord):
     token_generation: int = 0
     revocation_count: int = 0
     migrated_spec_digest: str | None = None
+    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
+    reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
+    version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
+    rollback_origins: dict[int, int] = {}  # noqa: RUF012
+
+    def get_origin(self, number: int) -> int:
+        """Return the version that first published the model of version ``number``."""
+        return self.rollback_origins.get(number, number)
+
+    def get_version_status(self, number: int) -> VersionStatus:
+        return self.version_statuses.get(self.get_origin(number), "unreviewed")
+
+    def get_approved_number(self) -> int | None:
+        numbers = (*self.version_statuses, *self.rollback_origins)
+        return max((n for n in numbers if self.get_version_status(n) == "approved"), default=None)
 
     def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
         """Return those of the latest version that ``viewer`` may read."""
@@ -89,9 +104,6 @@ class Federation(StoredRecord):
     def get_upload_spec_digest(self, upload: "Upload") -> str:
         """An upload of storage format 1 names no spec, because its federation had only one."""
         return upload.spec_digest or self.migrated_spec_digest or self.spec_digest
-
-    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
-    reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
 
     def is_lost_version(self, number: int) -> bool:
         return any(start <= number < stop for start, stop in self.lost_version_ranges)
@@ -187,6 +199,12 @@ class LastUpdates(StoredRecord):
     """Each member's last merged update as of one version, described as an input of the merge after it."""
 
     inputs: tuple[RequestInput, ...] = ()
+
+
+class StoredEvaluation(Evaluation):
+    """``spec_digest`` was the federation's when the report arrived, so it identifies the catalog."""
+
+    spec_digest: str | None = None
 
 
 class PublicEvaluation(StoredRecord):

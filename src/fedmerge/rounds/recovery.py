@@ -52,4 +52,6 @@ async def _recover_federation(repository: Repository, name: str, creation_time: 
         )
     else:
         request = Rollback(version=latest.number, round=round_number, reason=_REASON)
-        await repository.run_transaction(partial(administration.roll_back, name=name, request=request))
+        await repository.run_transaction(
+            partial(administration.roll_back, name=name, request=request, approves=False)
+        )

@@ -20,11 +20,13 @@ def describe_federation(federation: Federation) -> FederationInfo:
     return FederationInfo(**{field: getattr(federation, field) for field in FederationInfo.model_fields})
 
 
-def describe_version(manifest: Manifest) -> VersionOverview:
+def describe_version(manifest: Manifest, rollback_reason: str | None) -> VersionOverview:
     return VersionOverview(
         **manifest.model_dump(include=set(VersionOverview.model_fields)),
         input_count=len(manifest.inputs),
         missing_member_count=len(manifest.missing_members),
+        carried_input_count=len(manifest.carried_inputs),
+        rollback_reason=rollback_reason,
     )
 
 

@@ -17,7 +17,13 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.api.throttling import MemberThrottle
 from fedmerge.node.context import NodeContext
 from fedmerge.node.dashboard import add_dashboard_routes
-from fedmerge.protocol.messages import DISCOUNT_HEADER, MISSED_ROUND_HEADER, ErrorDetail, ErrorResponse
+from fedmerge.protocol.messages import (
+    DISCOUNT_HEADER,
+    MISSED_ROUND_HEADER,
+    VERSION_STATUS_HEADER,
+    ErrorDetail,
+    ErrorResponse,
+)
 from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 
 logger = logging.getLogger(__name__)
@@ -114,6 +120,10 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
     response.headers.setdefault("Cache-Control", "no-store")  # A proxy must not serve an older version.
     response.headers["X-Content-Type-Options"] = "nosniff"
     call = request.get(_CALL_KEY)
+    if call and response.status < 300 and request.match_info.route.name in ("download_model", "get_manifest"):
+        response.headers[VERSION_STATUS_HEADER] = call.federation.get_version_status(
+            call.get_integer("version")
+        )
     if call is None or call.member is None:
         return
     for discount in call.federation.list_discounts(call.member):

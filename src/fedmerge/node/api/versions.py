@@ -7,6 +7,7 @@ from aiohttp import web
 
 from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.formats.manifest import Manifest
+from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
@@ -20,16 +21,18 @@ from fedmerge.protocol.messages import (
     WaitQuery,
 )
 from fedmerge.protocol.operator_messages import (
+    ChangeVersionStatus,
     Prune,
     PruneResult,
     ReplayStatus,
     Rollback,
     VersionInput,
     VersionInputs,
+    VersionList,
 )
-from fedmerge.rounds import administration, evaluations, merge_requests, replays
+from fedmerge.rounds import administration, evaluations, merge_requests, replays, reviews, version_status
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation
+from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
 
 _REPLAY_POLL_INTERVAL_SECONDS = 0.1
@@ -44,6 +47,15 @@ async def get_latest_version(call: Call) -> LatestVersion:
     await call.wait_until(has_newer_version, query.wait)
     latest = call.federation.latest_version
     return LatestVersion(version=await _describe_version(call, latest.number) if latest else None)
+
+
+async def get_approved_version(call: Call) -> LatestVersion:
+    number = call.federation.get_approved_number()
+    return LatestVersion(version=None if number is None else await _describe_version(call, number))
+
+
+async def list_versions(call: Call) -> VersionList:
+    return VersionList(versions=await queries.read_versions(call.node, call.federation, call.member))
 
 
 async def get_version(call: Call) -> VersionInfo:
@@ -67,13 +79,15 @@ async def report_evaluation(call: Call) -> None:
     key = FederationKeys(call.federation.name).get_evaluation_key(
         _get_version_number(call), call.federation.get_member_id(call.get_member())
     )
-    evaluation = await call.read_document(Evaluation)
+    report = await call.read_document(Evaluation)
+    evaluation = StoredEvaluation(**dict(report), spec_digest=call.federation.spec_digest)
 
     async def write_evaluation(transaction: Transaction) -> None:
         if await transaction.read_record(key) != evaluation:
             transaction.put_record(key, evaluation)
 
     await call.node.repository.run_transaction(write_evaluation)
+    await reviews.review_versions(call.node.repository, call.federation.name)
 
 
 async def list_evaluations(call: Call) -> EvaluationList:
@@ -82,16 +96,21 @@ async def list_evaluations(call: Call) -> EvaluationList:
         return EvaluationList(
             evaluations=await evaluations.summarize_for_operator(repository, federation.name)
         )
-    get_overview = partial(call.node.get_version_overview, federation.name)
     return EvaluationList(
-        evaluations=await evaluations.summarize_for_member(repository, federation, call.member, get_overview)
+        evaluations=await evaluations.summarize_for_member(repository, federation, call.member)
     )
 
 
 async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
     number = await call.run_transaction(administration.roll_back, request)
-    return await _describe_version(call, number)
+    return await _describe_changed_version(call, number)
+
+
+async def change_version_status(call: Call) -> VersionInfo:
+    number, request = _get_version_number(call), await call.read_document(ChangeVersionStatus)
+    await call.run_transaction(version_status.change_status, number, request)
+    return await _describe_changed_version(call, number)
 
 
 async def prune_inputs(call: Call) -> PruneResult:
@@ -157,6 +176,11 @@ def _check_client(call: Call, manifest: Manifest) -> None:
         )
 
 
+async def _describe_changed_version(call: Call, number: int) -> VersionInfo:
+    call.federation = await call.node.repository.read_federation(call.federation.name)
+    return await _describe_version(call, number)
+
+
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
     version, model = await node.get_version(name, number), await node.get_model_object(name, number)
@@ -169,6 +193,7 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
     manifest = version.manifest
     return VersionInfo(
         number=number,
+        status=call.federation.get_version_status(number),
         model_digest=manifest.model_digest,
         model_size=model.size,
         manifest=manifest,

@@ -17,7 +17,7 @@ from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.exclusions import find_excluded_digests
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
-from fedmerge.rounds import lifecycle, merge_requests, progression
+from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.storage.health import has_lost_chunk
@@ -37,6 +37,7 @@ class RoundDriver:
         self._activities = activities
         self._publications = TaskSet()
         self._counted_state: object = None
+        self._reviewed_state: object = None
         self._checked_retired_names: set[str] = set()
 
     async def run_rounds(self) -> None:
@@ -49,6 +50,11 @@ class RoundDriver:
             self._repository.read_record(FederationKeys(self._name).last_acceptance),
         )
         current, now = federation.round, self._repository.get_time()
+        # A seal or a publication lowers the required report count. A withdrawal cancels the sealed round.
+        review_state = (federation.latest_version, current.seal_id)
+        if review_state != self._reviewed_state:
+            await reviews.review_versions(self._repository, self._name)
+            self._reviewed_state = review_state
         can_publish = now >= lifecycle.get_earliest_publication_time(federation)
         seal_ids = [current.seal_id] if current.seal_id and current.request_digest and can_publish else []
         self._publications.reconcile_tasks(seal_ids, partial(self._publish_round, federation))

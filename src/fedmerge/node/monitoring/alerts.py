@@ -10,6 +10,7 @@ from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
 from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
 from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus
+from fedmerge.rounds.verdicts import SIGNIFICANT_DECREASE
 from fedmerge.storage.settings import StorageSettings
 
 _LISTED_MEMBER_COUNT = 3
@@ -17,6 +18,7 @@ _MIN_REPORT_COUNT = 3
 _COMPARED_VERSION_COUNT = 3
 _MAX_GAIN_SHARE_DECREASE = 0.1
 _MIN_GAIN_SHARE = 0.5
+_MAX_UNAPPROVED_VERSION_COUNT = 4
 _MIN_WEBHOOK_FAILURE_COUNT = 3
 _WARNING_USAGE_FRACTION = 0.8  # Voters have reclaimed what they can before this fraction of the quota.
 # Severity, rounds that must still fit, and the fraction of the disk that must be free.
@@ -36,6 +38,8 @@ def evaluate_alerts(report: MonitoringReport) -> tuple[Alert, ...]:
         alerts += _check_certificate(node, report)
     for federation in report.federations:
         alerts += _check_round(federation.status)
+        alerts += _check_withdrawals(federation)
+        alerts += _check_approvals(federation)
         alerts += _check_gain_share(federation)
     return tuple(sorted(alerts, key=lambda alert: (alert.severity != "critical", alert.name, alert.subject)))
 
@@ -125,6 +129,61 @@ def _check_round(status: RoundStatus) -> Iterator[Alert]:
         yield Alert(name="merge_failing", severity="critical", subject=status.federation, message=message)
 
 
+def _check_withdrawals(federation: FederationOverview) -> Iterator[Alert]:
+    """Fire from a withdrawal until the next merge."""
+    merges = [item for item in federation.versions if item.restores_version is None]
+    withdrawn = [
+        item
+        for item in merges
+        if item.status == "withdrawn"
+        and (item is merges[-1] or (item.review and item.review.time > merges[-1].published_at.timestamp()))
+    ]
+    if not withdrawn:
+        return
+    version, review, latest = withdrawn[-1].version, withdrawn[-1].review, federation.versions[-1]
+    severity: Severity = "warning"
+    message = f"The operator withdrew version {version}."
+    if review is not None and review.verdict == "withdrawn":
+        severity = "critical"
+        message = (
+            f"Version {version} is withdrawn: in the median of {review.report_count:,} reports it scores "
+            f"{-review.total_change:.0%} less than the best approved version."
+        )
+    if latest.restores_version is not None:
+        message += f" Version {latest.version} restores version {latest.restores_version}."
+    yield Alert(
+        name="version_withdrawn", severity=severity, subject=federation.federation.name, message=message
+    )
+
+
+def _check_approvals(federation: FederationOverview) -> Iterator[Alert]:
+    """Fire for what reports leave to the operator: a probable decrease, or many unapproved versions."""
+    approved = max((item.version for item in federation.versions if item.status == "approved"), default=None)
+    reported = {summary.version for summary in federation.evaluations}
+    pending = [
+        item
+        for item in federation.versions
+        if approved is not None
+        and item.version > approved
+        and item.status == "unreviewed"
+        and item.version in reported
+    ]
+    version, review = next(((item.version, item.review) for item in pending[::-1] if item.review), (0, None))
+    if review is not None and -review.total_change > SIGNIFICANT_DECREASE + 2 * review.standard_error:
+        message = (
+            f"In the median of {review.report_count:,} reports, version {version} scores "
+            f"{-review.total_change:.0%} less than the best approved version, but the evidence does not "
+            f"suffice to withdraw it. Version {approved} stays the approved one."
+        )
+    elif len(pending) > _MAX_UNAPPROVED_VERSION_COUNT:
+        message = f"{len(pending):,} versions after version {approved} have reports, and none is approved."
+    else:
+        return
+    yield Alert(
+        name="approval_stalled", severity="warning", subject=federation.federation.name, message=message
+    )
+
+
 def _check_gain_share(federation: FederationOverview) -> Iterator[Alert]:
     """Compare with the best of several versions, so that a decrease in small steps fires too."""
     summaries = _select_representative(federation.evaluations, len(federation.federation.members))
@@ -132,7 +191,7 @@ def _check_gain_share(federation: FederationOverview) -> Iterator[Alert]:
         return
     *earlier, (version, share) = summaries
     if any(later.restores_version is not None for later in federation.versions if later.version > version):
-        return  # The operator has rolled this version back.
+        return  # A rollback has undone this version.
     best_version, best_share = max(
         earlier[-_COMPARED_VERSION_COUNT:], key=lambda summary: summary[1], default=(version, share)
     )

@@ -8,7 +8,7 @@ from fedmerge.protocol.monitoring_messages import Alert
 
 logger = logging.getLogger(__name__)
 
-_WARNING_KINDS = ("round_delayed", "upload_rejected")
+_WARNING_KINDS = ("round_delayed", "upload_rejected", "version_withdrawn")
 
 
 def log_event(event: Event) -> None:

@@ -34,6 +34,10 @@ def _get_latest_version(field: str) -> Callable[[FederationOverview], Value]:
     return lambda overview: getattr(overview.versions[-1], field) if overview.versions else None
 
 
+def _get_approved_number(overview: FederationOverview) -> Value:
+    return max((item.version for item in overview.versions if item.status == "approved"), default=None)
+
+
 def _get_merge_fraction(overview: FederationOverview) -> Value:
     progress = overview.status.merge_progress
     return progress.completed_task_count / progress.task_count if progress and progress.task_count else None
@@ -64,6 +68,11 @@ _FEDERATION_GAUGES: dict[str, tuple[str, Callable[[FederationOverview], Value]]]
     "version_timestamp_seconds": (
         "Publication time of the latest version.",
         _get_latest_version("published_at"),
+    ),
+    "approved_version": ("Number of the latest approved version.", _get_approved_number),
+    "withdrawn_versions": (
+        "Versions with the status withdrawn.",
+        lambda overview: sum(item.status == "withdrawn" for item in overview.versions),
     ),
     "objective": ("Merge objective of the latest version.", _get_latest_version("objective")),
     "unaligned_objective": ("Objective of its unaligned merge.", _get_latest_version("unaligned_objective")),

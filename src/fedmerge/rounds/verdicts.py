@@ -1,0 +1,95 @@
+"""The statistical test that approves or withdraws a version, as a pure function of the members' reports.
+
+Each member compares two models on its own data, so skewed members need no common scale. Medians make the
+result independent of the magnitude of any minority's reports. journal/version-status.md has the error rates.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import median
+
+from fedmerge.protocol.messages import VersionStatus
+
+# With three reports, a member that the verdict contradicts learns the direction of both other reports.
+MIN_REPORT_COUNT = 4
+_ROBUST_REPORT_COUNT = 5  # Three correct reports outvote two false ones.
+
+# Relative decreases from the best approved version. Between the two, a version can stay unreviewed.
+TOLERATED_DECREASE = 0.02
+SIGNIFICANT_DECREASE = 0.05
+_STANDARD_ERROR_FACTOR = 3.0
+_DEFAULT_SAMPLE_COUNT = 100
+_MAX_SPREAD = 0.12  # False reports widen the spread, which would otherwise hide a large decrease.
+_NORMAL_MAD_FACTOR = 1.4826
+_MEDIAN_ERROR_FACTOR = math.sqrt(math.pi / 2)
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """One member's scores of a version and of the reference.
+
+    ``is_same_catalog`` is False if the catalog changed between the two measurements. A lower score can then
+    be the result of new classes in the member's held-out data.
+    """
+
+    score: float
+    reference_score: float
+    sample_count: int | None = None
+    is_same_catalog: bool = True
+
+    @property
+    def change(self) -> float:
+        """(score - reference) / max(|score|, |reference|), which is in [-2, 2] for scores of any scale."""
+        return (self.score - self.reference_score) / self._scale
+
+    @property
+    def sampling_error(self) -> float:
+        """The standard deviation of ``change`` for independent samples. Scores in [0, 1] are proportions."""
+        scores, count = (self.score, self.reference_score), self.sample_count or _DEFAULT_SAMPLE_COUNT
+        if not all(0 <= score <= 1 for score in scores):
+            return math.sqrt(1 / count)
+        proportions = [(score * count + 1) / (count + 2) for score in scores]  # 0 and 1 have a variance too.
+        return math.sqrt(sum(value * (1 - value) for value in proportions) / count) / self._scale
+
+    @property
+    def _scale(self) -> float:
+        return max(abs(self.score), abs(self.reference_score), 1e-12)
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """``change`` is relative to the reference, and ``total_change`` to the best approved version."""
+
+    status: VersionStatus
+    change: float
+    total_change: float
+    standard_error: float
+
+
+def get_required_report_count(member_count: int, is_round_over: bool) -> int:
+    """Return the count at which a version is judged. It depends on no score, so its time reveals none.
+
+    While the round that trains from the version is open, more reports arrive, so a third must have reported.
+    """
+    minimum = max(MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, member_count))
+    return minimum if is_round_over else max(minimum, math.ceil(member_count / 3))
+
+
+def judge_version(comparisons: Sequence[Comparison], reference_change: float = 0.0) -> Verdict:
+    """``reference_change`` is the reference's own ``total_change``, so that small decreases accumulate."""
+    changes = [item.change for item in comparisons]
+    change = median(changes)
+    spread = min(_NORMAL_MAD_FACTOR * median(abs(value - change) for value in changes), _MAX_SPREAD)
+    deviation = max(spread, median(item.sampling_error for item in comparisons))
+    standard_error = _MEDIAN_ERROR_FACTOR * deviation / math.sqrt(len(comparisons))
+    total_change = min(reference_change + change, 0.0)
+    proven_change = reference_change + median(
+        item.change if item.is_same_catalog else max(item.change, 0.0) for item in comparisons
+    )
+    status: VersionStatus = "unreviewed"
+    if -total_change <= min(TOLERATED_DECREASE + standard_error, SIGNIFICANT_DECREASE):
+        status = "approved"
+    elif -proven_change > SIGNIFICANT_DECREASE + _STANDARD_ERROR_FACTOR * standard_error:
+        status = "withdrawn"
+    return Verdict(status, change, total_change, standard_error)

@@ -1,0 +1,238 @@
+"""Members' reports approve or withdraw versions on a running cluster, and the operator can override them."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedmerge import Client
+from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.errors import ConflictError, UploadRejectedError
+from tests.api.federation import SPEC, create_update, get_error
+from tests.support.commands import assert_command_fails, run_command, run_json_command
+
+MEMBERS = "abcde"
+
+
+def report_scores(federation, version, scores, members=None):
+    for name, score in zip(members or federation.members, scores, strict=False):
+        federation.members[name].report_evaluation(version, score, 0.1, sample_count=2000)
+
+
+def publish_with_scores(federation, *scores):
+    """Publish a version, let each member report its score, or the only one, and return the status."""
+    version = federation.publish_round(1000 * federation.operator.get_status().round)
+    report_scores(federation, version, scores if len(scores) > 1 else scores * len(federation.members))
+    return federation.operator.get_version(version).status
+
+
+def list_statuses(client):
+    return [version.status for version in client.list_versions()]
+
+
+def get_alerts(federation):
+    alerts = MonitoringClient(federation.operator).get_report().alerts
+    return {alert.name: alert for alert in alerts if alert.subject == federation.name}
+
+
+def list_audit_details(federation, action):
+    entries = federation.operator.list_audit_entries()
+    return [
+        entry.details for entry in entries if (entry.federation, entry.action) == (federation.name, action)
+    ]
+
+
+@pytest.fixture
+def federation(create_federation):
+    """Five members whose reports have approved version 1 at 65%."""
+    federation = create_federation(members=MEMBERS, quorum=3)
+    assert federation.members["a"].get_approved_version() is None
+    assert publish_with_scores(federation, 0.65) == "approved"
+    return federation
+
+
+def test_fall_withdraws_the_version_and_the_next_round_trains_from_the_approved_model(
+    federation, shared_cluster, tmp_path
+):
+    client, good = federation.members["a"], federation.operator.get_version(1)
+    bad = federation.publish_round(10)
+    receipt = client.upload(create_update(20, bad.number))
+    report_scores(federation, bad, [0.29] * 4)
+    assert list_statuses(client) == ["approved", "unreviewed"]
+    report_scores(federation, bad, [0.29], "e")
+
+    assert list_statuses(client) == ["approved", "withdrawn", "approved"]
+    latest = client.get_version()
+    assert client.get_approved_version() == latest
+    assert (latest.model_digest, latest.manifest.restores_version) == (good.model_digest, 1)
+    assert client.get_version(2).manifest.digest == bad.manifest.digest
+    with pytest.raises(UploadRejectedError, match="reports withdrew version 2"):
+        client.wait_for_version(receipt)
+    with pytest.raises(UploadRejectedError, match="Version 2 was withdrawn"):
+        federation.upload("b", 21, bad.number)
+    alert = get_alerts(federation)["version_withdrawn"]
+    assert alert.severity == "critical" and "55% less" in alert.message
+
+    options = ("--config", federation.directory / "a.toml")
+    path = tmp_path / "model"
+    assert run_json_command("download", "--version", 2, "--output", path, *options)["status"] == "withdrawn"
+    result = run_command("verify", path, "--json", *options)
+    document = json.loads(result.stdout)
+    assert (result.exit_code, document["verified"], document["status"]) == (1, False, "withdrawn")
+    assert "version_withdrawn" in result.stderr
+    assert run_json_command("download", "--approved", "--output", path, *options)["version"] == 3
+    assert run_json_command("verify", path, *options)["status"] == "approved"
+    assert "withdrawn" in run_command("versions", *options).stdout
+    assert federation.send("download_model", "a", version=2).headers["Fedmerge-Version-Status"] == "withdrawn"
+    export = federation.operator.export_version(2, tmp_path / "export")
+    assert json.loads((export.path / "status.json").read_text())["status"] == "withdrawn"
+    assert run_json_command("replay", "--from-export", export.path)["matches"]
+
+    receipts = federation.upload("abc", 30, latest.number)
+    federation.operator.change_round(deadline_seconds=0.001, round_number=receipts["a"].round)
+    manifest = client.wait_for_version(receipts["a"]).manifest
+    assert manifest.base_digest == good.model_digest
+    assert not set(manifest.carried_inputs) & set(bad.manifest.inputs)
+    assert "version_withdrawn" not in get_alerts(federation)
+
+
+def test_withdrawal_opens_no_round_beyond_the_weekly_limit(create_federation):
+    federation = create_federation(members=MEMBERS, quorum=3, max_rounds_per_week=3)
+    assert [publish_with_scores(federation, score) for score in (0.65, 0.29)] == ["approved", "withdrawn"]
+    status = federation.operator.get_status()
+    assert (status.latest_version, status.state, status.delay_reason.code) == (3, "scheduled", "weekly_limit")
+
+
+def test_two_false_reports_of_five_change_no_verdict(federation):
+    assert publish_with_scores(federation, 0.0, -1e12, 0.66, 0.64, 0.65) == "approved"
+    assert publish_with_scores(federation, 1.0, 1e12, 0.30, 0.28, 0.29) == "withdrawn"
+
+
+def test_decline_in_small_steps_is_withdrawn(federation):
+    statuses = [publish_with_scores(federation, score) for score in (0.64, 0.63, 0.62, 0.60, 0.56)]
+    assert statuses == ["approved", "approved", "unreviewed", "unreviewed", "withdrawn"]
+    assert federation.operator.get_version().manifest.restores_version == 3
+    assert list_statuses(federation.operator)[3:6] == ["withdrawn"] * 3
+
+
+def test_polls_and_replaced_reports_give_one_verdict_per_model(federation):
+    version, observer = federation.publish_round(10), federation.members["a"]
+    for name, score in zip("bcdaaa", (0.29, 0.29, 0.65, 0.0, 1.0, 0.65), strict=True):
+        report_scores(federation, version, [score], name)
+        assert observer.get_version(version).status == "unreviewed"
+    report_scores(federation, version, [0.65], "e")
+    for name in "aed":  # Each would be the deciding report.
+        report_scores(federation, version, [0.0], name)
+        assert observer.get_version(version).status == "approved"
+    assert [item.review for item in observer.list_versions()] == [None, None]
+    assert federation.operator.list_versions()[1].review.report_count == 5
+
+
+def test_few_reporters_decide_before_the_next_merge(create_federation):
+    federation = create_federation(members="abcdefghijklmnopqr", quorum=3)
+    assert publish_with_scores(federation, 0.65) == "approved"
+    version = federation.publish_round(100)
+    report_scores(federation, version, [0.29] * 5)
+    assert federation.operator.get_version().status == "unreviewed"
+    receipt = federation.upload("abc", 200, version.number)["a"]
+    federation.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+    with pytest.raises(UploadRejectedError, match="reports withdrew version 2"):
+        federation.members["a"].wait_for_version(receipt)
+
+
+def test_late_reports_withdraw_only_their_version(federation):
+    bad = federation.publish_round(10)
+    federation.publish_round(20)
+    report_scores(federation, bad, [0.29] * 5)
+    assert list_statuses(federation.operator) == ["approved", "withdrawn", "unreviewed"]
+    assert "version_withdrawn" in get_alerts(federation)
+    report_scores(federation, 3, [0.66] * 5)
+    assert federation.operator.get_approved_version().number == 3
+
+
+def test_review_scores_the_cached_approved_model_and_downloads_no_other(federation, tmp_path):
+    approved = federation.operator.get_version(1)
+    for client in federation.members.values():
+        client.download_model(approved)
+    version = federation.publish_round(10)
+    scored_digests = []
+
+    def score_model(path):
+        """The held-out data has changed, so both models score far below the earlier reports."""
+        scored_digests.append(path.stem)
+        return 0.3
+
+    newcomer = Client(federation.directory / "a.toml", state_directory=tmp_path / "empty")
+    newcomer.review_version(version, score_model)
+    assert scored_digests == [version.model_digest]
+    statuses = [
+        client.review_version(version, score_model, sample_count=lambda: 500).status
+        for client in federation.members.values()
+    ]
+    assert statuses == ["unreviewed"] * 4 + ["approved"]
+    assert scored_digests[1:] == [approved.model_digest, version.model_digest] * 5
+    assert federation.operator.list_evaluations()[-1].gain_share is None
+
+    broken = federation.publish_round(20)
+    for client in federation.members.values():
+        result = client.review_version(
+            broken, lambda path: float("nan" if path.stem == broken.model_digest else 0.3)
+        )
+    assert result.status == "withdrawn"
+
+
+def test_lower_reports_after_a_catalog_change_are_left_to_the_operator(federation, shared_cluster):
+    federation.publish_round(10)
+    federation.operator.name_classes([f"class-{index}" for index in range(SPEC.class_count)])
+    report_scores(federation, 2, [0.4] * 5)
+    assert list_statuses(federation.operator) == ["approved", "unreviewed"]
+    assert "38% less" in get_alerts(federation)["approval_stalled"].message
+
+    options = ("--config", shared_cluster.operator_config_path, "--federation", federation.name)
+    for _ in range(2):
+        assert (
+            run_json_command("approve", "--version", 2, "--reason", "New classes", *options)["status"]
+            == "approved"
+        )
+    assert "approval_stalled" not in get_alerts(federation)
+    _, details = list_audit_details(federation, "version_approved")
+    assert details["version"] == 2 and "New classes" in details["reason"]
+
+
+def test_rollback_withdraws_and_the_operator_overrides_a_verdict(federation, shared_cluster):
+    operator = federation.operator
+    assert publish_with_scores(federation, 0.7) == "approved"
+    federation.publish_round(30)
+    options = ("--config", shared_cluster.operator_config_path, "--federation", federation.name)
+    assert_command_fails("version_in_use", "rollback", "withdraw", "--version", 3, *options)
+    assert operator.roll_back(1, "A backdoor", round_number=4).status == "approved"
+    assert list_statuses(operator) == ["approved", "withdrawn", "withdrawn", "approved"]
+    assert list_audit_details(federation, "version_withdrawn")[0]["versions"] == [2, 3]
+    assert "A backdoor" in operator.list_versions()[-1].rollback_reason
+    assert get_alerts(federation)["version_withdrawn"].severity == "warning"
+    with pytest.raises(ConflictError, match="Members train from"):
+        operator.withdraw_version(1)
+
+    assert publish_with_scores(federation, 0.29) == "withdrawn"
+    operator.roll_back(5, "The reports were wrong", round_number=operator.get_status().round)
+    report_scores(federation, 7, [0.29] * 5)
+    assert list_statuses(operator)[4:] == ["approved"] * 3
+    assert operator.withdraw_version(1).status == operator.get_version(4).status == "withdrawn"
+    response = federation.send("change_version_status", "a", {"status": "approved"}, version=1)
+    assert get_error(response) == (403, "permission_denied")
+    assert_command_fails("version_not_found", "99", "approve", "--version", 99, *options)
+
+
+def test_concurrent_reports_on_all_nodes_cause_one_rollback(create_federation):
+    federation = create_federation(members="abcdefghijkl", quorum=3)
+    assert publish_with_scores(federation, 0.65) == "approved"
+    federation.publish_round(100)
+
+    def send_report(index, name):
+        return federation.send(
+            "report_evaluation", name, {"published_score": 0.29}, node=index % 3, version=2
+        ).status
+
+    with ThreadPoolExecutor(12) as pool:
+        assert set(pool.map(send_report, range(12), federation.members)) == {204}
+    assert list_statuses(federation.operator) == ["approved", "withdrawn", "approved"]
