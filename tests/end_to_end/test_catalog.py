@@ -177,6 +177,7 @@ def test_commands_list_and_add_classes(create_federation, tmp_path):
 def test_federation_without_names_can_name_its_classes(create_federation, tmp_path):
     federation = create_federation(3, spec=SPEC.resize_classifier(4), quorum=2)
     options, client = get_options(federation), federation.clients["member-00"]
+    assert "4 classes have no names" in run_command("catalog", "show", *options).stdout
     assert_command_fails("no_catalog", "catalog name", "catalog", "add", "tea", *options)
     assert_refused("no_catalog", "catalog name", client.upload, create_named_update(SPEC, CATALOG))
     updates = [federation.create_update(seed) for seed in range(3)]

@@ -37,6 +37,9 @@ def show_catalog(
     if as_json:
         print_document(catalog, as_json)
         return
+    if catalog.class_names is None:
+        typer.echo(f"The {catalog.class_count} classes have no names. `fedmerge catalog name` names them.")
+        return
     # Rich takes seconds to lay out a table of this length.
     rows = (f"{row:>6}  {escape_control_characters(name)}" for row, name in enumerate(catalog.class_names))
     typer.echo("\n".join([f"{'Row':>6}  Class", *rows]))
@@ -52,7 +55,7 @@ def add_classes(
 ) -> None:
     """Add classes, from the next merge on. Names that the catalog already has are skipped."""
     operator = create_operator_client(config, federation)
-    catalog = operator.get_catalog().class_names if file else ()
+    catalog = (operator.get_catalog().class_names or ()) if file else ()
     print_result(operator.add_classes(_read_names(names, file, catalog)).model_dump(), as_json)
 
 

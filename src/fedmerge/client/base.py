@@ -136,7 +136,7 @@ class BaseClient:
         return self._specs[digest]
 
     def get_catalog(self) -> Catalog:
-        """Return the current class names. Raises ``ConflictError`` if the spec has none."""
+        """Return the classifier's current row count, and its class names if the spec has any."""
         return self._fetch("get_catalog", Catalog)
 
     def get_status(self) -> messages.RoundStatus:

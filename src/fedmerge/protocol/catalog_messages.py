@@ -6,11 +6,14 @@ from fedmerge.formats.schema import Digest, Schema
 
 
 class Catalog(Schema):
-    """``class_names[i]`` is the class of row i of the classifier in the spec ``spec_digest``."""
+    """``class_names[i]`` is the class of row i of the classifier in the spec ``spec_digest``.
+
+    ``class_names`` is null if the spec has no names.
+    """
 
     spec_digest: Digest
     class_count: int
-    class_names: tuple[str, ...]
+    class_names: tuple[str, ...] | None
 
 
 class ClassList(Schema):

@@ -22,7 +22,7 @@ ChangeSpec = Callable[[ModelSpec, tuple[str, ...]], ModelSpec]
 _MAX_AUDITED_NAME_COUNT = 100
 
 
-def require_catalog(spec: ModelSpec) -> tuple[str, ...]:
+def _require_catalog(spec: ModelSpec) -> tuple[str, ...]:
     if spec.class_names is None:
         hint = f"Name its {spec.class_count} rows with `fedmerge catalog name`."
         message = f"The spec has no class names. {hint if spec.classifier else 'It has no classifier.'}"
@@ -31,7 +31,7 @@ def require_catalog(spec: ModelSpec) -> tuple[str, ...]:
 
 
 def append_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
-    catalog = tuple(dict.fromkeys((*require_catalog(spec), *names)))
+    catalog = tuple(dict.fromkeys((*_require_catalog(spec), *names)))
     return spec if catalog == spec.class_names else spec.resize_classifier(len(catalog), catalog)
 
 
@@ -57,7 +57,7 @@ async def change_catalog(
         return spec, spec.digest
 
     spec, digest = await asyncio.to_thread(create_spec)
-    added_names = require_catalog(spec)[len(previous.class_names or ()) :]
+    added_names = _require_catalog(spec)[len(previous.class_names or ()) :]
     if added_names:
         await asyncio.to_thread(transaction.put_record, FederationKeys(name).get_spec_key(digest), spec)
         transaction.put_federation(federation, federation.model_copy(update={"spec_digest": digest}))

@@ -10,8 +10,8 @@ from fedmerge.rounds import catalog
 
 async def get_catalog(call: Call) -> Catalog:
     digest = call.federation.spec_digest
-    names = catalog.require_catalog(await call.node.get_spec(call.federation.name, digest))
-    return Catalog(spec_digest=digest, class_count=len(names), class_names=names)
+    spec = await call.node.get_spec(call.federation.name, digest)
+    return Catalog(spec_digest=digest, class_count=spec.class_count, class_names=spec.class_names)
 
 
 async def add_classes(call: Call) -> CatalogChange:
