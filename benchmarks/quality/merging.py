@@ -1,6 +1,6 @@
 """The fedmerge rows: the product's recipe, ``create_update``, a node's screening and ``merge_updates``."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import SimpleNamespace
 
 import torch
@@ -12,7 +12,8 @@ from fedmerge.formats.values import validate_values
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.merge.api import MergeResult, OldBase
 from fedmerge.rounds import screening
-from fedmerge.torch import recipe
+from fedmerge.torch.recipe import Recipe
+from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
 
 LOADER_BATCH_SIZE = 128
 
@@ -31,7 +32,7 @@ def remove_groups(spec):
 class CrossEntropyMember:
     """Loads the version, trains with plain cross-entropy, and calls ``create_update``."""
 
-    def __init__(self, run, samples, class_count):
+    def __init__(self, run, samples):
         batches = (tensor.split(LOADER_BATCH_SIZE) for tensor in (samples.inputs, samples.labels))
         self.loader = list(zip(*batches, strict=True))
         self.update_options = {"importance": run.importance} if run.importance else {}
@@ -59,55 +60,61 @@ class CrossEntropyMember:
 
 
 class ProductMember(CrossEntropyMember):
-    """Trains with the product's recipe and its default constants."""
+    """Runs the ``RoundTrainer`` of ``fedmerge.torch.Member``, on versions in memory."""
 
-    def __init__(self, run, samples, class_count):
-        super().__init__(run, samples, class_count)
-        self.update_options["class_counts"] = samples.labels.bincount(minlength=class_count)
-        self.log_prior = recipe.compute_log_prior(self.update_options["class_counts"])
+    def __init__(self, run, samples, spec, model):
+        super().__init__(run, samples)
+        overrides = (item.split(":") for item in run.recipe.split(",") if item)
+        recipe = Recipe(**{name: float(value) for name, value in overrides})
+        self.spec = spec
+        self.trainer = RoundTrainer(model, self.loader, samples.labels.bincount().cpu().numpy, recipe=recipe)
+        self.attach_optimizer, self.compute_loss = self.trainer.attach_optimizer, self.trainer.compute_loss
 
     def start_round(self, model, versions, base_number):
-        super().start_round(model, versions, base_number)
-        if base_number - 1 in versions:
-            recipe.extrapolate_model(model, convert_to_arrays(versions[base_number - 1].state))
+        base_model, previous_model = (
+            convert_to_arrays(versions[number].state) if number in versions else None
+            for number in (base_number, base_number - 1)
+        )
+        state = (base_number in versions and versions[base_number].server_state) or ServerState()
+        if digest := self.trainer.state.pending_digest:
+            self.trainer.state = self.trainer.state.add_mean_step(state.mean_steps.get(digest))
+        mean_step = state.result and state.result.mean_step
+        self.trainer.start_round(StartingPoint(self.spec, base_number, base_model, mean_step, previous_model))
 
-    def attach_optimizer(self, optimizer):
-        parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-
-        def clip_gradients(*_):
-            torch.nn.utils.clip_grad_norm_(parameters, recipe.MAX_GRADIENT_NORM, foreach=True)
-
-        optimizer.register_step_pre_hook(clip_gradients)
-
-    def compute_loss(self, logits, labels):
-        return recipe.compute_loss(logits, labels, self.log_prior)
+    def create_update(self, model):
+        return self.trainer.finish_round(**self.update_options)
 
 
 @dataclass(frozen=True)
 class ServerState:
-    """``latest_updates`` has each member's last merged update, and ``base_models`` their bases by number."""
+    """``latest_updates`` has each member's last merged update, and ``base_models`` their bases by number.
 
-    result: MergeResult | None
-    latest_updates: dict
-    base_models: dict
+    ``mean_steps`` has, by digest, the mean step of the version that merged each without a large discount.
+    """
+
+    result: MergeResult | None = None
+    latest_updates: dict = field(default_factory=dict)
+    base_models: dict = field(default_factory=dict)
+    mean_steps: dict = field(default_factory=dict)
 
 
 class MergeStrategy:
     """Merges as a cluster does. A version's ``server_state`` is a ``ServerState``."""
 
     def __init__(self, run, data, model):
-        self.run, self.data = run, data
+        self.run, self.data, self.model = run, data, model
         self.algorithm = get_algorithm(run.algorithm_version or NEWEST_ALGORITHM_VERSION)
         spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
         self.spec = spec if run.is_aligned else remove_groups(spec)
 
     def create_member(self, index):
-        member_type = ProductMember if self.run.is_logit_adjusted else CrossEntropyMember
-        return member_type(self.run, self.data.members[index], self.data.class_count)
+        if self.run.is_logit_adjusted:
+            return ProductMember(self.run, self.data.members[index], self.spec, self.model)
+        return CrossEntropyMember(self.run, self.data.members[index])
 
     def aggregate_updates(self, updates, versions):
         number = max(versions, default=0)
-        previous = (versions and versions[number].server_state) or ServerState(None, {}, {})
+        previous = (versions and versions[number].server_state) or ServerState()
         base_models = previous.base_models | {n: convert_to_arrays(v.state) for n, v in versions.items()}
         if not self.algorithm.accepts_old_bases:
             updates = {index: update for index, update in updates.items() if update.base_version == number}
@@ -133,7 +140,11 @@ class MergeStrategy:
         }
         latest_updates = carried_updates | accepted
         used_bases = {u.base_version: base_models.get(u.base_version) for u in latest_updates.values()}
-        return Version(state, ServerState(result, latest_updates, used_bases), details)
+        mean_steps = {u.digest: previous.mean_steps.get(u.digest) for u in latest_updates.values()}
+        for index, update in accepted.items():
+            if reports[index].weight_factor > LARGE_DISCOUNT:
+                mean_steps[update.digest] = result.mean_step
+        return Version(state, ServerState(result, latest_updates, used_bases, mean_steps), details)
 
     def merge_updates(self, updates, carried_updates, base_models, number):
         old_numbers = {update.base_version for update in (*updates, *carried_updates)} - {number}

@@ -11,7 +11,8 @@ from benchmarks.quality.tasks import TASKS
 class Run:
     """``algorithm`` is a key of ``ALGORITHMS``. The defaults are the recipe; fedmerge uses the product's.
 
-    ``has_mean_comparison`` also scores the plain mean of each round's inputs.
+    ``has_mean_comparison`` also scores the plain mean of each round's inputs. ``recipe`` overrides fields
+    of the product's ``Recipe``, as in ``margin:2,prior_offset:0.1``.
     """
 
     task: str
@@ -35,6 +36,7 @@ class Run:
     importance: str | None = None
     is_aligned: bool = True
     algorithm_version: int | None = None
+    recipe: str = ""
 
 
 STRATEGIES = {

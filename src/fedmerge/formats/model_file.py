@@ -37,6 +37,12 @@ def build_model_metadata(class_names: RowNames | None, class_tensor_names: Seque
     }
 
 
+def read_class_names(metadata: Mapping[str, str], source: str) -> RowNames | None:
+    if _CLASS_TENSORS_FIELD not in metadata:
+        return None
+    return decode_class_names(metadata.get(_CLASS_NAMES_FIELD, ""), f"The metadata of {source}")
+
+
 class ModelArrays(ArraysWithMetadata):
     """A model's arrays by name. Row i of each of ``class_tensor_names`` belongs to ``class_names[i]``."""
 
@@ -67,10 +73,9 @@ class ModelArrays(ArraysWithMetadata):
 
     @classmethod
     def from_metadata(cls, arrays: Mapping[str, Array], metadata: Mapping[str, str], source: str) -> Self:
-        if _CLASS_TENSORS_FIELD not in metadata:
+        if (class_names := read_class_names(metadata, source)) is None:
             return cls(arrays)
         subject = f"The metadata of {source}"
-        class_names = decode_class_names(metadata.get(_CLASS_NAMES_FIELD, ""), subject)
         tensor_names = tuple(map(str, decode_class_names(metadata[_CLASS_TENSORS_FIELD], subject)))
         for name in tensor_names:
             if name not in arrays or arrays[name].shape[:1] != (len(class_names),):

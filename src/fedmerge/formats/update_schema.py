@@ -23,6 +23,7 @@ CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVA
 CLASS_NAMES_KEY = "catalog/class_names"
 CLASS_STATISTICS_PREFIX = "class_statistics/"
 ACCURACY_GAIN_KEY = "training/accuracy_gain"
+DRIFT_CORRECTED_KEY = "training/drift_corrected"
 MAX_RANK = 128
 _RANK = -1
 
@@ -154,6 +155,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
             "wrong_importance",
             f"The update holds {actual_importance} importance; expected importance={importance!r}.",
         )
+    expected[DRIFT_CORRECTED_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     if importance == "kronecker":
         expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
     if CLASS_MEANS_KEY in expected and not keys.isdisjoint(CLASS_STATISTIC_KEYS):

@@ -10,6 +10,7 @@ IMPORTANCE_SAMPLE_COUNT = 2048
 # A trained model is nearly certain on its own training data, so at temperature 1 a few samples would
 # determine the whole Fisher.
 PROBE_TEMPERATURE = 2.0
+PRIOR_OFFSET = 1.0
 
 
 def select_sample_indices(total_count: int, sample_limit: int, generator: np.random.Generator) -> Array:
@@ -36,14 +37,14 @@ def holds_frequencies(class_counts: Array, sample_count: int) -> bool:
     return total < sample_count and (total in (1, 100) or _has_fractions(class_counts))
 
 
-def compute_log_prior(class_counts: ArrayLike) -> Array:
-    """Return log((count + 1) / (n + C)) as float32 [C], where n is the sum of ``class_counts`` [C]."""
+def compute_log_prior(class_counts: ArrayLike, offset: float = PRIOR_OFFSET) -> Array:
+    """Return log((count + offset) / (n + C offset)) as float32 [C], where ``class_counts`` [C] sums to n."""
     counts = validate_class_counts(class_counts)
     if round(float(counts.sum())) <= 1 and _has_fractions(counts):
         raise InvalidInputError(
             "invalid_class_counts", "class_counts holds frequencies; multiply them by the number of samples."
         )
-    log_prior: Array = np.log((counts + 1.0) / (counts.sum() + len(counts)))
+    log_prior: Array = np.log((counts + float(offset)) / (counts.sum() + len(counts) * offset))
     return log_prior.astype(np.float32)
 
 

@@ -49,6 +49,7 @@ ALGORITHMS = {
                 use_shrunk_discriminant=True,
                 adapt_to_training=True,
                 rebase_stale_inputs=True,
+                publish_mean_step=True,
             ),
             accepts_carried_inputs=True,
             accepts_old_bases=True,

@@ -7,6 +7,7 @@ from functools import cached_property, partial
 from typing import Any
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
@@ -55,7 +56,7 @@ class OldBase:
 class MergeResult:
     """The merged model. ``aligned`` says whether the aligned candidate had the lower objective.
 
-    ``input_reports`` has an entry for the digest of each update.
+    ``input_reports`` has an entry for the digest of each update. ``mean_step`` is None if the merge has none.
     """
 
     tensors: ModelArrays
@@ -63,6 +64,7 @@ class MergeResult:
     unaligned_objective: float
     aligned: bool
     input_reports: dict[str, InputReport]
+    mean_step: MeanStep | None = None
 
     @cached_property
     def model_digest(self) -> str:
@@ -71,15 +73,17 @@ class MergeResult:
 
 
 def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> MergeResult:
-    """Assemble the results of ``graph.summary_key`` and ``graph.output_keys``, given by task key."""
+    """Assemble the results of ``graph.result_keys``, given by task key."""
     summary = results[graph.summary_key]
     arrays = {name: results[key][name] for name, key in graph.output_keys.items()}
+    steps = {name: array for key in graph.mean_step_keys for name, array in results[key].items()}
     return MergeResult(
         tensors=ModelArrays.from_metadata(arrays, graph.metadata, "the merged model"),
         objective=float(summary["objective"]),
         unaligned_objective=float(summary["unaligned_objective"]),
         aligned=bool(summary["aligned"]),
         input_reports=graph.read_reports(summary),
+        mean_step=MeanStep(steps, graph.metadata) if steps else None,
     )
 
 

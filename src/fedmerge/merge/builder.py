@@ -1,7 +1,7 @@
 """The whole merge as a task graph: alignment, two candidates per component, and the guard.
 
     align/*  ->  influence  -+->  aligned/<component>  --+->  guard  ->  publish/<component>
-                             +-> unaligned/<component> --+
+                             +-> unaligned/<component> --+             mean_step/<component>
 
 Without a base, or without influence bounds, the unaligned tasks do not wait for alignment, and use the cores
 that it leaves idle.
@@ -37,6 +37,7 @@ from fedmerge.merge.influence.tasks import (
     build_influence_tasks,
     read_input_reports,
 )
+from fedmerge.merge.mean_step import compute_mean_step, list_mean_step_reads, select_mean_step
 from fedmerge.merge.memory import estimate_component_bytes
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
@@ -59,7 +60,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
     adaptation_tasks = build_adaptation_tasks(plan, parameters)
     parameters = replace(parameters, adapt_to_training=bool(adaptation_tasks))
     shared_keys = (*influence_keys, *(task.key for task in adaptation_tasks))
-    candidate_tasks, publish_tasks = [], []
+    candidate_tasks, publish_tasks, mean_step_tasks = [], [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
     for component in components:
@@ -67,10 +68,11 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
         element_cost = KRONECKER_COST if is_kronecker else DIAGONAL_COST
         merge = partial(_merge_candidate, plan, parameters, component)
+        mean_step_reads = list_mean_step_reads(plan, parameters, component)
         unaligned = Task(
             f"unaligned/{component.name}",
             partial(merge, None),
-            list_component_reads(plan, parameters, component),
+            tuple(dict.fromkeys([*list_component_reads(plan, parameters, component), *mean_step_reads])),
             shared_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
             memory_bytes=estimate_component_bytes(
@@ -98,6 +100,9 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         )
         publish_tasks.append(publish)
         output_keys |= dict.fromkeys(sources, publish.key)
+        if mean_step_reads:
+            key = f"mean_step/{component.name}"
+            mean_step_tasks.append(replace(publish, key=key, function=partial(_select_mean_step, keys)))
     guard = Task(
         GUARD_KEY,
         partial(_apply_guard, plan, parameters, objective_keys),
@@ -110,12 +115,14 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         *candidate_tasks,
         guard,
         *publish_tasks,
+        *mean_step_tasks,
     )
     return TaskGraph(
         {task.key: task for task in tasks},
         GUARD_KEY,
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
         partial(read_input_reports, plan),
+        mean_step_keys=tuple(task.key for task in mean_step_tasks),
     )
 
 
@@ -126,7 +133,7 @@ def _merge_candidate(
     alignment: Alignment | None,
     context: TaskContext,
 ) -> Arrays:
-    """Return ``objective`` and ``weight/<name>``, or nothing if the result equals the unaligned one."""
+    """Return ``objective``, ``weight/<name>`` and the mean step, or nothing if alignment moved no unit."""
     all_factors = _read_influence(context, plan, parameters)["weight_factors"]
     indices = np.flatnonzero(all_factors).tolist()
     factors = all_factors[indices].tolist()
@@ -156,6 +163,7 @@ def _merge_candidate(
     return {
         "objective": np.array(objective),
         **{WEIGHT_PREFIX + name: array for name, array in tensors.items()},
+        **compute_mean_step(inputs, component),
     }
 
 
@@ -186,6 +194,10 @@ def _apply_guard(
         "aligned": np.array(aligned < unaligned),
         **_read_influence(context, plan, parameters),
     }
+
+
+def _select_mean_step(keys: Sequence[str], context: TaskContext) -> Arrays:
+    return select_mean_step(_get_candidate(context, keys, bool(context.get_result(GUARD_KEY)["aligned"])))
 
 
 def _select_tensors(keys: Sequence[str], sources: dict[str, str], context: TaskContext) -> Arrays:

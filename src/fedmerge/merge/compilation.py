@@ -11,6 +11,7 @@ from fedmerge.formats.spec import ModelSpec, create_mlp_spec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.api import merge_updates
+from fedmerge.merge.kernels.averaging import add_difference, create_permuted_matrix
 
 _WIDTHS = (3, 48, 4, 2)  # The wide layer reaches the low-rank solver, and the narrow ones the dense solver.
 
@@ -24,6 +25,8 @@ def compile_kernels(dtype: DtypeName = "F32") -> None:
     generator = np.random.default_rng(0)
     for importance in get_args(ImportanceKind):
         merge_updates(spec, [_create_update(spec, importance, generator) for _ in range(3)], thread_count=1)
+    matrix = create_permuted_matrix(np.zeros((1, 1), np.float32), None, None)
+    add_difference(matrix, matrix, 1.0, np.zeros((1, 1), np.float32))
 
 
 def _create_update(spec: ModelSpec, importance: ImportanceKind, generator: np.random.Generator) -> Update:

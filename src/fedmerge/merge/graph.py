@@ -113,7 +113,8 @@ class TaskGraph:
     The result of ``summary_key`` has the 0-dimensional arrays ``objective``, ``unaligned_objective`` and
     ``aligned``. The published tensor ``name`` is entry ``name`` of the result of ``output_keys[name]``.
     ``read_reports`` turns the result of ``summary_key`` into a report for each input digest.
-    ``metadata`` is that of the model's safetensors file.
+    ``metadata`` is that of the model's safetensors file. The results of ``mean_step_keys`` together are the
+    tensors of the mean step's file.
     """
 
     tasks: Mapping[str, Task]
@@ -121,3 +122,9 @@ class TaskGraph:
     output_keys: Mapping[str, str]
     read_reports: Callable[[Arrays], dict[str, InputReport]] = lambda summary: {}
     metadata: Mapping[str, str] = field(default_factory=dict)
+    mean_step_keys: tuple[str, ...] = ()
+
+    @property
+    def result_keys(self) -> tuple[str, ...]:
+        """The tasks whose results an executor returns."""
+        return tuple(dict.fromkeys([self.summary_key, *self.output_keys.values(), *self.mean_step_keys]))

@@ -53,13 +53,13 @@ def run_task_graph(
     thread_count: int,
     on_progress: ProgressCallback | None = None,
 ) -> dict[str, Arrays]:
-    """Run every task; return the results of ``graph.summary_key`` and ``graph.output_keys``, by task key.
+    """Run every task; return the results of ``graph.result_keys``, by task key.
 
     Any other result is freed when its last dependent has finished. ``on_progress(done, total)`` counts
     tasks and is called on the calling thread. An exception propagates once the running tasks have ended.
     """
     priorities = compute_priorities(graph)
-    retained_keys = {graph.summary_key, *graph.output_keys.values()}
+    retained_keys = set(graph.result_keys)
     dependents: dict[str, list[str]] = {key: [] for key in graph.tasks}
     for task in graph.tasks.values():
         for dependency in task.dependencies:

@@ -49,7 +49,7 @@ def extract_logits(output: Any) -> Tensor:
     return logits
 
 
-def _expand_logits(logits: Tensor, row_count: int) -> Tensor:
+def expand_logits(logits: Tensor, row_count: int) -> Tensor:
     """Return logits [row_count, classes]. The single logit z of a binary classifier becomes (0, z)."""
     if tuple(logits.shape) in ((row_count,), (row_count, 1)) or (row_count, logits.ndim) == (1, 0):
         return nn.functional.pad(logits.reshape(row_count, 1), (1, 0))
@@ -99,7 +99,7 @@ def compute_logits(
 ) -> Tensor:
     """Return the logits [N, classes] under ``mode``, with ``substitutes`` for the model's own tensors."""
     output = run_model(model, prepare_arguments(model, batch.inputs), mode, substitutes)
-    return _expand_logits(output, len(batch))
+    return expand_logits(output, len(batch))
 
 
 def convert_class_counts(class_counts: ArrayLike | Tensor) -> Array:

@@ -11,6 +11,7 @@ journal/training-recipe.md has the gain of each helper.
 """
 
 from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
@@ -22,6 +23,7 @@ from fedmerge import importance
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.importance.probe import PRIOR_OFFSET
 from fedmerge.torch.classifier_rows import get_recorded_classes
 from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.model_state import (
@@ -35,8 +37,22 @@ from fedmerge.torch.model_state import (
 )
 
 LABEL_SMOOTHING = 0.02
+MARGIN = 0.0
 MAX_GRADIENT_NORM = 2.0
 ROUND_MOMENTUM = 0.5
+CORRECTION_DECAY = 0.9
+
+
+@dataclass(frozen=True)
+class Recipe:
+    """The constants with which a member trains. docs/training-recipe.md has their formulas."""
+
+    prior_offset: float = PRIOR_OFFSET
+    label_smoothing: float = LABEL_SMOOTHING
+    margin: float = MARGIN
+    max_gradient_norm: float = MAX_GRADIENT_NORM
+    round_momentum: float = ROUND_MOMENTUM
+    correction_decay: float = CORRECTION_DECAY
 
 
 class PublishedVersion(Protocol):
@@ -54,22 +70,28 @@ class ModelDownloader(Protocol):
     def get_spec(self) -> ModelSpec: ...
 
 
-def compute_log_prior(class_counts: ArrayLike | Tensor) -> Tensor:
-    """Return log((count + 1) / (n + C)) as float32 [C], on the device of ``class_counts`` [C] if it has one.
+def compute_log_prior(class_counts: ArrayLike | Tensor, offset: float = PRIOR_OFFSET) -> Tensor:
+    """Return log((count + offset) / (n + C offset)) as float32 [C], on the device of ``class_counts`` [C].
 
     Add it to the published model's logits in production, to predict under the member's own class mix.
     """
-    log_prior = torch.from_numpy(importance.compute_log_prior(convert_class_counts(class_counts)))
+    log_prior = torch.from_numpy(importance.compute_log_prior(convert_class_counts(class_counts), offset))
     return log_prior.to(class_counts.device) if isinstance(class_counts, Tensor) else log_prior
 
 
 def compute_loss(
-    logits: Tensor, labels: Tensor, log_prior: Tensor, *, label_smoothing: float = LABEL_SMOOTHING
+    logits: Tensor,
+    labels: Tensor,
+    log_prior: Tensor,
+    *,
+    label_smoothing: float = LABEL_SMOOTHING,
+    margin: float = MARGIN,
 ) -> Tensor:
     """Return the mean cross-entropy of ``logits`` [N, C] + ``log_prior`` [C], in float32.
 
-    The target is (1 - s) onehot(label) + s prior, with s = ``label_smoothing`` and int64 ``labels`` [N]. The
-    prior absorbs the member's class skew, so the model itself learns class-balanced logits.
+    The target is (1 - s) onehot(label) + s prior, with s = ``label_smoothing``, and ``margin`` is subtracted
+    from the label's logit. ``labels`` holds indices [N], of which the negative ones are ignored, or
+    probabilities [N, C]. The prior absorbs the member's class skew, so the model learns balanced logits.
     """
     if logits.ndim != 2 or log_prior.shape != logits.shape[1:]:
         raise InvalidInputError(
@@ -78,12 +100,21 @@ def compute_loss(
             "expected (samples, classes) and (classes,).",
         )
     log_prior = log_prior.to(logits.device)
-    log_probabilities = torch.log_softmax(logits.float() + log_prior, dim=1)
-    loss = nn.functional.nll_loss(log_probabilities, labels)
-    if not label_smoothing:
-        return loss
-    prior_loss = -(log_probabilities * log_prior.exp()).sum(dim=1).mean()
-    return torch.lerp(loss, prior_loss, label_smoothing)
+    logits = logits.float() + log_prior
+    if labels.shape == logits.shape and logits.shape[1] > 1:
+        targets, weights = labels.float(), torch.ones_like(logits[:, 0])
+        log_probabilities = torch.log_softmax(logits - margin * targets, dim=1)
+        losses = -(log_probabilities * targets).sum(dim=1)
+    else:
+        labels = labels.reshape(len(logits), 1).long()
+        indices, weights = labels.clamp(min=0), (labels[:, 0] >= 0).float()
+        if margin:
+            logits = logits.scatter_add(1, indices, torch.full_like(logits[:, :1], -margin))
+        log_probabilities = torch.log_softmax(logits, dim=1)
+        losses = nn.functional.nll_loss(log_probabilities, indices[:, 0], reduction="none")
+    if label_smoothing:
+        losses = torch.lerp(losses, -(log_probabilities * log_prior.exp()).sum(dim=1), label_smoothing)
+    return (losses * weights).sum() / weights.sum().clamp(min=1)
 
 
 def extrapolate_model(

@@ -55,6 +55,9 @@ class AveragingParameters:
     late_step: float = 1.0
     carried_step: float = 1.0
 
+    publish_mean_step: bool = False
+    """``mean_step.py`` computes a second output, which does not affect the model."""
+
     max_input_damping_without_base: float = 0.1
     max_classifier_weight_without_base: float = 0.4
 

@@ -89,6 +89,17 @@ def copy_matrix(matrix: PermutedMatrix, target: Array) -> None:
 
 
 @compile_kernel
+def add_difference(matrix: PermutedMatrix, base: PermutedMatrix, weight: float, total: Array) -> None:
+    """Add ``weight`` (``matrix`` - ``base``), computed in float64, to the float32 ``total`` of that shape."""
+    values, base_values = np.empty(total.shape[1]), np.empty(total.shape[1])
+    for row in range(len(total)):
+        _load_row(matrix, row, values)
+        _load_row(base, row, base_values)
+        for column in range(values.size):
+            total[row, column] += weight * (values[column] - base_values[column])
+
+
+@compile_kernel
 def _accumulate_batch(
     members: tuple[WeightedMatrix, ...], member_count: int, first_row: int, is_first: bool, moments: Array
 ) -> None:

@@ -134,9 +134,7 @@ def _describe_tasks(catalog: InputCatalog, graph: TaskGraph) -> dict[str, TaskIn
         )
         for key, task in graph.tasks.items()
     }
-    tasks[_FINAL_KEY] = TaskInfo(
-        tuple(dict.fromkeys([graph.summary_key, *graph.output_keys.values()])), (), 0, 0
-    )
+    tasks[_FINAL_KEY] = TaskInfo(graph.result_keys, (), 0, 0)
     return tasks
 
 

@@ -1,0 +1,228 @@
+"""One member's side of a round, without a cluster: starting point, optimizer hooks, loss and update."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+from weakref import WeakSet
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import RowNames, parse_class_names
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, require_class_names
+from fedmerge.torch.class_mapping import ClassMapping, map_classes
+from fedmerge.torch.drift import DriftState, arrange_rows
+from fedmerge.torch.inference import expand_logits, extract_logits
+from fedmerge.torch.model_state import (
+    ModelSource,
+    convert_to_tensor,
+    get_state_tensors,
+    load_model,
+    read_model_arrays,
+    read_model_source,
+    unwrap_model,
+)
+from fedmerge.torch.modes import use_training_mode
+from fedmerge.torch.optimizer_hooks import CorrectionSchedule, clip_gradients
+from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model
+from fedmerge.torch.updates import NumberedVersion, create_update
+
+LARGE_DISCOUNT = 0.25
+"""A member resets its correction if the merge gave its update at most this weight factor."""
+
+
+@dataclass(frozen=True)
+class StartingPoint:
+    """The version that a round starts from. Without ``model``, the member keeps its own initial weights.
+
+    ``previous_model`` is the model that the version was merged from. It replaces a missing ``mean_step``.
+    """
+
+    spec: ModelSpec
+    version: NumberedVersion | int | None = None
+    model: ModelSource | None = None
+    mean_step: MeanStep | None = None
+    previous_model: ModelSource | None = None
+
+
+@dataclass
+class _Round:
+    start: StartingPoint
+    mapping: ClassMapping | None
+    corrections: dict[str, Array]
+    schedule: CorrectionSchedule
+    class_counts: Array | None = None
+    log_prior: Tensor | None = None
+
+
+class RoundTrainer:
+    """``count_labels`` returns the number of samples of each label, up to at least the largest that occurs.
+
+    The caller keeps ``state`` between rounds, and completes it with ``DriftState.add_mean_step``.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        loader: Iterable[Any],
+        count_labels: Callable[[], Array],
+        class_names: Iterable[str] | None = None,
+        recipe: Recipe | None = None,
+    ) -> None:
+        self.model, self.loader, self.recipe = model, loader, recipe or Recipe()
+        self.class_names = None if class_names is None else parse_class_names(class_names)
+        self.state = DriftState()
+        self._count_labels = count_labels
+        self._has_label_order: bool | None = None
+        self._round: _Round | None = None
+        self._optimizers: WeakSet[Optimizer] = WeakSet()
+
+    def load_model(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
+        """Load ``source``, if there is one. Return the mapping from the labels to the classifier's rows.
+
+        A classifier that was built with one row per label keeps that order. Any other follows the catalog.
+        """
+        if self.class_names is None:
+            require_class_names(spec, ())
+        elif self._has_label_order is None:
+            mapping = map_classes(self.model, self.class_names, spec=spec)
+            self._has_label_order = len(mapping.row_names) == len(self.class_names)
+        if source is not None:
+            row_names = self.class_names if self._has_label_order else None
+            load_model(self.model, source, class_names=row_names, spec=spec)
+        return None if self.class_names is None else map_classes(self.model, self.class_names, spec=spec)
+
+    def start_round(self, start: StartingPoint) -> None:
+        """Load the version, add the round momentum, and schedule the corrections of ``state``."""
+        mapping = self.load_model(start.spec, start.model)
+        with unwrap_model(self.model) as root:
+            parameters = dict(root.named_parameters())
+
+        def arrange_classes(name: str, array: Array, class_names: RowNames | None) -> Array:
+            if mapping is None or name not in start.spec.class_tensor_names:
+                return array
+            catalog_prefix = (start.spec.class_names or ())[: len(array)]
+            return arrange_rows(array, class_names or catalog_prefix, mapping.row_names)
+
+        if start.mean_step is not None:
+            with unwrap_model(self.model) as root, use_training_mode(root), torch.no_grad():
+                for name, parameter in parameters.items():
+                    if parameter.requires_grad and (step := start.mean_step.read_change(name)) is not None:
+                        change = convert_to_tensor(arrange_classes(name, step, start.mean_step.class_names))
+                        parameter.add_(change.to(parameter.device), alpha=self.recipe.round_momentum)
+        elif start.previous_model is not None:
+            previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
+            extrapolate_model(self.model, previous_model, self.recipe.round_momentum)
+
+        corrections = {}
+        if start.model is not None and self.state.pending_digest is None:
+            for name, array in self.state.corrections.items():
+                correction = arrange_classes(name, array, self.state.corrections.class_names)
+                if name in parameters and parameters[name].shape == correction.shape:
+                    corrections[name] = correction
+        schedule = CorrectionSchedule(parameters, corrections, self.state.rate_sums)
+        self._round = _Round(start, mapping, corrections, schedule)
+
+    def attach_optimizer(self, optimizer: Optimizer) -> None:
+        """Install the step hooks, once for each optimizer. They serve every later round."""
+        while isinstance(inner := getattr(optimizer, "optimizer", None), Optimizer):  # As in accelerate.
+            optimizer = inner
+        optimized = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
+        if optimized.isdisjoint(map(id, self.model.parameters())):
+            raise InvalidInputError("invalid_argument", "optimizer holds no parameter of the member's model.")
+        if optimizer not in self._optimizers:
+            self._optimizers.add(optimizer)
+            optimizer.register_step_pre_hook(self._prepare_step)
+            optimizer.register_step_post_hook(self._complete_step)
+
+    def _prepare_step(
+        self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
+        """``args`` starts with the optimizer. A closure computes the gradients only inside ``step``."""
+        closure = args[1] if len(args) > 1 else kwargs.get("closure")
+        if closure is None:
+            clip_gradients(optimizer, self.recipe.max_gradient_norm)
+        elif not isinstance(optimizer, torch.optim.LBFGS):  # Its line search needs the true gradients.
+            return args[:1], kwargs | {"closure": partial(self._run_closure, optimizer, closure)}
+        return None
+
+    def _run_closure(self, optimizer: Optimizer, closure: Callable[[], Any]) -> Any:
+        loss = closure()
+        clip_gradients(optimizer, self.recipe.max_gradient_norm)
+        return loss
+
+    def _complete_step(self, optimizer: Optimizer, *_: Any) -> None:
+        if self._round is not None:
+            self._round.schedule.apply_step(optimizer)
+
+    def _get_round(self, caller: str) -> _Round:
+        if self._round is None:
+            raise InvalidInputError("round_not_started", f"Call start_round before {caller}.")
+        return self._round
+
+    def count_classes(self, label_count: int) -> Array:
+        """Return the number of samples of each of ``label_count`` labels."""
+        counts = self._count_labels()
+        if counts[label_count:].any():
+            raise InvalidInputError(
+                "invalid_labels",
+                f"loader yields the label {np.flatnonzero(counts)[-1]}; expected 0 to {label_count - 1}.",
+            )
+        return np.pad(counts[:label_count], (0, max(label_count - len(counts), 0)))
+
+    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+        """Return the recipe's loss of the model's output, for the member's own labels."""
+        current = self._get_round("compute_loss")
+        logits, mapping = expand_logits(extract_logits(logits), len(labels)), current.mapping
+        if current.log_prior is None:
+            current.class_counts = self.count_classes(
+                len(mapping.label_names) if mapping else logits.shape[1]
+            )
+            row_counts = mapping.map_class_counts(current.class_counts) if mapping else current.class_counts
+            current.log_prior = compute_log_prior(row_counts, self.recipe.prior_offset).to(logits.device)
+        return compute_loss(
+            logits,
+            mapping.map_labels(labels) if mapping else labels,
+            current.log_prior,
+            label_smoothing=self.recipe.label_smoothing,
+            margin=self.recipe.margin,
+        )
+
+    def finish_round(self, **update_options: Any) -> Update:
+        """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options."""
+        current = self._get_round("finish_round")
+        start, schedule = current.start, current.schedule
+        options = {"class_counts": current.class_counts, "class_names": current.mapping, **update_options}
+        update = create_update(
+            self.model,
+            self.loader,
+            base_version=start.version,
+            base_model=start.model,
+            spec=start.spec,
+            **options,
+        )
+        state = DriftState()
+        if start.model is not None and schedule.rate_sums:
+            arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
+            update = Update(arrays, update.sample_count, update.base_version, update.base_digest)
+            with unwrap_model(self.model) as root:
+                base = read_model_arrays(start.model, get_state_tensors(root), update.class_names, start.spec)
+            weights, pending = update.tensors, {}
+            for name in schedule.rate_sums:
+                pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
+                if fraction := schedule.get_applied_fraction(name):
+                    pending[name] += self.recipe.correction_decay * fraction * current.corrections[name]
+            class_tensor_names = tuple(name for name in start.spec.class_tensor_names if name in pending)
+            corrections = ModelArrays(pending, update.class_names, class_tensor_names)
+            state = DriftState(corrections, schedule.rate_sums, update.digest)
+        self.state, self._round = state, None
+        return update
