@@ -90,7 +90,7 @@ def test_exploded_running_means_are_left_out(has_base):
 
 @pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
 def test_a_longer_step_moves_the_model_no_further_than_an_honest_one(importance):
-    honest_updates = [train_member(seed, importance=importance) for seed in (1, 2)]
+    honest_updates = [train_member(seed, importance=importance) for seed in (1, 2, 3)]
     distances, factors = [], []
     for multiple in (1, 3, 5):
         update = train_member(0, multiple * STEP_SIZE, importance=importance)
@@ -124,10 +124,41 @@ def test_an_unusual_honest_member_discounts_nobody(update):
     assert_none_is_discounted(merge([update, *(train_member(seed, classes=range(9)) for seed in (1, 2))]))
 
 
-def test_an_untrained_majority_cannot_reject_the_member_that_trained():
-    update = train_member(0, 3 * STEP_SIZE)
-    report = merge([update, train_member(1, 0.0), train_member(2, 0.0)]).input_reports[update.digest]
-    assert report.rejection_code is None
+def test_one_class_peers_that_hardly_move_do_not_discount_a_generalist():
+    specialists = [train_member(label, STEP_SIZE / 4, classes=[label]) for label in (1, 2)]
+    assert_none_is_discounted(merge([train_member(0), *specialists]))
+
+
+def test_class_statistics_of_a_strongly_discounted_input_are_ignored():
+    honest_updates = [train_member(seed, classes=range(9)) for seed in (1, 2, 3)]
+    first, second = (
+        merge([train_member(0, 3 * STEP_SIZE, 999, class_means=scale * CLASS_MEANS), *honest_updates])
+        for scale in np.float32([1, 1.5])
+    )
+    assert first.model_digest == second.model_digest
+
+
+@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
+def test_concentrated_importance_does_not_undo_a_strong_discount(importance):
+    update = train_member(0, 3 * STEP_SIZE, importance=importance)
+    key = "fisher/layers.0.weight" if importance == "diagonal" else "kronecker/layers.0/output_diagonal"
+    concentrated = update.arrays[key].copy()
+    concentrated[0] *= 1e6
+    honest_updates = [train_member(seed, importance=importance) for seed in (1, 2, 3)]
+    result = merge([Update(update.arrays | {key: concentrated}, 999, 5), *honest_updates])
+    expected = merge([Update(update.arrays, 999, 5), *honest_updates])
+    assert result.model_digest == expected.model_digest
+
+
+def test_one_of_three_inputs_is_rejected_rather_than_all_but_ignored():
+    assert_left_out([train_member(0, 3 * STEP_SIZE)], [train_member(1), train_member(2)], "outlier_distance")
+
+
+@pytest.mark.parametrize(("peer_count", "step_size"), [(1, 0.5), (2, 0.1), (5, 0.2)])
+def test_untrained_peers_do_not_reject_the_member_that_trained(peer_count, step_size):
+    update = train_member(0, step_size)
+    peers = [train_member(seed + 1, 0.0) for seed in range(peer_count)]
+    assert merge([update, *peers]).input_reports[update.digest].rejection_code is None
 
 
 def test_reordered_units_are_measured_after_alignment():

@@ -36,6 +36,7 @@ from fedmerge.merge.influence.tasks import (
     accept_all_inputs,
     build_influence_tasks,
     read_input_reports,
+    select_inputs,
 )
 from fedmerge.merge.mean_step import compute_mean_step, list_mean_step_reads, select_mean_step
 from fedmerge.merge.memory import estimate_component_bytes
@@ -143,11 +144,11 @@ def _merge_candidate(
     ]
     if alignment and all(is_identity(p) for by_group in permutations for p in by_group.values()):
         return {}
-    plan = replace(plan, inputs=tuple(plan.inputs[index] for index in indices))
+    plan = select_inputs(plan, indices, factors)
     weights = compute_size_weights(plan, parameters)
     shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
     parameters = adapt_parameters(parameters, context) if parameters.adapt_to_training else parameters
-    context = SubsetContext(context, indices)
+    context = SubsetContext(context, indices, factors)
     if list_rebased_inputs(plan, parameters):
         context = RebasedContext(context, plan, parameters, permutations)
     inputs = AlignedInputs(context, plan, parameters, shares, permutations)

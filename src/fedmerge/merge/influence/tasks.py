@@ -4,7 +4,7 @@ align/*  ->  influence/<layer>  ->  influence
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -12,7 +12,13 @@ import numpy as np
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import (
+    CLASS_STATISTIC_KEYS,
+    CLASSIFIER_KEYS,
+    FISHER_PREFIX,
+    KRONECKER_PREFIX,
+    WEIGHT_PREFIX,
+)
 from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.averaging.batch_norm import has_statistics
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
@@ -32,6 +38,10 @@ from fedmerge.merge.permutation import get_tensor_groups
 
 INFLUENCE_KEY = "influence"
 """The task whose result has ``weight_factors`` and ``faults``, each with one entry per input."""
+
+MAX_UNTRUSTED_WEIGHT_FACTOR = 1 / 4
+"""Up to this factor, an input's class statistics are ignored and its importance is uniform. A small share
+alone dilutes neither the mean of a class with one holder nor a direction of very high importance."""
 
 _SECONDS_PER_ELEMENT = 1e-9
 
@@ -77,15 +87,35 @@ def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport
     return {summary.digest: create_report(factor, fault) for summary, factor, fault in verdicts}
 
 
+def select_inputs(plan: MergePlan, indices: Sequence[int], weight_factors: Sequence[float]) -> MergePlan:
+    """Return the plan of the inputs ``indices``, to be read through a ``SubsetContext``."""
+    inputs = []
+    for index, factor in zip(indices, weight_factors, strict=True):
+        summary = plan.inputs[index]
+        if factor <= MAX_UNTRUSTED_WEIGHT_FACTOR:
+            summary = replace(summary, keys=summary.keys.difference(CLASSIFIER_KEYS, CLASS_STATISTIC_KEYS))
+        inputs.append(summary)
+    return replace(plan, inputs=tuple(inputs))
+
+
 @dataclass(frozen=True)
 class SubsetContext:
     """Presents the inputs ``indices`` of ``context`` as the inputs 0, 1, 2 and so on."""
 
     context: TaskContext
     indices: Sequence[int]
+    weight_factors: Sequence[float]
 
     def read_tensor(self, input_index: int, key: str) -> Array:
-        return self.context.read_tensor(input_index if input_index < 0 else self.indices[input_index], key)
+        if input_index < 0:
+            return self.context.read_tensor(input_index, key)
+        array = self.context.read_tensor(self.indices[input_index], key)
+        if self.weight_factors[input_index] > MAX_UNTRUSTED_WEIGHT_FACTOR:
+            return array
+        factor_name = key.rpartition("/")[2] if key.startswith(KRONECKER_PREFIX) else None
+        if key.startswith(FISHER_PREFIX) or factor_name == "output_diagonal":
+            return np.ones_like(array)
+        return np.zeros_like(array) if factor_name == "output_basis" else array
 
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(task_key)

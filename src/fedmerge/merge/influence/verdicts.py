@@ -21,7 +21,7 @@ from fedmerge.merge.influence.measurements import (
 from fedmerge.merge.kernels.floats import sum_rows
 
 MIN_WEIGHT_FACTOR = 1 / 16
-"""An input is rejected rather than discounted further, because it would count toward the quorum in vain."""
+"""An input that counts toward the quorum must be part of the published model."""
 
 MIN_LAYER_SCALE = 0.01
 """Added to a layer's root mean square, so that a layer that starts at 0 has a scale."""
@@ -32,8 +32,12 @@ SIZE_ALLOWANCES = (1.0, 1.2, 1.45, 1.8, 2.3, 3.0, 4.0, 5.5, 8.0)
 """How much further an input may move than one with 2⁰, 2¹, 2², ... times fewer samples."""
 STEEP_SIZE_ALLOWANCES = (1.0, 1.5, 2.2, 3.3, 5.0, 7.5, 11.0, 17.0, 25.0)
 """The same where the peers' own changes grow faster than ``SIZE_ALLOWANCES``, as early in training."""
+SPECIALIST_ALLOWANCE = 4.0
+"""How much further an input may move than one with that many times fewer classes, which learns little."""
 NOVELTY_ALLOWANCE = 8.0
 MIN_REJECTED_CHANGE, MIN_REJECTED_EXCESS = 0.5, 4.0
+MIN_REJECTED_CHANGE_OF_THREE, MIN_REJECTED_EXCESS_OF_THREE = 0.25, 2.0
+"""Lower, because the least factor for one of three inputs would publish nearly a merge of two."""
 HALF_SUSPECT_GROWTH, ALL_SUSPECT_GROWTH = 2.0, 10.0
 
 MAX_LAYER_EXCESS, MIN_REJECTED_LAYER_EXCESS = 3.0, 12.0
@@ -171,6 +175,7 @@ class _Movements:
         matrices, self._sizes = evidence.matrices, sizes
         means = sum_rows(matrices / (matrices[..., BASE_NORM, None] + MIN_LAYER_SCALE)) / len(matrices)
         self._changes, self._growths = means[:, DISTANCE], means[:, NORM]
+        self._class_counts = (evidence.label_outcomes != 0).sum(axis=1)
         self._base_changes = means[:, BASE_DISTANCE]
         norms, base_norms, distances = (matrices[..., column] for column in (NORM, BASE_NORM, DISTANCE))
         products = 2 * norms * base_norms
@@ -184,6 +189,11 @@ class _Movements:
         change, growth = self._changes[index], self._growths[index]
         changes, sizes = self._changes[is_peer], self._sizes[is_peer]
         allowed = changes * _get_size_allowances(self._sizes[index] - sizes, _grows_steeply(changes, sizes))
+        class_counts = self._class_counts[is_peer]
+        is_specialist = (class_counts > 0) & (
+            SPECIALIST_ALLOWANCE * class_counts <= self._class_counts[index]
+        )
+        allowed[is_specialist] *= SPECIALIST_ALLOWANCE
         # Peers that hardly trained look like the honest minority of an exploded majority, but for the growth.
         if growth > ALL_SUSPECT_GROWTH:
             typical = allowed.min()
@@ -196,9 +206,12 @@ class _Movements:
         is_unrelated = self._cosines[index] < MAX_UNRELATED_COSINE and growth < HALF_SUSPECT_GROWTH
         if is_unrelated and _get_low_median(self._cosines[is_peer]) > MIN_RELATED_COSINE:
             return 0.0, Fault.RANDOM
-        if excess > MIN_REJECTED_EXCESS and change > MIN_REJECTED_CHANGE:
-            return 0.0, Fault.DISTANCE
-        return _discount(excess), Fault.DISTANCE
+        if allowed.size == 2:
+            is_rejected = excess > MIN_REJECTED_EXCESS_OF_THREE and change > MIN_REJECTED_CHANGE_OF_THREE
+        else:
+            has_evidence = allowed.size > 2 or growth > HALF_SUSPECT_GROWTH  # One peer may just be untrained.
+            is_rejected = has_evidence and excess > MIN_REJECTED_EXCESS and change > MIN_REJECTED_CHANGE
+        return 0.0 if is_rejected else _discount(excess), Fault.DISTANCE
 
 
 def _compute_novelty(outcomes: Array, peer_outcomes: Array) -> float:
