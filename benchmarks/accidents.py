@@ -1,6 +1,6 @@
 """What one member's accident costs the merge, and what the influence bounds cost an unusual honest member.
 
-    python -m benchmarks.accidents --cases mlp-sgd resnet-adamw --seeds 100 101 --cache-directory DIR
+    python -m benchmarks.accidents --cases mlp-sgd resnet-adamw --seeds 102 103 --cache-directory DIR
 
 A federation runs honestly up to ``--round``; its members never see the last tenth of the classes. Then one
 update is replaced or added, among all members and among three. An accident is scored against the merge
@@ -9,6 +9,7 @@ without that member, and an honest update against the merge without bounds.
 
 import argparse
 import pickle
+import sys
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -159,7 +160,8 @@ def score_scenario(score, others, scenario):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
-    parser.add_argument("--seeds", nargs="+", type=int, default=[100, 101])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[102, 103])
+    parser.add_argument("--peers", nargs="+", choices=["all", "2"], default=["all", "2"])
     parser.add_argument("--round", type=int, default=4)
     parser.add_argument(
         "--cache-directory", type=Path, required=True, help="Trained members, for this commit."
@@ -177,8 +179,10 @@ def main():
             score = cache(partial(score_merge, federation, base_model))
             for name, scenario in scenarios.items():
                 others = [u for index, u in enumerate(updates) if index not in scenario.replaced_indices]
-                for peers, subset in (("all", others), ("2", [others[0], others[len(others) // 2]])):
+                for peers in arguments.peers:
+                    subset = others if peers == "all" else [others[0], others[len(others) // 2]]
                     rows[name, peers].append(score_scenario(score, tuple(subset), scenario))
+                    print(case, seed, name, peers, *rows[name, peers][-1], file=sys.stderr, flush=True)
         print(f"\n{case:44} peers  unbounded  bounded (worst)  own factors  least other factor", flush=True)
         for (name, peers), results in rows.items():
             unbounded, bounded, own_factors, other_factors = zip(*results, strict=True)
