@@ -14,7 +14,7 @@ import numpy as np
 from fedmerge.rounds.verdicts import Comparison, judge_version
 
 # The report count, each member's sample count, and whether the reports state it.
-POPULATIONS = ((4, 200, True), (5, 50, True), (5, 50, False), (5, 1000, True), (20, 200, True))
+POPULATIONS = ((3, 200, True), (5, 50, True), (5, 50, False), (5, 1000, True), (20, 200, True))
 
 
 def simulate_history(generator, accuracies, population, false_scores=()):

@@ -22,6 +22,17 @@ groups:
         annotations:
           summary: "The latest version of {{ $labels.subject }} discounted an update that looks faulty."
           runbook: input_discounted
+      - alert: FedmergeVersionWithdrawn
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="version_withdrawn"})
+        annotations:
+          summary: "A version of {{ $labels.subject }} was withdrawn."
+          runbook: version_withdrawn
+      - alert: FedmergeApprovalStalled
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="approval_stalled"})
+        for: 1h
+        annotations:
+          summary: "The reports on {{ $labels.subject }} neither approve nor withdraw its versions."
+          runbook: approval_stalled
       - alert: FedmergeGainShareFalling
         expr: max by (job, subject, severity) (fedmerge_alert{alert="gain_share_falling"})
         for: 1h

@@ -103,6 +103,13 @@ def test_withdrawal_opens_no_round_beyond_the_weekly_limit(create_federation):
     assert (status.latest_version, status.state, status.delay_reason.code) == (3, "scheduled", "weekly_limit")
 
 
+@pytest.mark.parametrize(("members", "expected"), [("ab", "unreviewed"), ("abc", "withdrawn")])
+def test_small_federation_needs_three_reports(create_federation, members, expected):
+    federation = create_federation(members=members)
+    publish_with_scores(federation, 0.65)
+    assert publish_with_scores(federation, 0.29, 0.29, 0.9) == expected
+
+
 def test_two_false_reports_of_five_change_no_verdict(federation):
     assert publish_with_scores(federation, 0.0, -1e12, 0.66, 0.64, 0.65) == "approved"
     assert publish_with_scores(federation, 1.0, 1e12, 0.30, 0.28, 0.29) == "withdrawn"

@@ -46,10 +46,10 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
     federation = Federation(cluster, tmp_path)
     browser.sign_in(federation.operator.credentials.token)
     browser.wait_for_text("#objective-plot", "No round has been merged yet.")
-    for version, published_scores in (1, (0.9, 0.8, 0.7)), (2, (0.9, 0.4, 0.2)):
+    for version, own_scores in (1, (0.4, 0.4, 0.4)), (2, (0.4, 0.6, 0.7)):
         federation.publish_round(10 * version)
-        for member, score in zip(federation.members.values(), published_scores, strict=True):
-            member.report_evaluation(version, score, 0.45)
+        for member, score in zip(federation.members.values(), own_scores, strict=True):
+            member.report_evaluation(version, 0.5, score)
     federation.upload("ab", 30, 2)
     federation.operator.reject_input("b", MARKUP, round_number=3)
     federation.operator.change_round(deadline_seconds=0.001, round_number=3)

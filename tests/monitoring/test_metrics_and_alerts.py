@@ -68,10 +68,10 @@ def test_generated_files_scrape_every_node_and_their_token_opens_nothing_else(sh
 def test_metrics_and_logs_follow_the_rounds_without_naming_members_in_labels(start_cluster, tmp_path):
     cluster = start_cluster()
     federation = Federation(cluster, tmp_path, members=["a", "secret-b", "secret-c"])
-    for version, published_scores in (1, (0.9, 0.9, 0.9)), (2, (0.9, 0.4, 0.2)):
+    for version, own_scores in (1, (0.5, 0.5, 0.5)), (2, (0.5, 0.95, 0.95)):
         manifest = federation.publish_round(10 * version).manifest
-        for member, score in zip(federation.members.values(), published_scores, strict=True):
-            member.report_evaluation(version, score, 0.5)
+        for member, score in zip(federation.members.values(), own_scores, strict=True):
+            member.report_evaluation(version, 0.9, score)
     federation.upload(["secret-b"], 30, 2)
     federation.operator.change_round(
         deadline_seconds=0.001, round_number=federation.operator.get_status().round

@@ -1,7 +1,7 @@
 """Judges versions by the members' reports, and rolls back a latest version that is withdrawn.
 
 Each model is judged once, when its report count is sufficient, and later or replaced reports change nothing.
-So a member sees one result of at least four reports, at a time that depends on no score.
+So a member sees one result of at least three reports, at a time that depends on no score.
 """
 
 from collections.abc import Iterator, Mapping
@@ -78,9 +78,8 @@ async def _apply_verdict(
         return
     reference = review.reference_version
     # Members read this text, so it has no figure.
-    reason = (
-        f"The members' reports {'approved' if review.verdict == 'approved' else 'withdrew'} version {number}."
-    )
+    action = "approved" if review.verdict == "approved" else "withdrew"
+    reason, changed = f"The members' reports {action} version {number}.", federation
     if review.verdict == "withdrawn" and is_latest and reference is not None:
         message = (
             f"{reason} Round {federation.round.number} was cancelled, and version {reference} restored. "
@@ -88,8 +87,6 @@ async def _apply_verdict(
         )
         detail = ErrorDetail(code="round_cancelled", message=message)
         changed = await administration.restore_version(transaction, federation, reference, detail, reason)
-    else:
-        changed = federation
     changed = version_status.assign_status(changed, [number], review.verdict)
     version_status.add_status_events(transaction, federation, changed, reason)
     transaction.put_federation(federation, changed)

@@ -11,8 +11,7 @@ from statistics import median
 
 from fedmerge.protocol.messages import VersionStatus
 
-# With three reports, a member that the verdict contradicts learns the direction of both other reports.
-MIN_REPORT_COUNT = 4
+_MIN_REPORT_COUNT = 3
 _ROBUST_REPORT_COUNT = 5  # Three correct reports outvote two false ones.
 
 # Relative decreases from the best approved version. Between the two, a version can stay unreviewed.
@@ -20,7 +19,7 @@ TOLERATED_DECREASE = 0.02
 SIGNIFICANT_DECREASE = 0.05
 _STANDARD_ERROR_FACTOR = 3.0
 _DEFAULT_SAMPLE_COUNT = 100
-_MAX_SPREAD = 0.12  # False reports widen the spread, which would otherwise hide a large decrease.
+_MAX_SPREAD = 0.2  # False reports widen the spread, which would otherwise hide a large decrease.
 _NORMAL_MAD_FACTOR = 1.4826
 _MEDIAN_ERROR_FACTOR = math.sqrt(math.pi / 2)
 
@@ -72,7 +71,7 @@ def get_required_report_count(member_count: int, is_round_over: bool) -> int:
 
     While the round that trains from the version is open, more reports arrive, so a third must have reported.
     """
-    minimum = max(MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, member_count))
+    minimum = max(_MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, member_count))
     return minimum if is_round_over else max(minimum, math.ceil(member_count / 3))
 
 
