@@ -36,8 +36,8 @@ OutputDirectoryOption = Annotated[
 ]
 NewQuorumOption = Annotated[int | None, typer.Option(metavar="N", help="New quorum.")]
 RoundOption = Annotated[
-    int,
-    typer.Option("--round", min=1, metavar="N", help="The current round, from `fedmerge status`."),
+    int | None,
+    typer.Option("--round", min=1, metavar="N", help="Fail unless N is the current round."),
 ]
 SmallQuorumOption = Annotated[
     bool,
@@ -181,8 +181,8 @@ def rotate_token(
 
 @round_app.command("change")
 def change_round(
-    round_number: RoundOption,
     config: ConfigOption,
+    round_number: RoundOption = None,
     quorum: NewQuorumOption = None,
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New deadline, counted from now, {_DURATION_HELP}")
@@ -201,8 +201,8 @@ def change_round(
 
 @round_app.command("cancel")
 def cancel_round(
-    round_number: RoundOption,
     config: ConfigOption,
+    round_number: RoundOption = None,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,
@@ -215,8 +215,8 @@ def cancel_round(
 @round_app.command("reject")
 def reject_input(
     member: MemberArgument,
-    round_number: RoundOption,
     config: ConfigOption,
+    round_number: RoundOption = None,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,
@@ -229,8 +229,8 @@ def reject_input(
 @app.command("rollback")
 def roll_back(
     version: Annotated[int, typer.Option(min=0, metavar="N", help="Version to restore.")],
-    round_number: RoundOption,
     config: ConfigOption,
+    round_number: RoundOption = None,
     reason: ReasonOption = "",
     federation: FederationOption = None,
     as_json: JsonOption = False,

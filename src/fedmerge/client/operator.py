@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from fedmerge.client.base import BaseClient
+from fedmerge.client.round_selection import check_unambiguous_round
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Document, RetryTimer
 from fedmerge.client.versions import Version
@@ -41,8 +42,8 @@ def _create_new_member(name: str, token: str) -> messages.NewMember:
 class OperatorClient(BaseClient):
     """The operator's connection to a cluster. ``federation`` is optional while the cluster has only one.
 
-    A call that acts on a round takes its ``round_number``, and fails with ``round_not_current`` if that
-    round has ended.
+    A call that acts on a round is bound to ``round_number``, by default the round that is current when the
+    call starts. It fails with ``round_not_current`` if that round has ended.
     """
 
     _requires_operator = True
@@ -154,7 +155,7 @@ class OperatorClient(BaseClient):
         quorum: int | None = None,
         deadline_seconds: float | None = None,
         *,
-        round_number: int,
+        round_number: int | None = None,
         allow_small_quorum: bool = False,
     ) -> RoundStatus:
         """Change the open round's quorum, or move its deadline to ``deadline_seconds`` from now."""
@@ -164,23 +165,33 @@ class OperatorClient(BaseClient):
             deadline_seconds=deadline_seconds,
             allow_small_quorum=allow_small_quorum,
         )
-        return self._fetch("change_round", RoundStatus, request, round=round_number)
+        return self._fetch("change_round", RoundStatus, request, round=self._resolve_round(round_number))
 
-    def cancel_round(self, reason: str = "", *, round_number: int) -> RoundStatus:
-        """Cancel the current round, reject its uploads, and return the status of the next round."""
+    def cancel_round(self, reason: str = "", *, round_number: int | None = None) -> RoundStatus:
+        """Cancel the current round, reject its uploads, and return the status of the next round.
+
+        Just after a publication, a call without ``round_number`` fails with ``ambiguous_round``.
+        """
         request = _create_request(messages.CancelRound, reason=reason)
+        if round_number is None:
+            status = self.get_status()
+            if status.latest_version:
+                now = self.transport.fetch_document("get_overview", messages.Overview).time
+                check_unambiguous_round(status, self.get_version(status.latest_version).manifest, now)
+            round_number = status.round
         return self._fetch("cancel_round", RoundStatus, request, round=round_number)
 
-    def reject_input(self, member: str, reason: str = "", *, round_number: int) -> RoundStatus:
+    def reject_input(self, member: str, reason: str = "", *, round_number: int | None = None) -> RoundStatus:
         """Reject a member's accepted upload of the current round. The member can send a corrected update."""
         request = _create_request(messages.RejectInput, member=member, reason=reason)
-        return self._fetch("reject_input", RoundStatus, request, round=round_number)
+        return self._fetch("reject_input", RoundStatus, request, round=self._resolve_round(round_number))
 
-    def roll_back(self, version: int, reason: str = "", *, round_number: int) -> Version:
+    def roll_back(self, version: int, reason: str = "", *, round_number: int | None = None) -> Version:
         """Cancel the current round and publish the bytes of ``version`` again as the next version.
 
         That approves ``version``, and withdraws the versions that were merged after it.
         """
+        round_number = self._resolve_round(round_number)
         request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
@@ -238,6 +249,9 @@ class OperatorClient(BaseClient):
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)
         export.write_status(exported.status)
         return export
+
+    def _resolve_round(self, round_number: int | None) -> int:
+        return self.get_status().round if round_number is None else round_number
 
     def _change_status(self, version: Version | int, status: VersionStatus, reason: str) -> Version:
         request = _create_request(messages.ChangeVersionStatus, status=status, reason=reason)
