@@ -7,7 +7,7 @@ from torch import nn
 from torch.utils import data
 
 from fedmerge import InvalidInputError, Version
-from fedmerge.torch import create_update, recipe, score_models
+from fedmerge.torch import create_update, derive_spec, recipe, score_models
 
 CLASS_COUNTS = [60, 25, 15]
 LABELS = torch.repeat_interleave(torch.tensor(CLASS_COUNTS))
@@ -98,6 +98,13 @@ def test_sampling_changes_neither_the_sample_count_nor_the_class_counts(model, n
     update = create_update(model, LOADERS[name])
     assert update.sample_count == 100
     assert update.arrays["class_statistics/counts"].tolist() == CLASS_COUNTS
+    assert update.arrays["classifier/class_counts"].tolist() == CLASS_COUNTS
+
+
+def test_class_counts_describe_the_whole_data_set_and_are_valid(model):
+    update = create_update(model, BATCHES, importance_sample_count=60)
+    update.validate(derive_spec(model, INPUTS), "kronecker")
+    assert update.arrays["classifier/class_counts"].sum() == pytest.approx(100)
 
 
 @pytest.mark.parametrize(

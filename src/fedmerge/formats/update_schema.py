@@ -19,7 +19,8 @@ CLASS_COUNTS_KEY = CLASSIFIER_PREFIX + "class_counts"
 CLASS_MEANS_KEY = CLASSIFIER_PREFIX + "class_means"
 COVARIANCE_BASIS_KEY = CLASSIFIER_PREFIX + "covariance_basis"
 COVARIANCE_DIAGONAL_KEY = CLASSIFIER_PREFIX + "covariance_diagonal"
-CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVARIANCE_DIAGONAL_KEY)
+_DENSE_KEYS = (CLASS_MEANS_KEY, COVARIANCE_BASIS_KEY, COVARIANCE_DIAGONAL_KEY)
+CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, *_DENSE_KEYS)
 CLASS_NAMES_KEY = "catalog/class_names"
 CLASS_STATISTICS_PREFIX = "class_statistics/"
 ACCURACY_GAIN_KEY = "training/accuracy_gain"
@@ -48,7 +49,7 @@ class KroneckerKeys(NamedTuple):
 
 
 class ClassStatisticKeys(NamedTuple):
-    """The statistics of only the stocked classes. They replace the dense ``CLASSIFIER_KEYS`` of format 1."""
+    """The statistics of only the stocked classes. They replace the means and covariance of format 1."""
 
     classes: str
     counts: str
@@ -159,7 +160,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
     if importance == "kronecker":
         expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
     if CLASS_MEANS_KEY in expected and not keys.isdisjoint(CLASS_STATISTIC_KEYS):
-        expected = {key: tensor for key, tensor in expected.items() if key not in CLASSIFIER_KEYS}
+        expected = {key: tensor for key, tensor in expected.items() if key not in _DENSE_KEYS}
         expected |= _list_class_statistics(spec, entries)
     elif any(key.startswith(CLASSIFIER_PREFIX) for key in keys):
         for key in expected:

@@ -57,6 +57,11 @@ class ClassStatistics:
     def add_samples(self, features: Array, labels: Array) -> None:
         self._stratified.add_samples(features, labels)
 
+    def estimate_class_counts(self, sample_count: int) -> Array:
+        """Return the float32 samples per class (C,) among all ``sample_count``; 0 for a rare class."""
+        counts = np.where(self._uniform.counts < MIN_EXACT_SAMPLE_COUNT, 0, self._uniform.counts)
+        return (counts * (sample_count / len(self._labels))).astype(np.float32)
+
     def compute_arrays(self, noise_seed: int | None = None) -> dict[str, Array]:
         """Return the ``class_statistics/...`` arrays of an update, or none if no class can be described.
 

@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import CLASS_COUNTS_KEY
 from fedmerge.importance import ClassStatistics, FeatureMixer, compute_accuracy_gain
 from fedmerge.torch.batches import Batch
 from fedmerge.torch.inference import compute_logits
@@ -91,11 +92,15 @@ class FeatureCollector:
         self._statistics = ClassStatistics(features, labels, self._class_count)
         return self._statistics.count_missing_samples()
 
-    def compute_arrays(self, stratified_batches: Iterable[Batch], noise_seed: int | None) -> dict[str, Array]:
+    def compute_arrays(
+        self, stratified_batches: Iterable[Batch], sample_count: int, noise_seed: int | None
+    ) -> dict[str, Array]:
         """Return the class statistics and the accuracy gain, under their update keys."""
         for batch in stratified_batches:
             features = compute_features(self._model, batch, self._weight)[0]
             if self._base is not None and self._mixer is not None:
                 features = self._mixer.mix_features(features, self._evaluate_base(self._base, batch)[0])
             self._statistics.add_samples(features, batch.get_class_indices())
-        return self._arrays | self._statistics.compute_arrays(noise_seed)
+        if statistics := self._statistics.compute_arrays(noise_seed):
+            statistics[CLASS_COUNTS_KEY] = self._statistics.estimate_class_counts(sample_count)
+        return self._arrays | statistics

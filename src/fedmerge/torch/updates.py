@@ -177,7 +177,7 @@ def create_update(
                 items = create_stratified_loader(loader, sample_labels, fraction, generator)
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
-            importance_arrays.update(collector.compute_arrays(stratified, noise_seed))
+            importance_arrays.update(collector.compute_arrays(stratified, sample_count, noise_seed))
     _validate_arrays(layout, importance_arrays)
     base_digest = getattr(base_version, "model_digest", None)
     if base_digest is None and base_version is not None and base_arrays is not None:
