@@ -32,7 +32,6 @@ def _export_version(client: "OperatorClient", version: int, output_directory: Pa
 
 
 def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> str:
-    from fedmerge.formats.tensor_file import compute_model_digest
     from fedmerge.merge.api import run_merge_request
 
     raise_open_file_limit()
@@ -48,7 +47,7 @@ def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> st
             thread_count,
             on_progress,
         )
-        return compute_model_digest(result.tensors)
+        return result.verify_replay(manifest)
 
 
 @app.command("replay")

@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
-from fedmerge.client.cache import evict_unused_models, reserve_model_path
-from fedmerge.client.download import download_model
+from fedmerge.client.cache import evict_unused_models, get_model_path, reserve_model_path
+from fedmerge.client.download import download_mean_step, download_model
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE, translate_state_errors
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import (
@@ -210,6 +210,39 @@ class BaseClient:
             download_model(self.transport, info, path, on_progress)
             evict_unused_models(self._cache_directory)
         return path
+
+    def download_mean_step(
+        self, version: Version | int, output_path: str | os.PathLike[str] | None = None
+    ) -> Path | None:
+        """Download and verify the mean step of ``version``, like ``download_model``, and return its path.
+
+        Return None if the version has none. The file is auxiliary, so if no node can serve it, the call logs
+        a warning and returns None too.
+        """
+        number = operator.index(version)
+        info = self._fetch("get_version", messages.VersionInfo, version=number)
+        if (digest := self._accept_version(info, number).manifest.mean_step_digest) is None:
+            return None
+        try:
+            if output_path:
+                download_mean_step(self.transport, info, Path(output_path))
+                return Path(output_path)
+            with translate_state_errors():
+                path = reserve_model_path(self.get_state_path("mean-steps"), digest)
+                download_mean_step(self.transport, info, path)
+                evict_unused_models(path.parent)
+            return path
+        except (IntegrityError, UnavailableError) as error:
+            logger.warning("Continuing without the mean step of version %d: %s", number, error)
+            return None
+
+    def has_cached_model(self, model_digest: str) -> bool:
+        """Return whether the state directory holds the model, which ``download_model`` then verifies."""
+        return get_model_path(self._cache_directory, model_digest).exists()
+
+    def get_state_path(self, name: str) -> Path:
+        """Return the path of a file in the part of the state directory that belongs to these credentials."""
+        return self._state_directory / name
 
     def verify_model(self, path: str | os.PathLike[str], version: Version | int | None = None) -> Version:
         """Check the whole manifest chain, and return the newest version whose model is the file at ``path``.

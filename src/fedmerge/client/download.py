@@ -6,6 +6,7 @@ import os
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -21,6 +22,7 @@ from fedmerge.client.transfer import (
 from fedmerge.client.transport import RetryTimer, Transport
 from fedmerge.errors import FedmergeError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_chunk_digest, compute_file_digest
+from fedmerge.formats.manifest import Manifest
 from fedmerge.protocol.messages import ModelRange, VersionInfo
 
 # Each 16 KiB TLS record takes the GIL, so more streams only add contention (journal/client-transfers.md).
@@ -96,39 +98,63 @@ class _FileHasher:
             _hash_range(self.digest.update, self._descriptor, self._unhashed_ranges.popleft())
 
 
+@dataclass(frozen=True)
+class _PublishedFile:
+    """``kind`` is ``model`` or ``mean_step``, as in the names of the route and of the manifest's digest."""
+
+    kind: str
+    manifest: Manifest
+    digest: str
+    size: int
+    ranges: tuple[ModelRange, ...]
+
+    def __str__(self) -> str:
+        return f"{self.kind.replace('_', ' ')} of version {self.manifest.version}"
+
+
 def download_model(
     transport: Transport, info: VersionInfo, path: Path, on_progress: ProgressCallback | None
 ) -> None:
-    """Write the model of ``info`` to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept."""
+    file = _PublishedFile("model", info.manifest, info.manifest.model_digest, info.model_size, info.ranges)
+    _download_file(transport, file, path, on_progress)
+
+
+def download_mean_step(transport: Transport, info: VersionInfo, path: Path) -> None:
+    digest, size = str(info.manifest.mean_step_digest), sum(item.size for item in info.mean_step_ranges)
+    _download_file(
+        transport, _PublishedFile("mean_step", info.manifest, digest, size, info.mean_step_ranges), path, None
+    )
+
+
+def _download_file(
+    transport: Transport, file: _PublishedFile, path: Path, on_progress: ProgressCallback | None
+) -> None:
+    """Write ``file`` to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept."""
     if path.exists() and not path.is_file():
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
     path.parent.mkdir(parents=True, exist_ok=True)
     partial_path = get_partial_path(path)
     with lock_partial_file(path) as descriptor:
-        if (
-            path.exists()
-            and path.stat().st_size == info.model_size
-            and compute_file_digest(path) == info.manifest.model_digest
-        ):
+        if path.exists() and path.stat().st_size == file.size and compute_file_digest(path) == file.digest:
             partial_path.unlink()
             return
         # The file's digest covers every range, so their own digests are needed only to locate a corrupt one.
-        digest = _download_missing_ranges(transport, info, descriptor, on_progress, verifies_ranges=False)
-        if digest != info.manifest.model_digest:
-            digest = _download_missing_ranges(transport, info, descriptor, on_progress, verifies_ranges=True)
-        if digest != info.manifest.model_digest:
+        digest = _download_missing_ranges(transport, file, descriptor, on_progress, verifies_ranges=False)
+        if digest != file.digest:
+            digest = _download_missing_ranges(transport, file, descriptor, on_progress, verifies_ranges=True)
+        if digest != file.digest:
             partial_path.unlink()
             raise IntegrityError(
                 "digest_mismatch",
-                f"The model of version {info.number} has the SHA-256 {digest}, but its manifest has "
-                f"model_digest {info.manifest.model_digest}.",
+                f"The {file} has the SHA-256 {digest}, but its manifest has "
+                f"{file.kind}_digest {file.digest}.",
             )
         partial_path.replace(path)
 
 
 def _download_missing_ranges(
     transport: Transport,
-    info: VersionInfo,
+    file: _PublishedFile,
     descriptor: int,
     on_progress: ProgressCallback | None,
     *,
@@ -136,30 +162,30 @@ def _download_missing_ranges(
 ) -> str:
     """Fetch the ranges that the file lacks, and return the SHA-256 of the whole file."""
     # The hash reads only the ranges, so a byte outside them would reach the output unverified.
-    ends = list(accumulate((item.size for item in info.ranges), initial=0))
-    if ends != [*(item.offset for item in info.ranges), info.model_size]:
-        raise IntegrityError(
-            "unexpected_response", f"The ranges of version {info.number} do not cover its model."
-        )
+    ends = list(accumulate((item.size for item in file.ranges), initial=0))
+    if ends != [*(item.offset for item in file.ranges), file.size]:
+        raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
     timer = create_transfer_timer(transport)
-    parameters: dict[str, str | int] = {"federation": info.manifest.federation, "version": info.number}
+    parameters: dict[str, str | int] = {
+        "federation": file.manifest.federation,
+        "version": file.manifest.version,
+    }
     is_resumed = os.fstat(descriptor).st_size > 0
-    os.ftruncate(descriptor, info.model_size)
-    hasher = _FileHasher(descriptor, info.ranges)
+    os.ftruncate(descriptor, file.size)
+    hasher = _FileHasher(descriptor, file.ranges)
     hash_futures: list[Future[None]] = []
 
     def complete_range(item: ModelRange) -> None:
         if verifies_ranges and not _has_range(descriptor, item):
             raise IntegrityError(
                 "digest_mismatch",
-                f"The {item.size} bytes at offset {item.offset} of version {info.number} do not match their "
-                "digest.",
+                f"The {item.size} bytes at offset {item.offset} of the {file} do not match their digest.",
             )
         hash_futures.append(hash_thread.submit(hasher.add_range, item))
 
     with ThreadPoolExecutor(1, "fedmerge-hash") as hash_thread:
         missing_ranges = []
-        for item in info.ranges:
+        for item in file.ranges:
             if is_resumed and _has_range(descriptor, item):
                 hash_futures.append(hash_thread.submit(hasher.add_range, item))
             else:
@@ -167,11 +193,18 @@ def _download_missing_ranges(
         attempts = []
         for item in interleave_by_node(missing_ranges):
             writer = RangeWriter(
-                transport, timer, "download_model", parameters, descriptor, item.offset, item.size, item.urls
+                transport,
+                timer,
+                f"download_{file.kind}",
+                parameters,
+                descriptor,
+                item.offset,
+                item.size,
+                item.urls,
             )
             attempts.append(partial(writer.write_range, verify=partial(complete_range, item)))
-        completed_bytes = info.model_size - sum(item.size for item in missing_ranges)
-        transfer_parts(attempts, timer, on_progress, completed_bytes, info.model_size, MAX_STREAM_COUNT)
+        completed_bytes = file.size - sum(item.size for item in missing_ranges)
+        transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)
     for future in hash_futures:
         future.result()
     return hasher.digest.hexdigest()

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedmerge.client.base import BaseClient, iterate_long_polls
-from fedmerge.client.cache import get_model_path
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import RetryTimer, logger
 from fedmerge.client.versions import Version
@@ -105,6 +104,10 @@ class Client(BaseClient):
                 self._check_inclusion(receipt, version)
                 return version
 
+    def get_upload(self, receipt: Receipt) -> UploadStatus:
+        """Return the state of an upload, with the reason of a rejection or a discount."""
+        return self._fetch("get_upload", UploadStatus, upload_id=receipt.upload_id)
+
     def wait_for_pending_version(self) -> Version:
         """Return the latest version once one exists and none is pending, for callers without a receipt.
 
@@ -182,7 +185,7 @@ class Client(BaseClient):
         if (
             approved is not None
             and approved.number < version.number
-            and get_model_path(self._cache_directory, approved.model_digest).exists()
+            and self.has_cached_model(approved.model_digest)
         ):
             reference = approved, score_version(approved)  # Before a download can evict it.
         self.report_evaluation(

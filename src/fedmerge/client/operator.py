@@ -245,6 +245,7 @@ class OperatorClient(BaseClient):
         for model in request.models:
             self.download_model(model.version, export.get_base_path(request, model))
         self.download_model(exported, export.model_path)
+        self.download_mean_step(exported, export.mean_step_path)
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)
         export.write_status(exported.status)

@@ -32,6 +32,7 @@ class ExportDirectory:
         self.request_path = self.path / "request.json"
         self.spec_path = self.path / "spec.json"
         self.model_path = self.path / "model.safetensors"
+        self.mean_step_path = self.path / "mean-step.safetensors"
         self.base_path = self.path / "base.safetensors"
 
     def get_input_path(self, member: str) -> Path:
@@ -123,6 +124,9 @@ class ExportDirectory:
 
     def check_model(self, manifest: Manifest) -> None:
         _check_digest(self.model_path, compute_file_digest(self.model_path), manifest.model_digest)
+        if self.mean_step_path.exists():  # A replay recomputes it, so an export is complete without it.
+            path = self.mean_step_path
+            _check_digest(path, compute_file_digest(path), manifest.mean_step_digest)
 
     def _get_spec_path(self, request: MergeRequest, digest: str) -> Path:
         return self.spec_path if digest == request.spec_digest else self.path / f"spec-{digest}.json"

@@ -27,6 +27,7 @@ class Manifest(StoredDocument):
     ``parent_digest`` is the ``digest`` of the previous manifest, and ``base_digest`` the model digest of
     ``base_version``. The initial model (version 0, round 0) and a rollback (``restores_version``) have no
     inputs and no objectives. ``carried_inputs`` are earlier updates of absent members that the merge used.
+    ``mean_step_digest`` is the SHA-256 of the version's mean step, if it has one.
 
     The first version after a loss of metadata has ``first_lost_version``. The numbers from there to its own
     belong to no version of this chain.
@@ -41,6 +42,7 @@ class Manifest(StoredDocument):
     round: NonNegativeInt
     published_at: AwareDatetime
     model_digest: Digest
+    mean_step_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     spec_digest: Digest
     parent_digest: Digest | None = None
     base_version: NonNegativeInt | None = None

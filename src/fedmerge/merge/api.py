@@ -6,7 +6,8 @@ from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Any
 
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import IntegrityError, InvalidInputError
+from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
@@ -70,6 +71,16 @@ class MergeResult:
     def model_digest(self) -> str:
         """The SHA-256 of the model file that holds ``tensors``, computed on first use."""
         return compute_model_digest(self.tensors)
+
+    def verify_replay(self, manifest: Manifest) -> str:
+        """Return ``model_digest``. Raise ``IntegrityError`` if the model matches, but not the mean step."""
+        digest = None if self.mean_step is None else self.mean_step.digest
+        if self.model_digest == manifest.model_digest and digest != manifest.mean_step_digest:
+            raise IntegrityError(
+                "digest_mismatch",
+                f"The replay gave the mean step {digest}; the manifest has {manifest.mean_step_digest}.",
+            )
+        return self.model_digest
 
 
 def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> MergeResult:

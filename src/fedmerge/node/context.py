@@ -63,6 +63,7 @@ class NodeContext:
         self.get_version = alru_cache(32)(self._read_version)
         self.get_version_overview = alru_cache(None)(self._read_version_overview)
         self.get_model_object = alru_cache(32, ttl=_LOCATION_TTL_SECONDS)(self._read_model_object)
+        self.get_mean_step_object = alru_cache(32, ttl=_LOCATION_TTL_SECONDS)(self._read_mean_step_object)
         self.get_upload_plan = alru_cache(1024)(self._read_upload_plan)
 
     async def read_descriptor(self, federation_name: str, upload_id: str) -> UpdateDescriptor:
@@ -104,6 +105,10 @@ class NodeContext:
 
     async def _read_model_object(self, federation_name: str, number: int) -> StoredObject:
         return await self.storage.get_object((await self.get_version(federation_name, number)).object_id)
+
+    async def _read_mean_step_object(self, federation_name: str, number: int) -> StoredObject | None:
+        object_id = (await self.get_version(federation_name, number)).mean_step_object_id
+        return None if object_id is None else await self.storage.get_object(object_id)
 
     async def _read_upload_plan(self, federation_name: str, upload_id: str) -> UploadPlan:
         federation, upload, descriptor = await asyncio.gather(

@@ -169,7 +169,7 @@ class UploadStatus(Schema):
 
 
 class ModelRange(Schema):
-    """Bytes of a model file, and the nodes that hold them. Any node serves any range.
+    """Bytes of a model file or a mean step, and the nodes that hold them. Any node serves any range.
 
     ``digest`` is that of a chunk with one block: the SHA-256 of the bytes' binary SHA-256.
     """
@@ -189,6 +189,7 @@ class VersionInfo(Schema):
     model_size: int
     manifest: Manifest
     ranges: tuple[ModelRange, ...]
+    mean_step_ranges: tuple[ModelRange, ...] = Field(default=(), exclude_if=lambda ranges: not ranges)
 
 
 class LatestVersion(Schema):

@@ -100,6 +100,8 @@ _ROUTES = (
           response=Manifest),
     Route("download_model", "GET", _VERSION + "/model", "member_or_operator",
           "Download a model as a safetensors file. Supports Range.", response=bytes),
+    Route("download_mean_step", "GET", _VERSION + "/mean-step", "member_or_operator",
+          "Download a version's mean step as a safetensors file. Supports Range.", response=bytes),
     Route("report_evaluation", "PUT", _VERSION + "/evaluation", "member",
           "Report or replace the member's scores for a version. Enough reports decide its status.",
           request=messages.Evaluation),

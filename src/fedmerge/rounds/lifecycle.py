@@ -165,7 +165,7 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     latest = federation.latest_version
     successor = _get_successor_number(federation)
     number = dict(federation.lost_version_ranges).get(successor, successor)
-    has_new_fields = fields.get("carried_inputs") or number != successor
+    has_new_fields = fields.get("carried_inputs") or fields.get("mean_step_digest") or number != successor
     defaults = {
         "format_version": 2 if has_new_fields else latest.manifest_format_version if latest else 1,
         "federation": federation.name,

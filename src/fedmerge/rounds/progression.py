@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.merge.graph import InputReport
@@ -16,6 +17,11 @@ from fedmerge.storage.records import StoredObject
 
 _MAX_REJECTIONS_PER_TRANSACTION = 100
 _MIN_UNREPORTED_WEIGHT_FACTOR = 0.5
+
+
+class StoredFile(NamedTuple):
+    stored_object: StoredObject
+    digest: str
 
 
 async def open_round(transaction: Transaction, federation_name: str) -> None:
@@ -164,13 +170,13 @@ async def publish_version(
     federation_name: str,
     seal_id: str,
     request: MergeRequest,
-    store_model: Callable[[bool], Awaitable[tuple[StoredObject, str]]],
+    store_files: Callable[[bool], Awaitable[tuple[StoredFile, StoredFile | None]]],
     merge_fields: dict[str, object],
     reports: Mapping[str, InputReport],
 ) -> None:
     """Create the version, end the round and schedule the next, unless ``seal_id`` is no longer the seal.
 
-    ``request`` is the seal's. ``store_model(is_retry)`` returns the durable model and its digest.
+    ``request`` is the seal's. ``store_files(is_retry)`` returns the durable model and mean step.
     """
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
@@ -182,7 +188,7 @@ async def publish_version(
         transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex))
         return
     last_inputs = await merge_requests.list_carriable_inputs(repository, federation)
-    model, model_digest = await store_model(transaction.attempt_index > 0)
+    model, mean_step = await store_files(transaction.attempt_index > 0)
     participations = await repository.list_participations(federation_name, current.number)
     if sum(entry.accepted is not None for entry in participations) != current.sealed_input_count:
         return  # The seal was voided between the two reads.
@@ -192,12 +198,25 @@ async def publish_version(
     input_fields = (
         lifecycle.describe_participation(federation, participations) | request.describe_manifest_fields()
     )
-    manifest = lifecycle.create_manifest(federation, model_digest, now, **input_fields, **merge_fields)
-    operations = build_commit(model)
-    transaction.include_operations(operations.guards, operations.writes)
+    manifest = lifecycle.create_manifest(
+        federation,
+        model.digest,
+        now,
+        mean_step_digest=mean_step and mean_step.digest,
+        **input_fields,
+        **merge_fields,
+    )
+    for file in filter(None, (model, mean_step)):
+        operations = build_commit(file.stored_object)
+        transaction.include_operations(operations.guards, operations.writes)
     transaction.put_record(
         keys.get_version_key(manifest.version),
-        Version(manifest=manifest, object_id=model.object_id, request_digest=request.digest),
+        Version(
+            manifest=manifest,
+            object_id=model.stored_object.object_id,
+            request_digest=request.digest,
+            mean_step_object_id=mean_step.stored_object.object_id if mean_step else None,
+        ),
     )
     transaction.put_record(
         keys.get_last_updates_key(manifest.version), merge_requests.apply_merge(last_inputs, request)
@@ -211,7 +230,7 @@ async def publish_version(
         federation_name,
         round=current.number,
         version=manifest.version,
-        model_digest=model_digest,
+        model_digest=model.digest,
         missing_members=list(manifest.missing_members),
     )
     published = lifecycle.publish_round(federation, manifest, now)

@@ -193,6 +193,7 @@ class Version(StoredRecord):
     manifest: Manifest
     object_id: str
     request_digest: str | None = None
+    mean_step_object_id: str | None = None
 
 
 class LastUpdates(StoredRecord):

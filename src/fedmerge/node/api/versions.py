@@ -10,6 +10,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
+from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import (
     Evaluation,
@@ -34,6 +35,7 @@ from fedmerge.rounds import administration, evaluations, merge_requests, replays
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
+from fedmerge.storage.records import StoredObject
 
 _REPLAY_POLL_INTERVAL_SECONDS = 0.1
 
@@ -72,6 +74,17 @@ async def download_model(call: Call) -> web.StreamResponse:
     version, model = await node.get_version(name, number), await node.get_model_object(name, number)
     return await send_file(
         call.request, model.size, version.manifest.model_digest, partial(node.storage.iterate_range, model)
+    )
+
+
+async def download_mean_step(call: Call) -> web.StreamResponse:
+    node, name, number = call.node, call.federation.name, _get_version_number(call)
+    version, mean_step = await node.get_version(name, number), await node.get_mean_step_object(name, number)
+    if mean_step is None:
+        raise NotFoundError("no_mean_step", f"Version {number} has no mean step.")
+    digest = str(version.manifest.mean_step_digest)
+    return await send_file(
+        call.request, mean_step.size, digest, partial(node.storage.iterate_range, mean_step)
     )
 
 
@@ -181,21 +194,26 @@ async def _describe_changed_version(call: Call, number: int) -> VersionInfo:
     return await _describe_version(call, number)
 
 
+def _list_ranges(node: NodeContext, stored_object: StoredObject) -> tuple[ModelRange, ...]:
+    ranges, offset = [], 0
+    for index, chunk in enumerate(stored_object.chunks):
+        urls = node.list_node_urls(node.storage.get_chunk_nodes(stored_object, index))
+        ranges.append(ModelRange(offset=offset, size=chunk.size, digest=chunk.digest, urls=urls))
+        offset += chunk.size
+    return tuple(ranges)
+
+
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
     version, model = await node.get_version(name, number), await node.get_model_object(name, number)
     _check_client(call, version.manifest)
-    ranges, offset = [], 0
-    for index, chunk in enumerate(model.chunks):
-        urls = node.list_node_urls(node.storage.get_chunk_nodes(model, index))
-        ranges.append(ModelRange(offset=offset, size=chunk.size, digest=chunk.digest, urls=urls))
-        offset += chunk.size
-    manifest = version.manifest
+    manifest, mean_step = version.manifest, await node.get_mean_step_object(name, number)
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),
         model_digest=manifest.model_digest,
         model_size=model.size,
         manifest=manifest,
-        ranges=tuple(ranges),
+        ranges=_list_ranges(node, model),
+        mean_step_ranges=_list_ranges(node, mean_step) if mean_step else (),
     )

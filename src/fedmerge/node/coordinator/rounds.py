@@ -19,9 +19,9 @@ from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
 from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.progression import StoredFile
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.storage.health import has_lost_chunk
-from fedmerge.storage.records import StoredObject
 
 logger = logging.getLogger(__name__)
 
@@ -175,15 +175,22 @@ class RoundDriver:
                 reports=result.input_reports,
             )
             return
-        content = await asyncio.to_thread(b"".join, serialize_tensors(result.tensors))
+        outputs = filter(None, (result.tensors, result.mean_step))
+        contents = await asyncio.gather(
+            *(asyncio.to_thread(b"".join, serialize_tensors(arrays)) for arrays in outputs)
+        )
 
-        async def store_model(is_retry: bool) -> tuple[StoredObject, str]:
-            if is_retry:
-                await self._node.membership.refresh()
+        async def store_file(content: bytes) -> StoredFile:
             stored_object, digest = await asyncio.gather(
                 self._node.storage.store_bytes(content), asyncio.to_thread(hashlib.sha256, content)
             )
-            return stored_object, digest.hexdigest()
+            return StoredFile(stored_object, digest.hexdigest())
+
+        async def store_files(is_retry: bool) -> tuple[StoredFile, StoredFile | None]:
+            if is_retry:
+                await self._node.membership.refresh()
+            model, *mean_steps = await asyncio.gather(*map(store_file, contents))
+            return model, mean_steps[0] if mean_steps else None
 
         await self._repository.run_transaction(
             partial(
@@ -192,7 +199,7 @@ class RoundDriver:
                 federation_name=self._name,
                 seal_id=seal_id,
                 request=request,
-                store_model=store_model,
+                store_files=store_files,
                 reports=result.input_reports,
                 merge_fields={
                     "objective": result.objective,

@@ -5,7 +5,6 @@ from functools import partial
 
 from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
@@ -53,7 +52,7 @@ async def _run_replay(
                 federation = await node.repository.read_federation(name)
                 request = await read_version_request(node.repository, federation, manifest.version)
                 result = await merge_on_cluster(node, name, request, activities, replay_id)
-                digest = await asyncio.to_thread(compute_model_digest, result.tensors)
+                digest = await asyncio.to_thread(result.verify_replay, manifest)
                 outcome = {"state": "finished", "model_digest": digest}
                 break
             except Exception as error:
