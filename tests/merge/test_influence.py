@@ -31,7 +31,8 @@ def train_member(seed, step_size=STEP_SIZE, sample_count=1000, start=BASE, spec=
         arrays[f"weight/{name}"] = tensor + step_size * generator.uniform(-2, 2, tensor.shape).astype("f")
     if CLASS_MEANS_KEY in arrays:
         arrays[CLASS_MEANS_KEY] = options.get("class_means", CLASS_MEANS)
-        arrays[CLASS_COUNTS_KEY] = np.float32(50) * np.isin(np.arange(12), options.get("classes", range(12)))
+        is_held = np.isin(np.arange(12), options.get("classes", range(12)))
+        arrays[CLASS_COUNTS_KEY] = np.float32(options.get("class_size", 50)) * is_held
     return Update(arrays, sample_count, options.get("base_version", 5))
 
 
@@ -117,8 +118,9 @@ def test_members_of_every_size_keep_their_weight(sample_counts, exponent):
         train_member(0, 0.0),
         train_member(0, 2.5 * STEP_SIZE, classes=[9, 10, 11], class_means=CLASS_MEANS[::-1].copy()),
         train_member(0, class_means=CLASS_MEANS + 3 * CLASS_MEANS[0]),
+        train_member(0, class_means=np.roll(CLASS_MEANS, 1, axis=0), class_size=2),
     ],
-    ids=["one class", "untrained", "new classes", "unfamiliar images"],
+    ids=["one class", "untrained", "new classes", "unfamiliar images", "noisy means of rare classes"],
 )
 def test_an_unusual_honest_member_discounts_nobody(update):
     assert_none_is_discounted(merge([update, *(train_member(seed, classes=range(9)) for seed in (1, 2))]))

@@ -9,7 +9,11 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
-from fedmerge.merge.averaging.class_statistics import list_classifier_reads, read_class_statistics
+from fedmerge.merge.averaging.class_statistics import (
+    list_classifier_reads,
+    read_class_statistics,
+    read_sample_count,
+)
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
@@ -20,6 +24,8 @@ from fedmerge.merge.permutation import is_identity
 
 MAX_TESTED_CLASS_COUNT = 512
 """The label test takes evenly spaced classes of a larger catalog, so that its cost is bounded."""
+MIN_TESTED_SAMPLE_COUNT = 5
+"""The mean of fewer samples carries added noise, and the base often assigns it to another class."""
 
 NORM, BASE_NORM, DISTANCE, BASE_DISTANCE = range(4)
 """The columns of a measurement: the root mean squares of w, of its base b, of w - b, and of b minus the
@@ -140,7 +146,8 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
         if (base_index := plan.get_base_index(index)) is None:
             return
         statistics = read_class_statistics(inputs, layer, index)
-        is_tested = statistics.classes % stride == 0
+        sample_counts = np.rint(statistics.frequencies * read_sample_count(inputs, index))
+        is_tested = (statistics.classes % stride == 0) & (sample_counts >= MIN_TESTED_SAMPLE_COUNT)
         if is_tested.any():
             weight, bias = classifiers[base_index]
             logits = multiply_matrices(statistics.means[is_tested].astype(np.float32), weight) + bias
