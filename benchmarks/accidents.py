@@ -143,8 +143,12 @@ def score_merge(federation, base_model, updates, bound_influence=True):
         if bound_influence:
             raise
         return 0.0, [1.0] * len(updates)  # The merge overflowed.
+    factors = [result.input_reports[update.digest].weight_factor for update in updates]
+    if 0 in factors:  # As in a cluster, the others are merged again.
+        remaining = [update for update, factor in zip(updates, factors, strict=True) if factor]
+        return score_merge(federation, base_model, remaining)[0], factors
     accuracy = federation.compute_accuracy({name: torch.tensor(a) for name, a in result.tensors.items()})
-    return 100 * accuracy, [result.input_reports[update.digest].weight_factor for update in updates]
+    return 100 * accuracy, factors
 
 
 def score_scenario(score, others, scenario):
