@@ -14,21 +14,18 @@ from pathlib import Path
 import psutil
 from threadpoolctl import threadpool_limits
 
+from benchmarks.merge.models import add_model_arguments, create_spec
 from benchmarks.merge.task_profile import profile_merge
-from benchmarks.merge.updates import create_base_model, create_benchmark_spec, create_member_update
+from benchmarks.merge.updates import create_base_model, create_member_update
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.merge.compilation import compile_kernels
 from fedmerge.system import get_core_count
 
-ARCHITECTURES = {"resnet-50": "resnet", "vit-b-16": "vit"}  # The default configurations of transformers.
-
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.merge", description=__doc__)
-    parser.add_argument("--model", choices=["mlp", *ARCHITECTURES], default="mlp")
-    parser.add_argument("--width", type=int, default=2048)
-    parser.add_argument("--layers", type=int, default=24)
+    add_model_arguments(parser)
     parser.add_argument("--members", type=int, default=60)
     parser.add_argument("--importance", nargs="+", default=["diagonal", "kronecker"])
     parser.add_argument("--start", nargs="+", default=["shared", "independent"])
@@ -38,19 +35,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--profile", action="store_true", help="also time each task, in this process")
     return parser.parse_args()
-
-
-def create_spec(arguments: argparse.Namespace) -> ModelSpec:
-    if arguments.model == "mlp":
-        return create_benchmark_spec(arguments.width, arguments.layers)
-    import torch
-    import transformers
-
-    from fedmerge.torch import derive_spec
-
-    config = transformers.AutoConfig.for_model(ARCHITECTURES[arguments.model], num_labels=1000)
-    model = transformers.AutoModelForImageClassification.from_config(config)
-    return derive_spec(model, torch.zeros(2, 3, 224, 224))
 
 
 def write_updates(spec: ModelSpec, arguments: argparse.Namespace, importance, start, directory: Path):
@@ -112,8 +96,7 @@ def main() -> None:
     spec = create_spec(arguments)
     compile_kernels()
     parameter_count = sum(tensor.element_count for tensor in spec.tensors)
-    name = f"mlp {arguments.layers} x {arguments.width}" if arguments.model == "mlp" else arguments.model
-    print(f"{name}, {parameter_count / 1e6:.1f} M parameters, {arguments.members} members")
+    print(f"{parameter_count / 1e6:.1f} M parameters, {arguments.members} members")
     for importance, start in itertools.product(arguments.importance, arguments.start):
         with tempfile.TemporaryDirectory() as directory:
             run_case(spec, arguments, importance, start, Path(directory))

@@ -29,6 +29,7 @@ CASES = {
     "60-members": ((2048, 2048, 10), 60, "kronecker", "shared"),
     "500-members": ((512, 512, 10), 500, "kronecker", "shared"),
     "10000-classes": ((1024, 10_000), 12, "kronecker", "shared"),
+    "50000-classes": ((2048, 50_000), 12, "kronecker", "shared"),
 }
 _SAMPLING_INTERVAL_SECONDS = 0.002
 

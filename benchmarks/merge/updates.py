@@ -16,7 +16,16 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec, TensorSpec, create_mlp_spec
 from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import list_expected_tensors
+from fedmerge.formats.update_schema import (
+    ACCURACY_GAIN_KEY,
+    CLASS_MEANS_KEY,
+    CLASS_STATISTIC_KEYS,
+    DRIFT_CORRECTED_KEY,
+    KRONECKER_PREFIX,
+    MAX_RANK,
+    list_expected_tensors,
+)
+from fedmerge.importance.class_statistics import CLASS_SAMPLE_COUNT, MIN_EXACT_SAMPLE_COUNT
 
 Start = Literal["shared", "independent"]
 
@@ -24,6 +33,8 @@ DRIFT = 0.3
 LEARNED_RANK = 24
 FACTOR_RANK = 32
 DEAD_UNIT_FRACTION = 0.05
+STOCKED_CLASS_FRACTION = 0.5
+ACCURACY_GAIN = 0.25
 _BASE_STREAM = 0
 
 
@@ -58,23 +69,41 @@ def create_member_update(
             weights += base_model[tensor.name]
         arrays[f"weight/{tensor.name}"] = weights
     for key, expected in list_expected_tensors(spec, importance).items():
-        if key.startswith("fisher/") and expected.is_required:
+        if key == CLASS_MEANS_KEY:
+            arrays |= _create_class_statistics(*expected.shape, generator)
+        elif key.startswith("fisher/") and expected.is_required:
             arrays[key] = _create_fisher(expected.shape, generator)
-        elif key.endswith("_basis"):
+        elif key.startswith(KRONECKER_PREFIX) and key.endswith("_basis"):
             prefix, size = key.removesuffix("_basis"), expected.shape[1]
             deviations = np.sqrt(_create_activity(size, 1.2 if prefix.endswith("output") else 0.9, generator))
             basis = _create_low_rank_factor(FACTOR_RANK, size, generator) * deviations
             arrays |= {key: basis, f"{prefix}_diagonal": np.square(deviations) / 4}
-        elif key.endswith(("input_mean", "class_means")):
+        elif key.endswith("input_mean"):
             arrays[key] = generator.random(expected.shape, np.float32)
-        elif key.endswith("base_gradient") and start == "shared":
-            arrays[key] = _create_low_rank_factor(FACTOR_RANK, expected.shape[1], generator).astype(
-                NUMPY_DTYPES["BF16"]
-            )
-        elif key.endswith("class_counts"):
-            counts = generator.multinomial(100_000, generator.dirichlet(np.full(expected.shape, 0.1)))
-            arrays[key] = counts.astype(np.float32)
+    if start == "shared":
+        arrays[DRIFT_CORRECTED_KEY] = np.array(True)
+        if importance == "kronecker":
+            arrays[ACCURACY_GAIN_KEY] = np.array(ACCURACY_GAIN, np.float32)
     return Update(arrays, round(2e6 * 10 ** generator.random()), base_version)
+
+
+def _create_class_statistics(
+    class_count: int, feature_count: int, generator: np.random.Generator
+) -> dict[str, Array]:
+    """A member stocks a random subset of the classes, and has few samples of many of them."""
+    stocked_count = math.ceil(STOCKED_CLASS_FRACTION * class_count)
+    counts = np.clip(np.round(generator.lognormal(2.5, 1.2, stocked_count)), 1, CLASS_SAMPLE_COUNT)
+    means = generator.random((stocked_count, feature_count), np.float32)
+    deviations = np.sqrt(_create_activity(feature_count, 0.9, generator))
+    keys = CLASS_STATISTIC_KEYS
+    return {
+        keys.classes: np.sort(generator.choice(class_count, stocked_count, replace=False)).astype(np.int32),
+        keys.counts: np.minimum(counts, counts**2 / MIN_EXACT_SAMPLE_COUNT).astype(np.float32),
+        keys.means: means.astype(NUMPY_DTYPES["BF16"]),
+        keys.feature_mean: means.mean(axis=0),
+        keys.covariance_basis: _create_low_rank_factor(MAX_RANK, feature_count, generator) * deviations,
+        keys.covariance_diagonal: np.square(deviations) / 4,
+    }
 
 
 def _create_weights(tensor: TensorSpec, seed: int, stream: int) -> Array:

@@ -11,8 +11,10 @@ import sys
 import tempfile
 import threading
 from contextlib import ExitStack
+from itertools import compress
 from pathlib import Path
 
+from benchmarks.merge.models import add_model_arguments, create_spec
 from benchmarks.round.driver import Barrier, create_federation, prepare_updates, run_round, start_members
 from benchmarks.round.report import check_manifest, compute_offline_digest, require_equal, summarize_round
 from benchmarks.round.traffic import create_profiles
@@ -25,10 +27,10 @@ from fedmerge.system import raise_open_file_limit
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.round", description=__doc__)
+    add_model_arguments(parser)
     add = parser.add_argument_group("workload").add_argument
     add("--members", type=int, default=8)
-    add("--layers", type=int, default=24)
-    add("--width", type=int, default=2048)
+    add("--absent-members", type=int, default=0, help="these upload only in round 1, and are then carried")
     add("--importance", choices=["diagonal", "kronecker"], default=DEFAULT_IMPORTANCE)
     add("--start", choices=["shared", "independent"], default="shared")
     add("--realignment-count", type=int)
@@ -58,19 +60,17 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--directory", type=Path, help="the parent of the temporary directory")
     add("--json", action="store_true", help="print one JSON document per round")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.absent_members and options.check == "offline":
+        parser.error("--absent-members needs --check replay or --check manifest")
+    return options
 
 
 def main() -> None:
     options = parse_arguments()
     raise_open_file_limit()
     workload = Workload(
-        options.layers,
-        options.width,
-        options.importance,
-        options.start,
-        options.realignment_count,
-        options.seed,
+        create_spec(options), options.importance, options.start, options.realignment_count, options.seed
     )
     profiles = create_profiles(
         options.members, options.traffic, options.window_seconds, options.slow_link_mbit_s, options.seed
@@ -105,13 +105,19 @@ def main() -> None:
                 operator.rotate_token(profile.name, directory)
         members = resources.enter_context(start_members(local_profiles, workload, options.rounds, directory))
         for round_number in range(1, options.rounds + 1):
+            if round_number == 2 and options.absent_members:
+                is_present = (profile.index >= options.absent_members for profile in local_profiles)
+                members = dict(compress(members.items(), is_present))
+            present_profiles = profiles[options.absent_members if round_number > 1 else 0 :]
+            if is_first_machine and present_profiles != profiles:  # The last upload then seals the round.
+                operator.change_round(len(present_profiles), 0.001, allow_small_quorum=True)
             prepare_updates(list(members.values()), round_number)
             barrier.wait_for_all(f"ready{round_number}")
             if fault_timer is not None and round_number == 1:
                 fault_timer.start()
             result = run_round(operator, members, node_pids, round_number)
             barrier.wait_for_all(f"done{round_number}")
-            check_manifest(result, profiles)
+            check_manifest(result, present_profiles, len(profiles) - len(present_profiles))
             figures = summarize_round(result)
             table = "\n".join(f"{name:<45}{value}" for name, value in figures.items() if value is not None)
             print(json.dumps(figures) if options.json else table, flush=True)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.merge.updates import Start, create_base_model, create_benchmark_spec, create_member_update
+from benchmarks.merge.updates import Start, create_base_model, create_member_update
 from benchmarks.round.traffic import MemberProfile
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import ImportanceKind
@@ -17,16 +17,11 @@ from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
 class Workload:
     """Generation uses one BLAS thread, so that the offline check reproduces each update's bits."""
 
-    layer_count: int
-    width: int
+    spec: ModelSpec
     importance: ImportanceKind
     start: Start
     realignment_count: int | None
     seed: int
-
-    @property
-    def spec(self) -> ModelSpec:
-        return create_benchmark_spec(self.width, self.layer_count)
 
     def create_initial_model(self) -> dict[str, Array] | None:
         with threadpool_limits(1):

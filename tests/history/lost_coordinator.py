@@ -16,6 +16,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import fedmerge
+from benchmarks.merge.updates import create_benchmark_spec
 from benchmarks.round.driver import create_federation
 from benchmarks.round.report import require_equal
 from benchmarks.round.traffic import create_profiles
@@ -115,7 +116,9 @@ def merge_offline(arguments, workload, profiles, pool):
 def main():
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True)
-    workload = Workload(24, arguments.width, DEFAULT_IMPORTANCE, "shared", None, arguments.seed)
+    workload = Workload(
+        create_benchmark_spec(arguments.width), DEFAULT_IMPORTANCE, "shared", None, arguments.seed
+    )
     profiles = create_profiles(arguments.members, "burst", 0, 0, arguments.seed)
     run_mode = run_round if arguments.mode == "round" else merge_offline
     with ProcessPoolExecutor(mp_context=get_context("spawn")) as pool:
