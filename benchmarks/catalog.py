@@ -26,7 +26,6 @@ LABEL_ORDERS = {
     "own": "Own labels, classifier of own classes only",
     "mixed": "All four kinds together",
     "fixed": "One order, no classes added",
-    "unnamed": "Own labels in a federation without class names",
 }
 _MIXED_ORDERS = ("own", "mapped", "permuted", "one")
 _LATENT_WIDTH, _INPUT_WIDTH = 24, 64
@@ -90,17 +89,17 @@ def train_member(task, client, member_index, label_order, importance):
     labels[labelled] = torch.arange(len(labelled))
     labels = labels[classes]
     all_names = task.class_names
-    names = None if label_order == "unnamed" else [all_names[index] for index in labelled]
+    names = [all_names[index] for index in labelled]
 
     model = task.create_model(task.class_count)
     is_label_order = label_order in ("own", "permuted")
     base_model = recipe.load_start_model(
         model, client, version, class_names=names if is_label_order else None
     )
-    counts = torch.bincount(labels, minlength=len(names) if names else spec.class_count)
-    mapping = names and map_classes(model, names)
-    targets = mapping.map_labels(labels) if mapping else labels
-    log_prior = recipe.compute_log_prior(mapping.map_class_counts(counts) if mapping else counts)
+    counts = torch.bincount(labels, minlength=len(names))
+    mapping = map_classes(model, names)
+    targets = mapping.map_labels(labels)
+    log_prior = recipe.compute_log_prior(mapping.map_class_counts(counts))
     optimizer = torch.optim.AdamW(model.parameters(), 1e-3)
     generator = torch.Generator().manual_seed(100 * version.number + member_index)
     for _ in range(task.epoch_count):
@@ -124,8 +123,8 @@ def train_member(task, client, member_index, label_order, importance):
 def run_federation(cluster, directory, task, label_order, importance="kronecker", adds_classes=True):
     """Return the accuracy on the old classes after rounds 3 and 4, and on the added ones after round 4."""
     directory.mkdir(parents=True)
-    model, is_named = task.create_model(task.class_count), label_order != "unnamed"
-    catalog = task.class_names[: task.class_count] if is_named else None
+    model = task.create_model(task.class_count)
+    catalog = task.class_names[: task.class_count]
     spec = derive_spec(model, torch.randn(2, _INPUT_WIDTH), class_names=catalog)
     save_model(model, directory / "initial.safetensors")
     operator = OperatorClient(cluster.operator_config_path)
@@ -168,7 +167,7 @@ def main():
         LocalCluster(Path(root, "cluster"), 3, thread_count=1) as cluster,
     ):
         for order in arguments.orders:
-            adds_classes = order not in ("fixed", "unnamed")
+            adds_classes = order != "fixed"
             results = np.array(
                 [
                     run_federation(

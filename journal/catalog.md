@@ -2,8 +2,8 @@
 
 ## Problem
 
-The merge matched classifier rows by index. In `benchmarks/catalog.py`, members that number their own labels publish
-0.3% where one order publishes 99.5%, with no message. A larger classifier got `wrong_shape`.
+The merge matched classifier rows by index. On the task of `benchmarks/catalog.py`, members with their own labels
+published 0.3% where one order published 99.5%, with no message. A larger classifier got `wrong_shape`.
 
 ## Where labels are mapped
 
