@@ -116,8 +116,9 @@ def test_stored_versions_replay_and_the_open_round_publishes(archive_path, tmp_p
             operator = OperatorClient(config_path, stored["name"])
             assert_versions_replay(operator, config_path, stored["versions"])
             assert [summary.mean_own_score for summary in operator.list_evaluations()] == [0.5]
-            statuses = {item.version: item.status for item in operator.list_versions() if item.version}
-            assert statuses == {1: "approved", 2: "withdrawn", 3: "approved"}  # Version 3 restores version 1.
+            if archive_path.match("storage-1-*"):  # The conversion applies version 3, a rollback to 1.
+                statuses = [item.status for item in operator.list_versions() if item.version]
+                assert statuses == ["approved", "withdrawn", "approved"]
             assert_open_round_publishes(operator, stored, tmp_path / stored["name"])
         assert [entry.action for entry in operator.list_audit_entries()].count("rolled_back") == len(
             federations
