@@ -2,10 +2,12 @@
 
     python -m benchmarks.monitoring --members 60 --output-dir /tmp/dashboard
 
-The members train the demo's network and report real scores. The last round stays open, past its deadline.
+The members train the demo's network and report real scores. From round 2 on, a tenth of them are absent.
+In round 4 all use wrong labels, so that version is withdrawn. The last round stays open, past its deadline.
 """
 
 import argparse
+import logging
 import statistics
 import tempfile
 import time
@@ -29,6 +31,7 @@ from fedmerge.formats.tensor_file import read_tensor_file
 
 THREAD_COUNT = 3
 REQUEST_COUNT = 20
+MISLABELLED_ROUND = 4
 
 
 def compute_member_accuracy(model, samples, test_samples):
@@ -54,10 +57,13 @@ def train_federation(operator, scenario, directory):
         return Client(paths[names[index]], state_directory=directory / "state")
 
     def upload_update(index, weight_scale=1.0):
-        generator = scenario.create_generator(index, len(history))
-        model = network.train_round(history, members[index], generator)
+        generator = scenario.create_generator(index, version.number if version else 0)
+        samples = members[index]
+        if version and version.number + 1 == MISLABELLED_ROUND:
+            samples = samples._replace(labels=samples.labels ^ (samples.labels < network.CLASS_COUNT // 2))
+        model = network.train_round(history, samples, generator)
         base = (history[-1], version.number) if version else (None, None)
-        update = create_update(model, members[index], scenario.importance, *base, generator)
+        update = create_update(model, samples, scenario.importance, *base, generator)
         update.arrays[f"weight/{spec.tensors[0].name}"][...] *= weight_scale
         with connect_member(index) as client:
             client.upload(update)
@@ -73,18 +79,26 @@ def train_federation(operator, scenario, directory):
 
     with threadpool_limits(1), ThreadPoolExecutor(THREAD_COUNT) as pool:
         own_scores = list(pool.map(score_own_model, range(count)))
+        generator = np.random.default_rng(scenario.seed)
         for round_index in range(scenario.round_count):
-            list(pool.map(upload_update, range(count)))
-            version = operator.wait_for_newer_version(round_index)
+            round_number = operator.get_status().round
+            indices = generator.permutation(count)[count // 10 if round_index else 0 :].tolist()
+            list(pool.map(upload_update, indices))
+            if len(indices) < count:
+                operator.change_round(deadline_seconds=0.001, round_number=round_number)
+            version = operator.wait_for_newer_version(version)
             history.append(read_tensor_file(operator.download_model(version))[1])
             list(pool.map(report_scores, range(count)))
-            print(f"Published version {version.number}", flush=True)
-        indices = np.random.default_rng(scenario.seed).permutation(count)[: count * 3 // 4].tolist()
+            print(f"Version {version.number} is {operator.get_version(version).status}", flush=True)
+            if (latest := operator.get_version()) != version:
+                version, history[:] = latest, [read_tensor_file(operator.download_model(latest))[1]]
+        indices = generator.permutation(count)[: count * 3 // 4].tolist()
         list(pool.map(upload_update, indices[1:]))
     with suppress(FedmergeError):
         upload_update(indices[0], np.nan)
-    operator.reject_input(names[indices[1]], "Trained on mislabelled images.", round_number=len(history) + 1)
-    operator.change_round(deadline_seconds=0.001, round_number=len(history) + 1)
+    round_number = operator.get_status().round
+    operator.reject_input(names[indices[1]], "Trained on mislabelled images.", round_number=round_number)
+    operator.change_round(deadline_seconds=0.001, round_number=round_number)
 
 
 def time_routes(operator):
@@ -111,7 +125,7 @@ def save_screenshots(cluster, operator, output_directory):
 
     with open_browser(cluster) as browser:
         browser.sign_in(operator.credentials.token)
-        for width, scheme in (1280, "light"), (1280, "dark"), (420, "light"):
+        for width, scheme in (1280, "light"), (1280, "dark"), (390, "light"):
             browser.save_screenshot(output_directory / f"dashboard-{width}-{scheme}.png", width, scheme)
 
 
@@ -121,6 +135,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=4)
     parser.add_argument("--output-dir", type=Path, required=True)
     arguments = parser.parse_args()
+    logging.getLogger("fedmerge").setLevel(logging.ERROR)  # Each absent member would log a warning.
     arguments.output_dir.mkdir(parents=True, exist_ok=True)
     scenario = Scenario(
         member_count=arguments.members,

@@ -100,6 +100,7 @@ def run_member(config_path, round_count):
         published_score, own_score = (compute_accuracy(item, *held_out) for item in (published_model, model))
         client.report_evaluation(version, published_score, own_score)
         print(f"version {version.number}: published {published_score:.3f}, own {own_score:.3f}")
+        version = client.get_version()  # If the reports withdrew the version, a rollback has replaced it.
 
 
 if __name__ == "__main__":

@@ -92,3 +92,15 @@ records and the live nodes are unchanged gave, at about 3,900 objects, in altern
 
 It gains nothing during an upload burst, when the records change. The rest is still linear in the stored objects and
 the reported scores; a year of unpruned rounds at 1,000 members was not measured.
+
+## Refreshing without losing the reader
+
+Replacing a changed section lost the keyboard focus, and needed code to restore scroll offsets. Restoring the focus in the same
+way would still interrupt a held key. The page now patches only the nodes that differ, which keeps focus, offsets and selections.
+
+Polling on animation frames stopped in a hidden tab, exactly where the title's alert count is read, so it uses a timer. A short
+request timeout would report a hung node sooner, but would also abort the request that says, after etcd's 6 s timeout, that the
+quorum is lost. So the page warns after 3 s and keeps waiting.
+
+The browser tests once skipped certificate verification for one key. They now import the cluster's CA into a new profile, as
+the manual tells the operator to.

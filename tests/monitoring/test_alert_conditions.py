@@ -37,7 +37,7 @@ def create_report(node=None, status=None, gains=(), rollback_version=None, coord
         "pruned_through_version": 0,
         "versions": [rollback] if rollback_version else [],
         "evaluations": [
-            {"version": version, "report_count": count, "gain_share": share}
+            {"version": version, "report_count": 60, "own_score_count": count, "gain_share": share}
             for version, (count, share) in enumerate(gains, start=1)
         ],
     }

@@ -1,11 +1,18 @@
 """The dashboard in Chromium, on a real cluster."""
 
+import time
+
 import pytest
 from selenium.common.exceptions import JavascriptException
 
+from fedmerge import Client
 from fedmerge.client import OperatorClient
+from fedmerge.client.monitoring import MonitoringClient
 from tests.api.federation import Federation
+from tests.history.holds import Hold
+from tests.history.local_cluster import InstrumentedCluster
 from tests.support.browser import open_browser
+from tests.support.federations import SMALL_SPEC, create_random_update
 from tests.support.waiting import wait_until
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=1</script>&amp;'
@@ -60,7 +67,7 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
         ["b"],
         ["c"],
     ]
-    assert browser.list_texts("#rejections td")[2].endswith(MARKUP)
+    assert browser.list_texts("#rejections td")[3].endswith(MARKUP)
     assert browser.list_texts("#rejections :is(img, script)") == []
     assert {"round_delayed", "gain_share_falling"} <= set(browser.list_texts("#alerts code"))
     assert browser.list_texts("figcaption strong")[:2] == ["50.0%", "33.3%"]
@@ -73,8 +80,8 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
     )
     assert first_y < second_y
 
-    federation.operator.roll_back(1, round_number=3)
-    browser.wait_for_text("#versions", "Restores v1")
+    federation.operator.roll_back(1, MARKUP, round_number=3)
+    browser.wait_for_text("#versions", MARKUP)
     assert browser.list_errors() == []
     with pytest.raises(JavascriptException, match="TrustedHTML"):
         browser.driver.execute_script("document.body.innerHTML = arguments[0]", MARKUP)
@@ -87,7 +94,7 @@ def test_one_of_1000_members_can_be_found_and_the_page_fits_a_phone(cluster, bro
     browser.sign_in(small.operator.credentials.token)
     browser.find_element("#federation").send_keys("large")
     browser.wait_for_text("#member-legend", "1,000 missing")
-    for width in (420, 1024):
+    for width in (390, 1024):
         browser.set_viewport(width)
         assert browser.driver.execute_script("return document.documentElement.scrollWidth") <= width
 
@@ -108,3 +115,102 @@ def test_page_shows_a_lost_node_marks_stale_data_and_recovers(cluster, browser):
     cluster.restart(serving_name, lost_name)
     wait_until(lambda: browser.list_texts("#cluster td .badge") == ["active"] * 3)
     assert browser.list_texts("#error") == []
+
+
+def test_only_a_profile_with_the_cluster_ca_opens_the_page(cluster):
+    with open_browser(cluster, trusts_cluster=False) as browser:
+        assert "ERR_CERT_AUTHORITY_INVALID" in browser.driver.page_source
+    with open_browser(cluster) as browser:
+        for node in cluster.nodes.values():
+            browser.driver.get(node.config.url)
+            browser.wait_for_text("#sign-in", "Sign in")
+
+
+def test_hung_node_and_lost_quorum_show_a_plain_message_with_links(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation, (serving_name, *other_names) = Federation(cluster, tmp_path), cluster.nodes
+    with open_browser(cluster) as browser:
+        browser.set_viewport(1280, 400)
+        browser.open_federation(federation.operator)
+        browser.driver.execute_script("scrollTo(0, document.body.scrollHeight)")
+        cluster.pause(serving_name)
+        try:
+            browser.wait_for_text("#error", "This node does not answer.")
+            assert 0 <= browser.driver.execute_script("return error.getBoundingClientRect().top") < 400
+            assert browser.list_texts("#error a") == other_names
+            browser.find_element("#error a").click()
+            browser.sign_in(federation.operator.credentials.token)
+        finally:
+            cluster.resume(serving_name)
+        assert browser.driver.current_url.endswith(f"#{federation.name}")
+        browser.wait_for_text("#updated", other_names[0])
+
+        cluster.kill(serving_name, other_names[1])
+        for _ in range(2):  # The links survive a reload.
+            browser.wait_for_text("#error", "etcd has lost its quorum")
+            assert "127.0.0.1" not in browser.list_texts("#error")[0]
+            assert browser.list_texts("#error a") == [serving_name, other_names[1]]
+            assert browser.driver.title == "(!) fedmerge"
+            browser.driver.refresh()
+
+
+def test_hidden_tab_counts_a_new_alert_in_its_title(cluster, browser, tmp_path):
+    federation, driver = Federation(cluster, tmp_path), browser.driver
+    browser.open_federation(federation.operator)
+    driver.execute_script(
+        """
+        window.hiddenTitles = [];
+        new MutationObserver(() => document.hidden && hiddenTitles.push(document.title))
+          .observe(document.querySelector("title"), { childList: true });
+        """
+    )
+    first_tab, monitoring = driver.current_window_handle, MonitoringClient(federation.operator)
+    driver.switch_to.new_window("tab")
+    federation.operator.change_round(deadline_seconds=0.001, round_number=1)
+    federation.wait_for_state("delayed")
+
+    def find_title():
+        targets = driver.execute_cdp_cmd("Target.getTargets", {})["targetInfos"]
+        expected = f"({len(monitoring.get_report().alerts)}) fedmerge"
+        return expected in [target["title"] for target in targets] and expected
+
+    title = wait_until(find_title, "the alert count in the title")
+    driver.switch_to.window(first_tab)
+    assert title in driver.execute_script("return hiddenTitles")
+
+
+def test_round_is_shown_as_scheduled_sealed_and_merging(tmp_path):
+    with InstrumentedCluster(tmp_path / "cluster") as cluster, open_browser(cluster) as browser:
+        hold = Hold.create("shelves", "merge", time.time() + 3600, cluster.control_directory)
+        operator = OperatorClient(cluster.operator_config_path)
+        options = {"importance": "diagonal", "max_rounds_per_week": 1}
+        paths = operator.create_federation(hold.federation, SMALL_SPEC, "abc", 3, 1e7, tmp_path, **options)
+        browser.open_federation(operator)
+
+        def set_clocks(day_count):
+            for name in cluster.nodes:
+                (cluster.control_directory / f"{name}.clock-offset").write_text(str(day_count * 86400))
+
+        def upload_updates(base_version):
+            updates = [
+                create_random_update(seed=base_version * 3 + i, base_version=base_version) for i in range(3)
+            ]
+            return [
+                Client(path).upload(item, wait=True)
+                for path, item in zip(paths.values(), updates, strict=True)
+            ]
+
+        # Round 1 opens on day 0 and publishes on day 3, so round 2 opens on day 7 and publishes on day 10.
+        set_clocks(3)
+        upload_updates(0)
+        browser.wait_for_text("#round .badge", "Scheduled")
+        set_clocks(8)
+        upload_updates(1)
+        browser.wait_for_text("#round .badge", "Sealed")
+        assert "Publishes" in browser.list_texts("#round dt")
+
+        set_clocks(11)
+        browser.wait_for_text("#merge", "tasks")
+        assert browser.list_texts("#round .badge") == ["Merging"]
+        hold.release()
+        browser.wait_for_text("#round", "Round 3")

@@ -129,7 +129,9 @@ def test_lost_nodes_raise_storage_and_merge_alerts_that_resolve_on_their_return(
         browser.sign_in(federation.operator.credentials.token)
         browser.wait_for_text("#round .badge", "Merge failing")
         browser.wait_for_text("#cluster .badge", "Data unavailable")
-    cluster.restart(*holders)
+        browser.wait_for_text("#alerts .critical", "merge_failing")
+        cluster.restart(*holders)
+        browser.wait_for_text("#round", "Round 2")
     federation.operator.wait_for_newer_version(0)
     monitoring = MonitoringClient(federation.operator)
     # The disk of the machine that runs this test can be nearly full.

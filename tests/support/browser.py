@@ -1,12 +1,12 @@
-"""Headless Chromium on a cluster's dashboard. ``scripts/install-chromium`` provides the two programs."""
+"""Headless Chromium on a cluster's dashboard. ``scripts/install-chromium`` provides the programs."""
 
-import base64
-import hashlib
+import os
 import shutil
+import subprocess
+import tempfile
 from contextlib import contextmanager
+from pathlib import Path
 
-from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 
@@ -39,6 +39,10 @@ class DashboardBrowser:
         self.submit_token(token)
         self.wait_for_text("#cluster", "Cluster")
 
+    def open_federation(self, operator):
+        self.driver.execute_script("location.hash = arguments[0]", operator.federation)
+        self.sign_in(operator.credentials.token)
+
     def list_errors(self):
         """Return the script errors, CSP violations and failed requests since the last call."""
         return [entry["message"] for entry in self.driver.get_log("browser") if entry["level"] == "SEVERE"]
@@ -55,15 +59,17 @@ class DashboardBrowser:
         self.driver.save_screenshot(str(path))
 
 
-def _compute_key_fingerprint(node):
-    key = x509.load_pem_x509_certificate(node.config.tls.identity_file.read_bytes()).public_key()
-    encoded_key = key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    return base64.b64encode(hashlib.sha256(encoded_key).digest()).decode()
+def _import_certificate_authority(home_directory, ca_path):
+    """Chromium on Linux reads the authorities that its user trusts from this NSS database."""
+    database = Path(home_directory, ".pki", "nssdb")
+    database.mkdir(parents=True)
+    for arguments in ("-N", "--empty-password"), ("-A", "-n", "fedmerge", "-t", "C,,", "-i", ca_path):
+        subprocess.run(["certutil", "-d", f"sql:{database}", *arguments], check=True)
 
 
 @contextmanager
-def open_browser(cluster):
-    """Open the first node's root URL. The browser trusts only that node's key and resolves no host name."""
+def open_browser(cluster, trusts_cluster=True):
+    """Open the first node's root URL in a new profile that trusts the cluster's CA and resolves no name."""
     browser_path, driver_path = shutil.which("chromium"), shutil.which("chromedriver")
     assert browser_path and driver_path, "chromium and chromedriver are not on PATH; run `make test`."
     node = next(iter(cluster.nodes.values()))
@@ -78,11 +84,14 @@ def open_browser(cluster):
         "--hide-scrollbars",
         "--no-proxy-server",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        f"--ignore-certificate-errors-spki-list={_compute_key_fingerprint(node)}",
     ):
         options.add_argument(argument)
-    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as driver:
-        browser = DashboardBrowser(driver)
-        browser.set_viewport(1280)
-        driver.get(node.config.url)
-        yield browser
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home_directory:
+        if trusts_cluster:
+            _import_certificate_authority(home_directory, node.config.tls.ca_file)
+        service = webdriver.ChromeService(driver_path, env=os.environ | {"HOME": home_directory})
+        with webdriver.Chrome(options, service) as driver:
+            browser = DashboardBrowser(driver)
+            browser.set_viewport(1280)
+            driver.get(node.config.url)
+            yield browser

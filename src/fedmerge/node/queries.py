@@ -7,7 +7,9 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import RoundStatus
 from fedmerge.protocol.operator_messages import (
+    CatalogOverview,
     ClusterStatus,
+    EarlierRejection,
     FederationOverview,
     NodeStatus,
     Overview,
@@ -18,6 +20,8 @@ from fedmerge.protocol.operator_messages import (
 from fedmerge.rounds import evaluations, status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
+
+_LISTED_CLASS_COUNT = 12
 
 
 async def read_round_status(node: NodeContext, federation: Federation, viewer: str | None) -> RoundStatus:
@@ -69,10 +73,45 @@ async def read_overview(node: NodeContext) -> Overview:
 
 async def _read_federation_overview(node: NodeContext, name: str) -> FederationOverview:
     federation = await node.repository.read_federation(name)
+    versions = await read_versions(node, federation, None)
+    merged_numbers = [version.version for version in versions if version.input_count]
+    carried = (
+        (await node.get_version(name, merged_numbers[-1])).manifest.carried_inputs if merged_numbers else ()
+    )
     return FederationOverview(
         federation=status.describe_federation(federation),
         status=await read_round_status(node, federation, None),
         pruned_through_version=federation.pruned_through_version,
-        versions=await read_versions(node, federation, None),
+        versions=versions,
         evaluations=await evaluations.summarize_for_operator(node.repository, name),
+        earlier_rejections=await _read_earlier_rejections(node, federation),
+        carried_members=tuple(item.member for item in carried),
+        catalog=await _read_catalog_overview(node, federation),
+    )
+
+
+async def _read_earlier_rejections(node: NodeContext, federation: Federation) -> tuple[EarlierRejection, ...]:
+    """Screening and the merge reject uploads just before a round ends, so polls of the status miss those."""
+    numbers = {federation.round.number - 1, federation.last_published_round} - {0}
+    rejections = [
+        EarlierRejection(round=number, member=entry.member, code=rejection.code, message=rejection.message)
+        for number in sorted(numbers, reverse=True)
+        for entry in await node.repository.list_participations(federation.name, number)
+        for rejection in entry.rejections
+    ]
+    return tuple(rejections)
+
+
+async def _read_catalog_overview(node: NodeContext, federation: Federation) -> CatalogOverview | None:
+    name, latest, published_count = federation.name, federation.latest_version, None
+    spec = await node.get_spec(name, federation.spec_digest)
+    if spec.classifier is None:
+        return None
+    if latest is not None:
+        manifest = (await node.get_version(name, latest.number)).manifest
+        published_count = (await node.get_spec(name, manifest.spec_digest)).class_count
+    return CatalogOverview(
+        class_count=spec.class_count,
+        published_class_count=published_count,
+        last_class_names=(spec.class_names or ())[-_LISTED_CLASS_COUNT:],
     )

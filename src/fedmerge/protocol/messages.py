@@ -218,7 +218,8 @@ class EvaluationSummary(Schema):
     """``gain_share`` is the share of reports with ``published_score > own_score``, among those with both.
 
     A member gets its ``own`` report, and one final ``gain_share`` of at least five reports, in which at least
-    two count as gains and two as losses. Only the operator gets the means and the exact, current share.
+    two count as gains and two as losses. Only the operator gets the means, and the exact, current share of
+    ``own_score_count`` reports.
     """
 
     version: int
@@ -226,6 +227,7 @@ class EvaluationSummary(Schema):
     gain_share: float | None
     mean_published_score: float | None = None
     mean_own_score: float | None = None
+    own_score_count: int | None = None
     own: Evaluation | None = None
 
 

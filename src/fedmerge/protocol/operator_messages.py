@@ -14,6 +14,7 @@ from fedmerge.protocol.messages import (
     EvaluationSummary,
     FederationInfo,
     MergeProgress,
+    RejectedUpload,
     RoundStatus,
     VersionStatus,
 )
@@ -221,12 +222,32 @@ class VersionList(Schema):
     versions: tuple[VersionOverview, ...]
 
 
+class EarlierRejection(RejectedUpload):
+    round: int
+
+
+class CatalogOverview(Schema):
+    """``published_class_count`` is the latest version's. Without a catalog, ``last_class_names`` is empty."""
+
+    class_count: int
+    published_class_count: int | None
+    last_class_names: tuple[str, ...]
+
+
 class FederationOverview(Schema):
+    """``earlier_rejections`` are those of the previous round and of the last merged one.
+
+    ``carried_members`` are those of the last merge. ``catalog`` is null for a spec without a classifier.
+    """
+
     federation: FederationInfo
     status: RoundStatus
     pruned_through_version: int
     versions: tuple[VersionOverview, ...]
     evaluations: tuple[EvaluationSummary, ...]
+    earlier_rejections: tuple[EarlierRejection, ...] = ()
+    carried_members: tuple[Identifier, ...] = ()
+    catalog: CatalogOverview | None = None
 
 
 class Overview(Schema):

@@ -42,6 +42,7 @@ async def summarize_for_operator(
                 gain_share=_count_gains(reports.values()) / len(own_scores) if own_scores else None,
                 mean_published_score=fmean(report.published_score for report in reports.values()),
                 mean_own_score=fmean(own_scores) if own_scores else None,
+                own_score_count=len(own_scores),
             )
         )
     return tuple(summaries)

@@ -214,10 +214,11 @@ def _select_representative(
     """Return (version, gain share) for versions with at least half as many reports as the previous one."""
     selected, previous_count = [], 0
     for summary in summaries:
+        report_count = summary.own_score_count or 0
         required_count = max(min(_MIN_REPORT_COUNT, member_count), previous_count / 2)
-        if summary.gain_share is not None and summary.report_count >= required_count:
+        if summary.gain_share is not None and report_count >= required_count:
             selected.append((summary.version, summary.gain_share))
-        previous_count = summary.report_count
+        previous_count = report_count
     return selected
 
 

@@ -1,12 +1,15 @@
 // A line chart across versions, as SVG.
 
 import { createElement, createSvgElement, createText } from "./elements.js";
+import { MAX_DIGIT_COUNT, formatNumber } from "./format.js";
 
 const [WIDTH, HEIGHT] = [372, 170];
-const [LEFT, RIGHT, TOP, BOTTOM] = [44, WIDTH - 4, 8, HEIGHT - 24];
+const [RIGHT, TOP, BOTTOM] = [WIDTH - 4, 8, HEIGHT - 24];
+const CHARACTER_WIDTH = 7;
 const MAX_VERSION_LABEL_COUNT = 8;
 const MAX_MARKER_COUNT = 40;
 const MIN_LOGARITHMIC_RATIO = 30;
+const MIN_RELATIVE_SPAN = 10 ** (2 - MAX_DIGIT_COUNT);
 
 /** Return 1, 2 or 5 times a power of ten: the smallest such step that divides `span` into `count` parts. */
 function computeTickStep(span, count) {
@@ -19,9 +22,12 @@ function createAxis(values, allowsLogarithm) {
     allowsLogarithm && Math.min(...values) > 0 && Math.max(...values) > MIN_LOGARITHMIC_RATIO * Math.min(...values);
   const transform = isLogarithmic ? Math.log10 : Number;
   const [low, high] = [Math.min(...values), Math.max(...values)].map(transform);
-  const step = Math.max(isLogarithmic ? 1 : 0, computeTickStep(high - low || Math.abs(high) || 1, 5));
-  const first = Math.floor(low / step + 1e-9);
-  const stepCount = Math.max(1, Math.ceil(high / step - 1e-9) - first);
+  const span = high > low ? Math.max(high - low, MIN_RELATIVE_SPAN * Math.abs(high)) : Math.abs(high) || 1;
+  const step = Math.max(isLogarithmic ? 1 : 0, computeTickStep(span, 5));
+  // The axis of a constant extends toward zero, so that no fraction gets a tick below 0 or above 1.
+  const last = Math.ceil(high / step - 1e-9) || (low < 0 ? 0 : 1);
+  const first = Math.min(Math.floor(low / step + 1e-9), last - 1);
+  const stepCount = last - first;
   const ticks = Array.from({ length: stepCount + 1 }, (_, index) => (first + index) * step);
   return {
     isLogarithmic,
@@ -42,35 +48,40 @@ function drawSeries({ className, values }, getX, getY) {
 }
 
 /**
+ * `versions` is a list of `{number, mark}`. An optional `mark`, `{label, className, text}`, shades the column.
  * `series` is a list of `{label, className, values}`, with one value or null per entry of `versions`.
  * The vertical axis covers all values and `includedValues`.
  */
-export function createChart({ title, versions, series, formatValue, includedValues = [], allowsLogarithm }) {
+export function createChart({ title, versions, series, formatValue, isFraction, includedValues = [], allowsLogarithm }) {
   const values = series.flatMap((entry) => entry.values).filter((value) => value != null);
   let axis = createAxis(values, allowsLogarithm);
   if (!axis.isLogarithmic) axis = createAxis([...values, ...includedValues], false);
-  const columnWidth = (RIGHT - LEFT) / versions.length;
-  const getX = (index) => LEFT + (index + 0.5) * columnWidth;
+  const tickLabels = axis.ticks.map((tick) =>
+    isFraction ? `${formatNumber(100 * tick, MAX_DIGIT_COUNT)}%` : formatNumber(tick, MAX_DIGIT_COUNT),
+  );
+  const left = 10 + CHARACTER_WIDTH * Math.max(...tickLabels.map((label) => label.length));
+  const columnWidth = (RIGHT - left) / versions.length;
+  const getX = (index) => left + (index + 0.5) * columnWidth;
   const labelStep = Math.max(1, computeTickStep(versions.length, MAX_VERSION_LABEL_COUNT));
 
-  const formatTick = (tick) => formatValue(tick).replace(".0%", "%");
-  const gridLines = axis.ticks.map((tick) => [
-    createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: axis.getY(tick), y2: axis.getY(tick) }),
-    createSvgElement("text", { x: LEFT - 6, y: axis.getY(tick) + 4, "text-anchor": "end" }, formatTick(tick)),
+  const gridLines = axis.ticks.map((tick, index) => [
+    createSvgElement("line", { x1: left, x2: RIGHT, y1: axis.getY(tick), y2: axis.getY(tick) }),
+    createSvgElement("text", { class: "tick", x: left - 6, y: axis.getY(tick) + 4, "text-anchor": "end" }, tickLabels[index]),
   ]);
-  const columns = versions.map((version, index) => {
+  const columns = versions.map(({ number, mark }, index) => {
     const lines = series.map((entry) => `${entry.label}: ${formatValue(entry.values[index])}`);
-    const tooltip = createSvgElement("title", {}, [`Version ${version}`, ...lines].join("\n"));
-    const area = { x: LEFT + index * columnWidth, y: TOP, width: columnWidth, height: BOTTOM - TOP };
+    const tooltip = createSvgElement("title", {}, [`Version ${number}`, mark?.text, ...lines].filter(Boolean).join("\n"));
+    const area = { x: left + index * columnWidth, y: TOP, width: columnWidth, height: BOTTOM - TOP };
     const label = { x: getX(index), y: HEIGHT - 6, "text-anchor": "middle" };
     return [
-      createSvgElement("rect", area, tooltip),
-      version % labelStep === 0 && createSvgElement("text", label, `v${version}`),
+      createSvgElement("rect", { class: mark?.className ?? "", ...area }, tooltip),
+      (versions.length - 1 - index) % labelStep === 0 && createSvgElement("text", label, `v${number}`),
     ];
   });
   const plots = series.map((entry) => drawSeries(entry, getX, axis.getY)).reverse();
   const attributes = { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title };
-  const legend = series.map((entry) => createText(`key ${entry.className}`, entry.label));
+  const marks = new Map(versions.filter(({ mark }) => mark).map(({ mark }) => [mark.label, mark]));
+  const legend = [...series, ...marks.values()].map((entry) => createText(`key ${entry.className}`, entry.label));
   return [
     createSvgElement("svg", attributes, gridLines, columns, plots),
     createElement("div", { class: "legend" }, legend, axis.isLogarithmic && createText("muted", "Log scale")),

@@ -62,7 +62,7 @@ export function renderCluster({ cluster, storage, alerts, round_bytes_per_node: 
       createStatistic("Under-replicated", formatCount(storage.under_replicated_chunk_count), "chunks on one host"),
       createStatistic("Unavailable", formatCount(storage.unavailable_chunk_count), "chunks on no host"),
     ),
-    createTable(columns, cluster.nodes),
+    createTable("Nodes", columns, cluster.nodes),
   );
 }
 
@@ -70,10 +70,10 @@ export function renderWebhooks({ webhooks }) {
   const columns = [
     ["Name", (webhook) => createElement("strong", {}, webhook.name)],
     ["Receiver", (webhook) => webhook.origin],
-    ["Events", (webhook) => webhook.events.join(", ")],
+    ["Events", (webhook) => webhook.events.join(", "), "wrap"],
     ["Last error", (webhook) => (webhook.last_error ? createText("critical", webhook.last_error) : "–")],
     ["Delivered", (webhook) => formatCount(webhook.delivered_count), "number"],
     ["Pending", (webhook) => formatCount(webhook.pending_count), "number"],
   ];
-  updateSection("webhooks", webhooks.length > 0 && [createHeading("Webhooks"), createTable(columns, webhooks)]);
+  updateSection("webhooks", webhooks.length > 0 && [createHeading("Webhooks"), createTable("Webhooks", columns, webhooks)]);
 }

@@ -37,21 +37,44 @@ export function createBar(className, label, fraction, markerFraction) {
   return createElement("div", { class: `bar ${className}`, ...attributes }, fill, marker);
 }
 
-/** Each column is `[heading, getCell, className]`. */
-export function createTable(columns, rows) {
-  const createRow = (tag, getContent) =>
-    createElement("tr", {}, columns.map((column) => createElement(tag, { class: column[2] ?? "" }, getContent(column))));
-  const head = createElement("thead", {}, createRow("th", ([heading]) => heading));
-  const body = createElement("tbody", {}, rows.map((row) => createRow("td", ([, getCell]) => getCell(row))));
-  return createElement("div", { class: "scroll" }, createElement("table", {}, head, body));
+/** Each column is `[heading, getCell, className]`. A narrow page shows each cell under its `data-label`. */
+export function createTable(label, columns, rows) {
+  const headings = columns.map(([heading, , className = ""]) => createElement("th", { class: className }, heading));
+  const createCells = (row) =>
+    columns.map(([heading, getCell, className = ""]) =>
+      createElement("td", { class: className, "data-label": heading }, getCell(row)),
+    );
+  const head = createElement("thead", {}, createElement("tr", {}, headings));
+  const body = createElement("tbody", {}, rows.map((row) => createElement("tr", {}, createCells(row))));
+  const attributes = { class: "scroll", role: "region", "aria-label": label, tabindex: 0 };
+  return createElement("div", attributes, createElement("table", {}, head, body));
 }
 
-/** Replace the section's content only if it differs, so that a refresh keeps selections and scroll offsets. */
+function copyAttributes(element, source) {
+  for (const name of element.getAttributeNames()) if (!source.hasAttribute(name)) element.removeAttribute(name);
+  for (const { name, value } of source.attributes) {
+    if (name === "style") element.style.cssText = value;
+    else element.setAttribute(name, value);
+  }
+}
+
+function patchChildren(element, source) {
+  const children = [...element.childNodes];
+  const newChildren = [...source.childNodes];
+  newChildren.forEach((newChild, index) => {
+    const child = children[index];
+    if (!child) element.append(newChild);
+    else if (child.isEqualNode(newChild)) return;
+    else if (child.nodeName !== newChild.nodeName || child.nodeType === Node.TEXT_NODE) child.replaceWith(newChild);
+    else {
+      copyAttributes(child, newChild);
+      patchChildren(child, newChild);
+    }
+  });
+  for (const child of children.slice(newChildren.length)) child.remove();
+}
+
+/** Change only the nodes that differ, so that a refresh keeps the focus, selections and scroll offsets. */
 export function updateSection(id, ...children) {
-  const section = document.getElementById(id);
-  const replacement = fillElement(section.cloneNode(), {}, children);
-  if (replacement.isEqualNode(section)) return;
-  const scrollOffsets = [...section.querySelectorAll(".scroll")].map((area) => [area.scrollLeft, area.scrollTop]);
-  section.replaceChildren(...replacement.childNodes);
-  section.querySelectorAll(".scroll").forEach((area, index) => area.scrollTo(...(scrollOffsets[index] ?? [0, 0])));
+  patchChildren(document.getElementById(id), createElement("div", {}, children));
 }

@@ -1,6 +1,7 @@
 // Text for numbers and times. Times are in UTC, as in the CLI and the logs.
 
 const ABSENT = "–";
+export const MAX_DIGIT_COUNT = 7;
 const DURATION_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
@@ -13,10 +14,17 @@ export function formatPercent(fraction, decimalCount = 1) {
   return fraction == null ? ABSENT : `${(100 * fraction).toFixed(decimalCount)}%`;
 }
 
-export function formatNumber(value) {
+export function formatNumber(value, digitCount = 3) {
   const isExtreme = value && (Math.abs(value) < 1e-3 || Math.abs(value) >= 1e15);
   const notation = isExtreme ? "scientific" : "compact";
-  return value?.toLocaleString("en-US", { notation, maximumSignificantDigits: 3 }) ?? ABSENT;
+  return value?.toLocaleString("en-US", { notation, maximumSignificantDigits: digitCount }) ?? ABSENT;
+}
+
+/** Return the number of significant digits that separates the lowest of `values` from the highest. */
+export function countDigits(values) {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  const digitCount = high > low ? Math.ceil(Math.log10(Math.max(high, -low) / (high - low))) : 0;
+  return Math.min(Math.max(digitCount, 3), MAX_DIGIT_COUNT);
 }
 
 export function formatBytes(byteCount) {

@@ -43,7 +43,12 @@ function createMergeProgress({ completed_task_count: completedCount, task_count:
   return createElement("div", { id: "merge" }, createText("muted", text), createBar("active", "Merge progress", fraction));
 }
 
-export function renderRound({ status, federation }, now) {
+function createApprovalStatistic(versions) {
+  const approved = versions.findLast((version) => version.status === "approved");
+  return createStatistic("Approved version", approved ? `v${approved.version}` : "None", "for production");
+}
+
+export function renderRound({ status, federation, versions }, now) {
   const acceptedCount = status.accepted_members.length;
   const memberCount = acceptedCount + status.missing_members.length;
   const [stateClass, stateLabel] = isMergeFailing(status)
@@ -67,6 +72,7 @@ export function renderRound({ status, federation }, now) {
         status.latest_version === null ? "None" : `v${status.latest_version}`,
         `${federation.settings.importance === "kronecker" ? "Kronecker" : "Diagonal"} importance`,
       ),
+      createApprovalStatistic(versions),
     ),
   );
 }
@@ -87,19 +93,24 @@ function createMemberList(members, isNamed) {
     const title = `${name}: ${state}${wasMissing ? "; not in the last published round" : ""}`;
     return createElement("li", { class: state, title }, isNamed && name);
   });
-  const list = createElement("ul", { class: isNamed ? "named scroll" : "cells" }, items);
+  const attributes = isNamed ? { class: "named scroll", "aria-label": "Members", tabindex: 0 } : { class: "cells" };
+  const list = createElement("ul", attributes, items);
   list.style.setProperty("--name-length", Math.max(...members.map((member) => member.name.length)));
   return list;
 }
 
-export function renderMembers({ status }, filterText) {
+export function renderMembers({ status, earlier_rejections: earlierRejections }, filterText) {
   const matchesFilter = (name) => name.toLowerCase().includes(filterText.trim().toLowerCase());
   const members = listMembers(status);
+  const earlierCounts = [...Map.groupBy(earlierRejections, (rejection) => rejection.round)].map(
+    ([round, rejections]) => `${formatCount(rejections.length, "rejection")} in round ${round}`,
+  );
   updateSection(
     "member-legend",
     ["accepted", "missing", "rejected"].map((state) =>
       createText(`key ${state}`, `${formatCount(members.filter((member) => member.state === state).length)} ${state}`),
     ),
+    earlierCounts.map((text) => createText("critical", text)),
   );
 
   const matches = members.filter((member) => matchesFilter(member.name));
@@ -110,22 +121,29 @@ export function renderMembers({ status }, filterText) {
     matches.length ? createMemberList(matches, isNamed) : createElement("p", { class: "muted" }, "No member matches."),
     !isNamed && absent.length > 0 && [createElement("h3", {}, "Without an accepted upload"), createMemberList(absent, true)],
   );
+  renderRejections(status, earlierRejections, matchesFilter);
+}
 
+function renderRejections(status, earlierRejections, matchesFilter) {
   const acceptedNames = new Set(status.accepted_members);
-  const rejections = status.rejected_uploads.filter((rejection) => matchesFilter(rejection.member));
+  const current = status.rejected_uploads.map((rejection) => ({ ...rejection, round: status.round }));
+  const rejections = [...current, ...earlierRejections].filter((rejection) => matchesFilter(rejection.member));
   const omittedCount = rejections.length - MAX_REJECTION_ROW_COUNT;
-  const describeReason = ({ member, message }) => [
+  const describeReason = ({ member, message, round }) => [
     message,
-    acceptedNames.has(member) && createText("muted", " Another upload of this member was accepted."),
+    round === status.round &&
+      acceptedNames.has(member) &&
+      createText("muted", " Another upload of this member was accepted."),
   ];
   const columns = [
     ["Rejected upload", (rejection) => rejection.member],
+    ["Round", (rejection) => formatCount(rejection.round)],
     ["Code", (rejection) => createElement("code", {}, rejection.code)],
     ["Reason", describeReason, "wrap"],
   ];
   updateSection(
     "rejections",
-    rejections.length > 0 && createTable(columns, rejections.slice(0, MAX_REJECTION_ROW_COUNT)),
+    rejections.length > 0 && createTable("Rejected uploads", columns, rejections.slice(0, MAX_REJECTION_ROW_COUNT)),
     omittedCount > 0 && createElement("p", { class: "muted" }, `${formatCount(omittedCount)} more; search for a member.`),
   );
 }

@@ -2,106 +2,143 @@
 
 import { createChart } from "./chart.js";
 import { createElement, createHeading, createTable, createText, updateSection } from "./elements.js";
-import { formatCount, formatNumber, formatPercent, formatTime } from "./format.js";
+import { countDigits, formatCount, formatNumber, formatPercent, formatTime } from "./format.js";
+
+const MAX_ROLLBACK_NOTE_COUNT = 3;
 
 function joinEvaluations({ versions, evaluations }) {
   const evaluationsByVersion = new Map(evaluations.map((evaluation) => [evaluation.version, evaluation]));
-  return versions.map((version) => ({ ...evaluationsByVersion.get(version.version), ...version }));
+  return versions.map((version) => ({ report_count: 0, ...evaluationsByVersion.get(version.version), ...version }));
 }
 
 /** Members may report any score. If all of the means are fractions, they are shown as percentages. */
 function selectScoreFormat(rows) {
-  const scores = rows.flatMap((row) => [row.mean_published_score ?? 0, row.mean_own_score ?? 0]);
-  return scores.every((score) => score >= 0 && score <= 1) ? formatPercent : formatNumber;
+  const listScores = (field) => rows.map((row) => row[field]).filter((score) => score != null);
+  const publishedScores = listScores("mean_published_score");
+  const isFraction = [...publishedScores, ...listScores("mean_own_score")].every((score) => score >= 0 && score <= 1);
+  const digitCount = countDigits(publishedScores);
+  const formatValue = (score) => (isFraction ? formatPercent(score, digitCount - 2) : formatNumber(score, digitCount));
+  return { isFraction, formatValue };
 }
 
-/** `fields` lists `[field, label, className]`; `summarize` returns the headline for the last plotted row. */
+function createMark(row) {
+  if (row.restores_version !== null) return { label: "Rollback", className: "rollback", text: row.rollback_reason };
+  return row.status === "withdrawn" ? { label: "Withdrawn", className: "withdrawn", text: "Withdrawn" } : null;
+}
+
+/** `fields` lists `[field, label, className]`. `summarize` describes the last plotted row that is not withdrawn. */
 function createPlot(rows, { id, title, emptyText, fields, summarize, ...options }) {
-  const latest = rows.findLast((row) => row[fields[0][0]] != null);
+  const plotted = rows.filter((row) => row[fields[0][0]] != null);
   const card = createElement("figure", { id, class: "card" }, createElement("h3", {}, title));
-  if (!latest) {
+  if (!plotted.length) {
     card.append(createElement("p", { class: "muted" }, emptyText));
     return card;
   }
   const series = fields.map(([field, label, className]) => ({ label, className, values: rows.map((row) => row[field]) }));
-  const [value, explanation] = summarize(latest);
+  const latest = plotted.findLast((row) => row.status !== "withdrawn");
+  const [value, explanation] = latest ? summarize(latest) : ["–", "Only withdrawn versions have a value"];
+  const versions = rows.map((row) => ({ number: row.version, mark: createMark(row) }));
   card.append(
     createElement("figcaption", {}, createElement("strong", {}, value), createText("muted", explanation)),
-    ...createChart({ title, versions: rows.map((row) => row.version), series, ...options }),
+    ...createChart({ title, versions, series, ...options }),
   );
   return card;
+}
+
+function createRollbackNote(row) {
+  const badge = createText("badge warning", "Rollback");
+  const name = createElement("strong", {}, `v${row.version}`);
+  return createElement("p", { class: "alert neutral" }, badge, name, createText("message", row.rollback_reason));
 }
 
 function computeAlignmentGain(row) {
   return 1 - row.objective / row.unaligned_objective;
 }
 
-function renderPlots(rows, formatScore) {
-  const emptyText = "No member has reported a score yet.";
+function renderPlots(rows, scoreFormat, memberCount) {
+  const { formatValue: formatScore } = scoreFormat;
+  const describeReporters = (row, reportCount) =>
+    `v${row.version}, ${formatCount(reportCount)} of ${formatCount(memberCount, "member")}`;
   updateSection(
     "charts",
     createPlot(rows, {
       id: "score-plot",
-      title: "Reported accuracy, mean of members",
-      emptyText,
-      fields: [["mean_published_score", "Published model", "primary"], ["mean_own_score", "Own model", "baseline"]],
-      formatValue: formatScore,
+      title: "Reported accuracy, mean of reports",
+      emptyText: "No member has reported a score yet.",
+      fields: [["mean_published_score", "Published", "primary"], ["mean_own_score", "Own model", "baseline"]],
+      ...scoreFormat,
       summarize: (row) => [
         formatScore(row.mean_published_score),
-        `with v${row.version}, against ${formatScore(row.mean_own_score)} alone`,
+        `${describeReporters(row, row.report_count)}${row.mean_own_score === null ? "" : `; ${formatScore(row.mean_own_score)} alone`}`,
       ],
     }),
     createPlot(rows, {
       id: "gain-plot",
       title: "Members that gain",
-      emptyText,
-      fields: [["gain_share", "Published model beats own model", "primary"]],
+      emptyText: "No member has reported its own model's score yet.",
+      fields: [["gain_share", "Beats own model", "primary"]],
       formatValue: formatPercent,
+      isFraction: true,
       includedValues: [0, 1],
-      summarize: (row) => [formatPercent(row.gain_share), `of ${formatCount(row.report_count, "report")} on v${row.version}`],
+      summarize: (row) => [formatPercent(row.gain_share), describeReporters(row, row.own_score_count)],
     }),
     createPlot(rows, {
       id: "objective-plot",
       title: "Merge objective, lower is better",
       emptyText: "No round has been merged yet.",
-      fields: [["objective", "Aligned (published)", "primary"], ["unaligned_objective", "Unaligned", "baseline"]],
+      fields: [["objective", "Published", "primary"], ["unaligned_objective", "Unaligned", "baseline"]],
       formatValue: formatNumber,
       includedValues: [0],
       allowsLogarithm: true,
       summarize: (row) => [
         formatNumber(row.objective),
-        row.aligned
-          ? `for v${row.version}, ${formatPercent(computeAlignmentGain(row))} below unaligned`
-          : `for v${row.version}, equal to unaligned`,
+        `v${row.version}, ${row.aligned ? `${formatPercent(computeAlignmentGain(row))} below` : "equal to"} unaligned`,
       ],
     }),
+    rows.filter((row) => row.restores_version !== null).slice(-MAX_ROLLBACK_NOTE_COUNT).map(createRollbackNote),
   );
 }
 
 function describeAlignment(row) {
-  if (row.restores_version !== null) return createText("badge warning", `Restores v${row.restores_version}`);
-  if (row.input_count === 0) return "Initial model";
+  if (row.input_count === 0) return "–";
   return row.aligned ? `${formatPercent(computeAlignmentGain(row))} better` : "No change";
+}
+
+function describeReview({ operator_reason: operatorReason, reference_version: reference, change, report_count: count }) {
+  if (operatorReason !== null) return `Status set by the operator. ${operatorReason}`;
+  if (reference === null) return "First approved version";
+  const median = `${change < 0 ? "−" : "+"}${formatPercent(Math.abs(change))}`;
+  return `${median} against v${reference}, median of ${formatCount(count, "report")}`;
+}
+
+function describeVersion(row) {
+  if (row.restores_version !== null) return row.rollback_reason;
+  if (row.review) return describeReview(row.review);
+  return row.input_count === 0 && "Initial model";
 }
 
 export function renderVersions(overview) {
   const rows = joinEvaluations(overview);
-  const formatScore = selectScoreFormat(rows);
-  renderPlots(rows, formatScore);
+  const scoreFormat = selectScoreFormat(rows);
+  renderPlots(rows, scoreFormat, overview.federation.members.length);
   const countInputs = (row) =>
     row.input_count ? `${formatCount(row.input_count)} / ${formatCount(row.input_count + row.missing_member_count)}` : "–";
   const columns = [
     ["Version", (row) => createElement("strong", { title: `SHA-256 ${row.model_digest}` }, `v${row.version}`)],
+    ["Status", (row) => createText(`badge ${row.status}`, row.status)],
     ["Published (UTC)", (row) => formatTime(row.published_at)],
-    ["Alignment", describeAlignment],
     ["Inputs", countInputs, "number"],
-    ["Accuracy", (row) => formatScore(row.mean_published_score), "number"],
+    ["Carried", (row) => formatCount(row.carried_input_count), "number"],
+    ["Reports", (row) => formatCount(row.report_count), "number"],
+    ["Accuracy", (row) => scoreFormat.formatValue(row.mean_published_score), "number"],
     ["Gaining", (row) => formatPercent(row.gain_share), "number"],
+    ["Alignment", describeAlignment],
+    ["Details", describeVersion, "wrap"],
   ];
   const prunedVersion = overview.pruned_through_version;
   updateSection(
     "versions",
     createHeading("Versions", prunedVersion > 0 && createText("muted", `Inputs pruned through v${prunedVersion}`)),
-    rows.length ? createTable(columns, rows.toReversed()) : createElement("p", { class: "muted" }, "None yet."),
+    rows.length ? createTable("Versions", columns, rows.toReversed()) : createElement("p", { class: "muted" }, "None yet."),
   );
 }

@@ -1,0 +1,51 @@
+// What the merges receive: the last merge's carried and discounted updates, and the catalog.
+
+import { createElement, createHeading, createStatistic, createTable, createText, updateSection } from "./elements.js";
+import { formatCount } from "./format.js";
+
+const MAX_CARRIED_NAME_COUNT = 30;
+
+function createNameList(label, names, omittedCount = 0) {
+  const text = `${names.join(", ")}${omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : ""}`;
+  return names.length > 0 && createElement("p", { class: "names" }, createText("muted", `${label}: `), text);
+}
+
+export function renderLastMerge({ versions, carried_members: carriedMembers, status: { discounts } }) {
+  const merge = versions.findLast((version) => version.input_count > 0);
+  const columns = [
+    ["Discounted update", (discount) => discount.member],
+    ["Weight", (discount) => `× ${discount.weight_factor}`],
+    ["Reason", (discount) => discount.message, "wrap"],
+  ];
+  updateSection(
+    "last-merge",
+    merge && [
+      createHeading(`Last merge: v${merge.version}`, createText(`badge ${merge.status}`, merge.status)),
+      createElement(
+        "dl",
+        {},
+        createStatistic("Uploads", formatCount(merge.input_count), `of round ${merge.round}`),
+        createStatistic("Carried", formatCount(merge.carried_input_count), "updates of absent members"),
+        createStatistic("Discounted", formatCount(discounts.length), "to less than half their weight"),
+      ),
+      createNameList("Carried", carriedMembers.slice(0, MAX_CARRIED_NAME_COUNT), carriedMembers.length - MAX_CARRIED_NAME_COUNT),
+      discounts.length > 0 && createTable("Discounted updates", columns, discounts),
+    ],
+  );
+}
+
+export function renderCatalog({ catalog }) {
+  if (!catalog) return updateSection("catalog");
+  const { class_count: classCount, published_class_count: publishedCount, last_class_names: lastNames } = catalog;
+  updateSection(
+    "catalog",
+    createHeading("Catalog"),
+    createElement(
+      "dl",
+      {},
+      createStatistic("Classes", formatCount(classCount), lastNames.length ? "with names" : "without names"),
+      createStatistic("Not yet published", formatCount(classCount - (publishedCount ?? 0)), "join in a later merge"),
+    ),
+    createNameList("Last added", lastNames),
+  );
+}

@@ -1,0 +1,132 @@
+"""What the dashboard shows about a federation, and what it keeps while it refreshes."""
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from tests.api.federation import Federation, create_tensors, create_update
+from tests.support.browser import open_browser
+from tests.support.training import TrainedFederation
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def browser(shared_cluster):
+    with open_browser(shared_cluster) as opened:
+        yield opened
+        assert opened.list_errors() == []
+
+
+def report_score(federation, version, score, members="abc"):
+    for name in members:
+        federation.members[name].report_evaluation(version, score, score)
+
+
+def test_rejection_at_the_seal_stays_visible_in_the_next_round(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, "abcde", quorum=3)
+    browser.open_federation(federation.operator)
+    federation.upload("abc")
+    exploded = {name: 1000 * tensor for name, tensor in create_tensors(9).items()}
+    federation.members["d"].upload(create_update(9, tensors=exploded))
+    federation.operator.change_round(deadline_seconds=0.001, round_number=1)
+    browser.wait_for_text("#round", "Round 2")
+    member, round_number, code, reason = browser.list_texts("#rejections td")
+    assert (member, round_number, code) == ("d", "1", "outlier_norm") and "norm" in reason
+    assert "1 rejection in round 1" in browser.list_texts("#member-legend span")
+
+
+def test_rollback_is_marked_with_its_reason_and_leaves_the_headline(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    for score in (0.5, 0.6, 0.7):
+        report_score(federation, federation.publish_round(round(100 * score)), score)
+    federation.operator.roll_back(2, "A backdoor.", round_number=4)
+    browser.open_federation(federation.operator)
+    browser.wait_for_text("#charts > p", "Reason: A backdoor.")
+    assert browser.list_texts("#score-plot figcaption strong") == ["60.0%"]
+    assert all("v2" in text for text in browser.list_texts("figcaption"))
+    assert len(browser.list_texts("figure rect.withdrawn")) == 3
+    assert ["A backdoor." in text for text in browser.list_texts("figure rect.rollback")] == [True] * 3
+    assert browser.list_texts("#versions .badge") == ["approved", "withdrawn", "approved", "approved"]
+    assert f"version_withdrawn{federation.name}" in "".join(browser.list_texts("#alerts"))
+
+    browser.set_viewport(390)
+    overflowing = browser.driver.execute_script(
+        "return [...document.querySelectorAll('td')]"
+        ".filter((cell) => cell.getBoundingClientRect().right > 390 || cell.scrollWidth > cell.clientWidth)"
+        ".map((cell) => cell.textContent)"
+    )
+    assert overflowing == [] and len(browser.list_texts("#versions td")) > 30
+
+
+def test_figure_shows_its_report_count_and_the_axis_separates_close_scores(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    versions = [federation.publish_round(seed) for seed in (0, 10)]
+    browser.open_federation(federation.operator)
+    for version in versions:
+        report_score(federation, version, 1.0, "a")
+    browser.wait_for_text("#score-plot figcaption", "100.0%v2, 1 of 3 members")
+    assert browser.list_texts("#score-plot .tick") == ["80%", "100%"]
+
+    for version, score in zip(versions, (0.9910, 0.9914), strict=True):
+        report_score(federation, version, score, "a")
+    browser.wait_for_text("#score-plot figcaption", "99.14%")
+    assert browser.list_texts("#score-plot .tick") == ["99.1%", "99.11%", "99.12%", "99.13%", "99.14%"]
+
+
+def test_selection_survives_a_new_federation_and_an_unknown_name_is_reported(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    with open_browser(cluster) as browser:
+        browser.sign_in(federation.operator.credentials.token)
+        federation.operator.create_federation("0", federation.spec, "wxyz", 3, 3600, tmp_path / "first")
+        wait_until(lambda: browser.driver.execute_script("return federation.options.length") == 2)
+        assert browser.find_element("#federation").get_property("value") == federation.name
+        assert browser.list_texts("#members li") == ["a", "b", "c"]
+
+        browser.driver.execute_script("location.hash = 'shelfs'")
+        browser.wait_for_text("#no-federation", "No federation is named shelfs.")
+        assert browser.list_texts("#round") == []
+        browser.find_element("#federation").send_keys("0")
+        browser.wait_for_text("#members", "wxyz")
+
+
+def test_member_list_keeps_its_focus_and_offset_during_an_upload(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, [f"a-chain-with-a-long-name-{i}" for i in range(90)])
+    browser.open_federation(federation.operator)
+    browser.find_element("#member-filter").send_keys(Keys.TAB)
+    browser.driver.switch_to.active_element.send_keys(Keys.END)
+
+    def is_focused_at_end():
+        return browser.driver.execute_script(
+            "const list = document.activeElement; return list.matches('#members ul') && list.scrollTop > 0"
+            " && list.scrollTop + list.clientHeight >= list.scrollHeight - 1"
+        )
+
+    wait_until(is_focused_at_end)
+    federation.upload(["a-chain-with-a-long-name-7"])
+    browser.wait_for_text("#members .accepted", "name-7")
+    assert is_focused_at_end()
+
+
+def test_token_is_accepted_as_it_is_copied_from_the_file(shared_cluster, browser, tmp_path):
+    token = Federation(shared_cluster, tmp_path).operator.credentials.token
+    browser.submit_token("two wörds")
+    browser.wait_for_text("#error", "not the operator's")
+    for text in (f'"{token}"', f" '{token}' ", f'token = "{token}"'):
+        browser.sign_in(text)
+        browser.find_element("#sign-out").click()
+
+
+def test_carried_and_discounted_updates_and_the_catalog(shared_cluster, browser, tmp_path):
+    trained = TrainedFederation(shared_cluster, tmp_path, member_count=6)
+    trained.run_round(range(6))
+    trained.upload(4, step_size=0.08)
+    trained.run_round([0, 1, 2, 3])
+    trained.operator.name_classes(["<b>milk</b>", "tea", "rice", "oats"])
+    trained.operator.add_classes(["salt"])
+    browser.open_federation(trained.operator)
+    browser.wait_for_text("#last-merge .names", "Carried: member-05")
+    (discount,) = trained.operator.get_status().discounts
+    assert browser.list_texts("#last-merge td")[::2] == ["member-04", discount.message]
+    assert browser.list_texts("#versions td[data-label=Carried]") == ["1", "0", "0"]
+    assert browser.list_texts("#catalog dt + dd") == ["5", "1"]
+    assert browser.list_texts("#catalog .names") == ["Last added: <b>milk</b>, tea, rice, oats, salt"]
