@@ -2,12 +2,15 @@
 
 from fedmerge.torch.class_mapping import ClassMapping, map_classes
 from fedmerge.torch.derivation import derive_spec
-from fedmerge.torch.evaluation import Scores, score_models
+from fedmerge.torch.evaluation import ClassScores, Scores, score_models
+from fedmerge.torch.member import Member
 from fedmerge.torch.model_state import load_model, save_model
 from fedmerge.torch.updates import create_update
 
 __all__ = [
     "ClassMapping",
+    "ClassScores",
+    "Member",
     "Scores",
     "create_update",
     "derive_spec",

@@ -199,6 +199,14 @@ class LoaderSample:
         return max(1, round(self.population_count * self.source.labeled_fraction))
 
 
+def check_reiterable(loader: Iterable[Any] | None, parameter_name: str) -> None:
+    if isinstance(loader, Iterator):
+        raise InvalidInputError(
+            "invalid_loader",
+            f"{parameter_name} is an iterator, which can be read only once; pass a list or a DataLoader.",
+        )
+
+
 def sample_loader(
     model: nn.Module,
     loader: Iterable[Any],
@@ -210,11 +218,7 @@ def sample_loader(
 
     A ``DataLoader`` over an indexed data set loads only the selected samples. Any other loader is read twice.
     """
-    if isinstance(loader, Iterator):
-        raise InvalidInputError(
-            "invalid_loader",
-            "loader is an iterator, which can be read only once; pass a list or a DataLoader.",
-        )
+    check_reiterable(loader, "loader")
     indices = list_sample_indices(loader)
     population_count = len(indices) if indices and has_index_batches(loader) else None
     if can_rebuild_loader(loader):

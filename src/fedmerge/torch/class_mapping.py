@@ -107,13 +107,13 @@ def map_classes(
                 "The rows have no class names. Call load_model first, or pass spec=client.get_spec().",
             )
         row_count = len(root.get_parameter(tensor_names[0]))
-        mappings = _list_mappings(root, row_count, _parse_label_names(class_names, spec), spec, None)
+        mappings = _list_mappings(root, row_count, parse_label_names(class_names, spec), spec, None)
     if not mappings:
         raise _create_order_error(row_count)
     return mappings[0]
 
 
-def _parse_label_names(class_names: Iterable[str], spec: ModelSpec | None) -> tuple[str, ...]:
+def parse_label_names(class_names: Iterable[str], spec: ModelSpec | None) -> tuple[str, ...]:
     names = parse_class_names(class_names)
     if spec is not None:
         if spec.class_names is None:
@@ -175,7 +175,7 @@ def resolve_mapping(
                 "Call map_classes after load_model.",
             )
         return class_names
-    names = _parse_label_names(class_names, spec)
+    names = parse_label_names(class_names, spec)
     if len(names) > row_count:
         raise _create_order_error(row_count)
     mappings = _list_mappings(root, row_count, names, spec, source)

@@ -1,7 +1,8 @@
 """Scoring a published model against the member's own, on the member's held-out data."""
 
-from collections.abc import Iterable
-from functools import partial
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, partial
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,10 +10,11 @@ from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import compute_log_prior
 from fedmerge.torch.batches import Batch, BatchUnpacker, LabeledBatches
-from fedmerge.torch.class_mapping import ClassNames, predict_samples, resolve_mapping
+from fedmerge.torch.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.classification import validate_targets
 from fedmerge.torch.classifier_rows import get_recorded_classes
 from fedmerge.torch.inference import add_log_prior, compute_logits, convert_class_counts
@@ -25,12 +27,30 @@ from fedmerge.torch.model_state import (
     read_model_source,
 )
 
+PriorFunction = Callable[[ClassMapping | None, int], Tensor]
+"""Returns the log prior of the classifier's rows, from the mapping of the labels and the row count."""
 
-class Scores(NamedTuple):
-    """Accuracies in [0, 1], in the order of the arguments of ``Client.report_evaluation``."""
 
+class ClassScores(NamedTuple):
+    """The accuracies of both models on the ``sample_count`` samples of one class."""
+
+    sample_count: int
     published_score: float
     own_score: float
+
+
+class _ScorePair(NamedTuple):
+    published_score: float
+    own_score: float
+
+
+class Scores(_ScorePair):
+    """Accuracies in [0, 1], in the order of the arguments of ``Client.report_evaluation``.
+
+    ``classes`` has the scores of each class that occurs, by its name or else by its label.
+    """
+
+    classes: Mapping[str | int, ClassScores] = MappingProxyType({})
 
 
 def score_models(
@@ -50,7 +70,6 @@ def score_models(
     ``class_names`` and ``spec`` are those of ``create_update``. Both models choose among the classes that
     ``own_model`` has rows for.
     """
-    correct_counts, sample_count = np.zeros(2), 0
     with isolate_model(own_model, loader) as root:
         tensors = get_state_tensors(root)
         batches: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
@@ -69,12 +88,50 @@ def score_models(
         log_prior = None if class_counts is None else compute_log_prior(convert_class_counts(class_counts))
         published_arrays = read_model_arrays(published_model, tensors, row_names, spec)
         published_tensors = load_substitutes(tensors, published_arrays)
-        for batch in batches:
-            sample_count += len(batch)
-            for index, substitutes in enumerate((published_tensors, None)):
-                outputs = compute_logits(root, batch, substitutes=substitutes)
-                validate_targets(batch.labels, outputs)
-                logits = add_log_prior(outputs, log_prior)
-                is_correct = logits.argmax(axis=1) == batch.get_class_indices()
-                correct_counts[index] += (is_correct & ~np.isnan(logits).any(axis=1)).sum()
-    return Scores(*(correct_counts / sample_count).tolist())
+        counts = _count_correct(root, batches, (published_tensors, None), lambda _: log_prior)
+    scores = Scores(*(counts[1:].sum(axis=1) / counts[0].sum()).tolist())
+    scores.classes = {
+        (row_names and row_names[row]) or row: ClassScores(
+            int(counts[0, row]), *(counts[1:, row] / counts[0, row]).tolist()
+        )
+        for row in np.flatnonzero(counts[0]).tolist()
+    }
+    return scores
+
+
+def measure_accuracy(
+    model: nn.Module,
+    loader: Iterable[Any],
+    unpack_batch: BatchUnpacker | None,
+    mapping: ClassMapping | None,
+    compute_prior: PriorFunction,
+) -> tuple[float, int]:
+    """Return the top-1 accuracy with the log prior added, and the number of samples."""
+    with isolate_model(model, loader) as root:
+        batches: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
+        batches = mapping.map_batches(batches) if mapping else batches
+        get_log_prior = cache(lambda row_count: compute_prior(mapping, row_count).numpy())
+        sample_count, correct_count = (
+            _count_correct(root, batches, (None,), get_log_prior).sum(axis=1).tolist()
+        )
+    return correct_count / sample_count, sample_count
+
+
+def _count_correct(
+    root: nn.Module,
+    batches: Iterable[Batch],
+    models: Sequence[Mapping[str, Tensor] | None],
+    get_log_prior: Callable[[int], Array | None],
+) -> Array:
+    """Return int64 (1 + models, classes): each class's samples, then each model's correct predictions."""
+    counts: Any = 0
+    for batch in batches:
+        labels = batch.get_class_indices()
+        selections = [labels]
+        for substitutes in models:
+            outputs = compute_logits(root, batch, substitutes=substitutes)
+            validate_targets(batch.labels, outputs)
+            logits = add_log_prior(outputs, get_log_prior(outputs.shape[1]))
+            selections.append(labels[(logits.argmax(axis=1) == labels) & ~np.isnan(logits).any(axis=1)])
+        counts += np.array([np.bincount(selection, minlength=logits.shape[1]) for selection in selections])
+    return np.asarray(counts)

@@ -19,7 +19,7 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, require_class_names
-from fedmerge.torch.class_mapping import ClassMapping, map_classes
+from fedmerge.torch.class_mapping import ClassMapping, map_classes, parse_label_names
 from fedmerge.torch.drift import DriftState, arrange_rows
 from fedmerge.torch.inference import expand_logits, extract_logits
 from fedmerge.torch.model_state import (
@@ -86,16 +86,27 @@ class RoundTrainer:
         self._round: _Round | None = None
         self._optimizers: WeakSet[Optimizer] = WeakSet()
 
+    @property
+    def is_in_round(self) -> bool:
+        return self._round is not None
+
+    def check_class_names(self, spec: ModelSpec) -> None:
+        if self.class_names is None:
+            require_class_names(spec, ())
+        else:
+            parse_label_names(self.class_names, spec)
+
     def load_model(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
         """Load ``source``, if there is one. Return the mapping from the labels to the classifier's rows.
 
         A classifier that was built with one row per label keeps that order. Any other follows the catalog.
         """
-        if self.class_names is None:
-            require_class_names(spec, ())
-        elif self._has_label_order is None:
-            mapping = map_classes(self.model, self.class_names, spec=spec)
-            self._has_label_order = len(mapping.row_names) == len(self.class_names)
+        self.check_class_names(spec)
+        self._round = None
+        if self.class_names is not None and self._has_label_order is None:
+            with unwrap_model(self.model) as root:
+                weight = root.state_dict().get(spec.class_tensor_names[0], ())
+            self._has_label_order = len(weight) == len(self.class_names)
         if source is not None:
             row_names = self.class_names if self._has_label_order else None
             load_model(self.model, source, class_names=row_names, spec=spec)
@@ -169,9 +180,9 @@ class RoundTrainer:
             raise InvalidInputError("round_not_started", f"Call start_round before {caller}.")
         return self._round
 
-    def count_classes(self, label_count: int) -> Array:
-        """Return the number of samples of each of ``label_count`` labels."""
-        counts = self._count_labels()
+    def _count_classes(self, mapping: ClassMapping | None, row_count: int) -> Array:
+        """Return the number of samples of each label, including those that have none."""
+        counts, label_count = self._count_labels(), len(mapping.label_names) if mapping else row_count
         if counts[label_count:].any():
             raise InvalidInputError(
                 "invalid_labels",
@@ -179,16 +190,21 @@ class RoundTrainer:
             )
         return np.pad(counts[:label_count], (0, max(label_count - len(counts), 0)))
 
+    def compute_log_prior(self, mapping: ClassMapping | None, row_count: int) -> Tensor:
+        """Return the member's log prior of each of the classifier's rows."""
+        counts = self._count_classes(mapping, row_count)
+        return compute_log_prior(
+            mapping.map_class_counts(counts) if mapping else counts, self.recipe.prior_offset
+        )
+
     def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own labels."""
         current = self._get_round("compute_loss")
         logits, mapping = expand_logits(extract_logits(logits), len(labels)), current.mapping
         if current.log_prior is None:
-            current.class_counts = self.count_classes(
-                len(mapping.label_names) if mapping else logits.shape[1]
-            )
-            row_counts = mapping.map_class_counts(current.class_counts) if mapping else current.class_counts
-            current.log_prior = compute_log_prior(row_counts, self.recipe.prior_offset).to(logits.device)
+            current.class_counts = self._count_classes(mapping, logits.shape[1])
+            current.log_prior = self.compute_log_prior(mapping, logits.shape[1]).to(logits.device)
+        labels = labels.to(logits.device)
         return compute_loss(
             logits,
             mapping.map_labels(labels) if mapping else labels,

@@ -1,0 +1,272 @@
+"""``Member`` on a real cluster. Each round uses new objects, so only the state directory lasts."""
+
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import fedmerge
+import fedmerge.torch
+from fedmerge.formats.mean_step import MeanStep
+from fedmerge.torch import Member
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+
+CLASS_NAMES = ["apple", "milk", "rice", "salt"]
+CENTERS = torch.randn(5, 6, generator=torch.Generator().manual_seed(0))
+
+
+def create_model(class_count=4):
+    return nn.Sequential(nn.Linear(6, 12), nn.ReLU(), nn.Linear(12, class_count))
+
+
+def create_batches(seed, classes=(0, 1, 2, 3), sample_count=96):
+    """Label i stands for ``classes[i]``, and one label has half of the samples."""
+    generator = torch.Generator().manual_seed(seed)
+    labels = torch.randint(len(classes), (sample_count,), generator=generator)
+    labels[::2] = seed % len(classes)
+    inputs = CENTERS[list(classes)][labels] + 0.5 * torch.randn(sample_count, 6, generator=generator)
+    return list(zip(inputs.split(16), labels.split(16), strict=True))
+
+
+def train_model(member, model, batches):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    member.attach_optimizer(optimizer)
+    for inputs, labels in batches * 2:
+        optimizer.zero_grad()
+        member.compute_loss(model(inputs), labels).backward()
+        optimizer.step()
+
+
+class Alliance:
+    def __init__(self, create_federation, directory, class_names=None, **options):
+        torch.manual_seed(0)
+        model = create_model()
+        fedmerge.torch.save_model(model, directory / "initial")
+        spec = fedmerge.torch.derive_spec(model, CENTERS, class_names=class_names)
+        self.federation = create_federation(
+            4,
+            spec=spec,
+            importance="kronecker",
+            initial_model=directory / "initial",
+            max_rounds_per_week=100,
+            **options,
+        )
+        self.operator, self.paths = self.federation.operator, list(self.federation.config_paths.values())
+        self.clients = list(self.federation.clients.values())
+
+    def create_member(self, index, **options):
+        model = create_model()
+        return Member(self.paths[index], model, create_batches(index), **options), model
+
+    def upload(self, index, **options):
+        member, model = self.create_member(index, **options)
+        member.start_round()
+        train_model(member, model, create_batches(index))
+        return member.finish_round()
+
+    def run_round(self, indices=range(4), **options):
+        receipts = [self.upload(index, **options) for index in indices]
+        if len(receipts) < 4:
+            self.operator.change_round(deadline_seconds=0.001, round_number=receipts[0].round)
+        return self.clients[indices[0]].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+
+    def measure_correction(self, index):
+        """Return the change of the first weight over a round without gradients."""
+        member, model = self.create_member(index)
+        member.start_round()
+        start, optimizer = model[0].weight.detach().clone(), torch.optim.SGD(model.parameters(), lr=100.0)
+        member.attach_optimizer(optimizer)
+        optimizer.step()
+        return (model[0].weight.detach() - start).numpy()
+
+    def read_weight(self, version):
+        return fedmerge.read_model(self.operator.download_model(version))["0.weight"]
+
+
+@pytest.fixture
+def alliance(create_federation, tmp_path):
+    return Alliance(create_federation, tmp_path, quorum=3)
+
+
+def test_rounds_start_with_momentum_and_corrections_that_sum_to_zero(alliance):
+    version = alliance.run_round()
+    step = MeanStep.load(alliance.operator.download_mean_step(version)).read_change("0.weight")
+    member, model = alliance.create_member(0)
+    assert member.start_round() == version
+    np.testing.assert_allclose(model[0].weight.detach(), alliance.read_weight(version) + step / 2, atol=1e-6)
+
+    corrections = np.array([alliance.measure_correction(index) for index in range(4)])
+    own_weight = fedmerge.Update.load(member.client.get_state_path("update.safetensors")).tensors["0.weight"]
+    np.testing.assert_allclose(corrections[0], step - (own_weight - alliance.read_weight(0)), atol=1e-6)
+    assert np.abs(corrections.mean(axis=0)).max() < np.abs(corrections).max() / 100
+
+
+def test_correction_outlasts_an_absence_but_not_a_rollback(alliance):
+    alliance.run_round()
+    correction = alliance.measure_correction(3)
+    second = alliance.run_round(range(3))
+    np.testing.assert_allclose(alliance.measure_correction(3), correction, atol=1e-6)
+
+    alliance.upload(0)
+    rollback = alliance.operator.roll_back(1, round_number=second.manifest.round + 1)
+    for index in (0, 1, 3):
+        assert not alliance.measure_correction(index).any()
+    member, model = alliance.create_member(0)
+    assert member.start_round() == rollback
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(1))
+
+
+def test_without_a_mean_step_a_round_starts_with_the_step_between_versions(alliance):
+    version = alliance.run_round(range(3))
+    assert version.manifest.mean_step_digest is None
+    member, model = alliance.create_member(0)
+    member.start_round()
+    expected = 1.5 * alliance.read_weight(1) - 0.5 * alliance.read_weight(0)
+    np.testing.assert_allclose(model[0].weight.detach(), expected, atol=1e-6)
+    assert not alliance.measure_correction(0).any()
+
+
+def test_lost_or_damaged_state_costs_only_the_correction(alliance, caplog):
+    alliance.run_round()
+    shutil.rmtree(alliance.clients[0].get_state_path(""))
+    alliance.clients[1].get_state_path("member.json").write_text("{")
+    drift_path = alliance.clients[2].get_state_path("drift.safetensors")
+    drift_path.write_bytes(drift_path.read_bytes()[:-4] + b"\x01\x02\x03\x04")
+    assert [alliance.measure_correction(index).any() for index in range(4)] == [False, False, False, True]
+    assert caplog.text.count("which is damaged") == 2
+    assert len(alliance.run_round().manifest.inputs) == 4
+
+
+def test_next_process_sends_an_update_whose_upload_failed(alliance, monkeypatch):
+    def fail_upload(*_, **__):
+        raise fedmerge.UnavailableError("cluster_unavailable", "No node answered.")
+
+    with monkeypatch.context() as patch, pytest.raises(fedmerge.UnavailableError):
+        patch.setattr(fedmerge.Client, "upload", fail_upload)
+        alliance.upload(0)
+    for index in (1, 2, 3):
+        alliance.upload(index)
+    version = alliance.create_member(0)[0].start_round()
+    assert (version.number, len(version.manifest.inputs)) == (1, 4)
+    assert alliance.measure_correction(0).any()
+
+
+def test_rejected_update_resets_the_correction_and_the_member_continues(alliance, caplog):
+    alliance.run_round()
+    receipt = alliance.upload(0)
+    alliance.operator.reject_input("member-00", "Wrong data.", round_number=receipt.round)
+    assert not alliance.measure_correction(0).any()
+    assert "The last update was not merged" in caplog.text
+    assert alliance.run_round().number == 2
+
+
+def test_reports_approve_the_version_that_production_loads(alliance):
+    validation_loader = create_batches(0, sample_count=200)
+    alliance.run_round(validation_loader=validation_loader)
+    member, model = alliance.create_member(0)
+    assert member.load_version().number == 0
+    for index in range(4):
+        alliance.create_member(index, validation_loader=validation_loader)[0].load_version()
+    assert member.load_version().number == 1
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(1))
+    report = member.client.list_evaluations()[-1].own
+    assert min(report.published_score, report.own_score) > 0.5
+    assert report.sample_count == 200
+
+
+def test_members_with_own_label_orders_learn_a_class_that_was_added_later(create_federation, tmp_path):
+    alliance, names = Alliance(create_federation, tmp_path, CLASS_NAMES), [*CLASS_NAMES, "tea"]
+    with pytest.raises(fedmerge.InvalidInputError, match="Pass class_names"):
+        alliance.create_member(0)[0].start_round()
+    for round_index in range(5):
+        for index, classes in enumerate([(3, 2, 1, 0), (0, 2, 1), (1, 0, 3, 2), (2, 3, 0)]):
+            classes += (4,) * (round_index > 0)
+            model, batches = create_model(len(classes) if index < 2 else 2), create_batches(index, classes)
+            member = Member(alliance.paths[index], model, batches, class_names=[names[i] for i in classes])
+            assert member.start_round().number == round_index
+            train_model(member, model, batches * 2)
+            receipt = member.finish_round()
+        alliance.operator.add_classes(["tea"])
+    member.load_version(member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS))
+    assert member.row_names == tuple(names)
+    assert model(CENTERS).argmax(dim=1).tolist() == [0, 1, 2, 3, 4]
+
+
+def test_federation_without_an_initial_model_starts_from_the_members_weights(create_federation):
+    model, batches = create_model(), create_batches(0)
+    federation = create_federation(1, spec=fedmerge.torch.derive_spec(model, CENTERS))
+    member = Member(federation.config_paths["member-00"], model, batches)
+    with pytest.raises(fedmerge.InvalidInputError, match="Call start_round before finish_round"):
+        member.finish_round()
+    assert member.start_round() is None
+    train_model(member, model, batches)
+    assert member.finish_round() == member.finish_round()
+    assert member.start_round().number == 1
+
+
+def test_personalized_version_fits_the_members_data_and_changes_only_the_classifier(alliance):
+    def measure_accuracy(model):
+        batches = create_batches(4, sample_count=400)
+        return np.mean([(model(inputs).argmax(dim=1) == labels).float().mean() for inputs, labels in batches])
+
+    member, model = alliance.create_member(0)
+    member.load_version(0)
+    assert measure_accuracy(model) < 0.7
+    member.load_version(0, personalize=True)
+    assert measure_accuracy(model) > 0.85
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(0))
+
+
+RANK_SCRIPT = """
+import sys, torch
+from tests.torch.test_member import Member, create_batches, create_model, train_model
+rank, config, directory = int(sys.argv[1]), *sys.argv[2:]
+torch.distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+model, batches = torch.nn.parallel.DistributedDataParallel(create_model()), create_batches(rank)
+member = Member(config, model, batches)
+member.start_round()
+train_model(member, model, batches)
+torch.save((model.module.state_dict(), member.finish_round().digest), f"{directory}/rank-{rank}")
+torch.distributed.destroy_process_group()
+"""
+
+
+def test_ranks_with_separate_state_directories_act_as_one_member(alliance, tmp_path, monkeypatch):
+    alliance.run_round()
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
+    paths = [alliance.paths[0], shutil.copy(alliance.paths[0], tmp_path / "second-machine.toml")]
+    processes = [
+        subprocess.Popen([sys.executable, "-c", RANK_SCRIPT, str(rank), path, tmp_path])
+        for rank, path in enumerate(paths)
+    ]
+    try:
+        assert [process.wait(120) for process in processes] == [0, 0]
+    finally:
+        for process in processes:
+            process.kill()
+    (first_state, first_digest), (second_state, second_digest) = (
+        torch.load(tmp_path / f"rank-{rank}") for rank in range(2)
+    )
+    torch.testing.assert_close(first_state, second_state, rtol=0, atol=0)
+    assert first_digest == second_digest
+    assert alliance.operator.get_status().accepted_members == ("member-00",)
+
+
+def test_scores_have_a_result_for_each_class():
+    model, inputs, labels = create_model(), *create_batches(0, (0, 2))[0]
+    published = {name: np.zeros(tensor.shape, np.float32) for name, tensor in model.state_dict().items()}
+    scores = fedmerge.torch.score_models(model, published, [(inputs, 2 * labels)])
+    is_correct = model(inputs).argmax(dim=1) == 2 * labels
+    assert scores.classes == {
+        2 * label: (
+            (labels == label).sum(),
+            1 - label,
+            pytest.approx(is_correct[labels == label].numpy().mean()),
+        )
+        for label in (0, 1)
+    }
+    assert tuple(scores) == pytest.approx((1 - labels.numpy().mean(), is_correct.numpy().mean()))
