@@ -52,7 +52,7 @@ class RecipeMember:
 
     def __init__(self, run, index, samples, class_count):
         self.run, self.index, self.samples = run, index, samples
-        self.log_prior = compute_log_prior(samples.labels.bincount(minlength=class_count))
+        self.log_prior = compute_log_prior(samples.labels.bincount(minlength=class_count), run.prior_offset)
 
     def start_round(self, model, versions, base_number):
         """Load the starting point. From independent starts, ``versions`` has no version 0."""
@@ -77,10 +77,13 @@ class RecipeMember:
                 parameter.grad.add_(parameter - self.start[name], alpha=self.run.proximal_weight)
 
     def compute_loss(self, logits, labels):
-        """Return the cross-entropy of logits + log prior, with labels smoothed toward the prior."""
+        """Return the cross-entropy of logits + log prior - margin at the label, with label smoothing."""
         if not self.run.is_logit_adjusted:
             return torch.nn.functional.cross_entropy(logits.float(), labels)
-        log_probabilities = torch.log_softmax(logits + self.log_prior, dim=1)
+        logits = logits + self.log_prior
+        if self.run.margin:
+            logits.scatter_add_(1, labels[:, None], torch.full_like(logits[:, :1], -self.run.margin))
+        log_probabilities = torch.log_softmax(logits, dim=1)
         prior_loss = -(log_probabilities @ self.log_prior.exp()).mean()
         label_loss = torch.nn.functional.nll_loss(log_probabilities, labels)
         return torch.lerp(label_loss, prior_loss, self.run.label_smoothing)

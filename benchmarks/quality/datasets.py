@@ -155,6 +155,16 @@ def create_shelf_data(seed, member_count=20, class_count=32):
     return FederatedData(members, test, class_count)
 
 
+def create_upsampled_shelf_data(seed, image_size, class_count=200):
+    """Shelf images at ``image_size``, with 10 test images per class. The classes share 8 colors."""
+    data = create_shelf_data(seed, class_count=class_count)
+    *members, test = (
+        Samples(torch.nn.functional.interpolate(samples.inputs, image_size, mode="bilinear"), samples.labels)
+        for samples in (*data.members, Samples(data.test.inputs[::10], data.test.labels[::10]))
+    )
+    return FederatedData(members, test, class_count)
+
+
 @cache
 def load_fashion_mnist(prefix):
     images = gzip.decompress((FASHION_MNIST_DIRECTORY / f"{prefix}-images-idx3-ubyte.gz").read_bytes())

@@ -7,8 +7,8 @@ import torch
 from benchmarks.quality.training import compute_logits
 
 
-def compute_log_prior(class_counts):
-    return torch.log((class_counts + 1) / (class_counts + 1).sum(dim=-1, keepdim=True))
+def compute_log_prior(class_counts, offset=1):
+    return torch.log((class_counts + offset) / (class_counts + offset).sum())
 
 
 @torch.no_grad()

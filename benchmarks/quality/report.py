@@ -46,7 +46,7 @@ class Report:
             raise LookupError(task, method)
         values = [f"{getattr(run, name):g}" for name in tuning.TUNED_FIELDS if getattr(run, name)]
         flags = ["weights"] * (run.correction_target == "weights") + ["frozen"] * run.has_frozen_statistics
-        return " ".join([run.optimizer, *values, *flags])
+        return " ".join([run.optimizer, *values, *flags, *["margin"] * (run.margin > 0)])
 
     def format_accident(self, name, task):
         results = self.get_rounds(task, "fedmerge", "accidents")

@@ -23,6 +23,8 @@ class Run:
     start: str = "shared"
     round_count: int = 12
     is_logit_adjusted: bool = True
+    prior_offset: float = 1.0
+    margin: float = 0.0
     label_smoothing: float = 0.02
     max_gradient_norm: float = 2.0
     round_momentum: float = 0.5

@@ -78,12 +78,13 @@ TASKS = {
         32,
         epoch_count=3,
     ),
-    "fine-grained-vit": replace(
-        FINE_GRAINED_RESNET,
-        create_model=pretrained.PretrainedViT,
-        batch_size=32,
-        step_count=100,
+    "pretrained-vit": Task(
+        partial(datasets.create_upsampled_shelf_data, image_size=fine_grained.IMAGE_SIZE),
+        pretrained.PretrainedViT,
+        32,
+        epoch_count=4,
         classifier_rate_factor=10.0,
+        augment_inputs=fine_grained.augment_photographs,
     ),
     "shelf-resnet-long": replace(SHELF_RESNET, epoch_count=50),
     **FEDFISHER_TASKS,

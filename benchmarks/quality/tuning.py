@@ -2,15 +2,19 @@
 
 For each optimizer, the search scores a point and its neighbors at a factor of 2 in each hyperparameter, and
 moves to the best until that is the center. The selected value is therefore never at the edge of its grid.
+A baseline then gets the better of its loss and ``ALTERNATIVE_LOSS``; fedmerge keeps the product's defaults.
 """
 
+import math
 from dataclasses import dataclass, replace
+from functools import partial
 from statistics import mean
 
 from benchmarks.quality.runs import METHODS, Run
 
 TUNING_SEED = 0
 TUNED_FIELDS = ("learning_rate", "proximal_weight", "server_learning_rate")
+ALTERNATIVE_LOSS = {"prior_offset": 0.1, "margin": 2.0}
 
 
 @dataclass(frozen=True)
@@ -24,14 +28,14 @@ class TuningPlan:
 
 
 TUNING_PLANS = {
-    "fine-grained-resnet": TuningPlan(0.002, 0.05),
+    "fine-grained-resnet": TuningPlan(0.002, 0.1),
     "shelf-resnet": TuningPlan(0.008, 0.1, 12),
-    "synthetic-mlp": TuningPlan(0.004, 0.1, 12),
+    "synthetic-mlp": TuningPlan(0.002, 0.2, 12),
     "fashion-cnn": TuningPlan(0.002, 0.02, 12),
     "shelf-vit": TuningPlan(0.004, 0.1, 12),
     "large-catalog": TuningPlan(0.002, 0.4),
     "fashion-pretrained": TuningPlan(0.001, 0.02, tries_frozen_statistics=True),
-    "fine-grained-vit": TuningPlan(0.00025, 0.005),
+    "pretrained-vit": TuningPlan(0.0002, 0.005),
     "shelf-resnet-long": TuningPlan(0.004, 0.05),
 }
 # These take the settings of a task with the same model and images, or of the method that they modify.
@@ -61,8 +65,11 @@ def compute_score(cache, run):
     return mean([rounds[:4][-1]["accuracy"], rounds[-1]["accuracy"]])
 
 
-def search_grid(cache, center):
-    """Return the best run from ``center`` on, and the runs that the search needs to continue, if any."""
+def search_grid(cache, center, leading_score):
+    """Return the best run from ``center`` on, and the runs that the search needs to continue, if any.
+
+    The search stops early if twice the gain of its last move would leave it below ``leading_score``.
+    """
     while True:
         runs = [center] + [
             replace(center, **{name: getattr(center, name) * factor})
@@ -72,20 +79,28 @@ def search_grid(cache, center):
         ]
         if missing_runs := [run for run in runs if cache.load_rounds(run) is None]:
             return center, missing_runs
-        best = max(runs, key=lambda run: compute_score(cache, run))
-        if compute_score(cache, best) == 0 and center.learning_rate > 1e-6:  # All diverged.
+        scores = {run: compute_score(cache, run) for run in runs}
+        best = max(scores, key=scores.get)
+        if scores[best] == 0 and center.learning_rate > 1e-6:  # All diverged.
             best = runs[1]
-        if best == center:
-            return center, []
+        elif best == center or 3 * scores[best] - 2 * scores[center] < leading_score:
+            return best, []
         center = best
 
 
 def tune_method(cache, task, method):
     """Return the tuned run, or None while tuning is incomplete, and the tuning runs to execute next."""
     initial_runs = list_initial_runs(TASK_SOURCES.get(task, task), METHOD_SOURCES.get(method, method))
-    searches = [search_grid(cache, run) for run in initial_runs]
+    centers = [search_grid(cache, run, math.inf)[0] for run in initial_runs]
+    leading_score = max((compute_score(cache, run) for run in centers if cache.load_rounds(run)), default=0)
+    searches = [search_grid(cache, run, leading_score) for run in initial_runs]
     if missing_runs := [run for _, runs in searches for run in runs]:
         return None, missing_runs
-    best = max((run for run, _ in searches), key=lambda run: compute_score(cache, run))
+    best = max((run for run, _ in searches), key=partial(compute_score, cache))
+    if best.algorithm != "fedmerge":
+        alternative = replace(best, **ALTERNATIVE_LOSS)
+        if cache.load_rounds(alternative) is None:
+            return None, [alternative]
+        best = max(best, alternative, key=partial(compute_score, cache))
     fields = {"task": task, "round_count": Run.round_count} | METHODS[method]
     return replace(best, **{name: fields[name] for name in fields if name not in TUNED_FIELDS}), []

@@ -64,13 +64,17 @@ def test_control_variate_is_the_uncorrected_gradient(optimizer):
     torch.testing.assert_close(member.create_update(model).statistics["weight"], samples.inputs)
 
 
-def test_baselines_train_with_the_loss_of_the_recipe():
+def test_tuning_offers_the_baselines_the_loss_and_the_clipping_of_the_recipe():
+    default_run = Run("small", "fedavg", "sgd", 0.1)
     samples = SMALL_TASK.create_data(0).members[0]
-    member = baselines.RecipeMember(Run("small", "fedavg", "sgd", 0.1), 0, samples, 10)
     logits = torch.randn(len(samples), 10, generator=torch.Generator().manual_seed(0))
     log_prior = recipe.compute_log_prior(samples.labels.bincount(minlength=10))
-    expected = recipe.compute_loss(logits, samples.labels, log_prior)
-    torch.testing.assert_close(member.compute_loss(logits, samples.labels), expected)
+    expected = recipe.compute_loss(logits, samples.labels, log_prior).item()
+    losses = [
+        baselines.RecipeMember(run, 0, samples, 10).compute_loss(logits, samples.labels).item()
+        for run in (default_run, replace(default_run, **tuning.ALTERNATIVE_LOSS))
+    ]
+    assert pytest.approx(expected, rel=1e-5) in losses
     assert Run.max_gradient_norm == recipe.MAX_GRADIENT_NORM
 
 
