@@ -20,7 +20,7 @@ from fedmerge.errors import (
 )
 
 if TYPE_CHECKING:
-    from fedmerge.client import Client, OperatorClient, Receipt, Version
+    from fedmerge.client import Client, OperatorClient, Receipt, Version, verify_evidence
     from fedmerge.formats.model_file import read_model
     from fedmerge.formats.spec import ModelSpec, create_mlp_spec
     from fedmerge.formats.update import Update
@@ -47,6 +47,7 @@ __all__ = [
     "create_mlp_spec",
     "merge_updates",
     "read_model",
+    "verify_evidence",
 ]
 
 _MODULES = {
@@ -60,6 +61,7 @@ _MODULES = {
     "create_mlp_spec": "fedmerge.formats.spec",
     "merge_updates": "fedmerge.merge.api",
     "read_model": "fedmerge.formats.model_file",
+    "verify_evidence": "fedmerge.client",
 }
 
 

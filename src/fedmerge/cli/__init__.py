@@ -24,6 +24,7 @@ _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
     "versions": ("versions", "approve", "withdraw"),
     "catalog": ("catalog",),
     "audit": ("replay", "export", "verify", "audit"),
+    "evidence": ("evidence",),
     "monitoring": ("alerts", "prometheus-config", "webhook"),
     "demo": ("demo",),
     "cluster": ("cluster", "node"),

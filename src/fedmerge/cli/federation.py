@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from fedmerge.cli import deletion
 from fedmerge.cli.connect import create_client, create_operator_client
 from fedmerge.cli.member_list import read_member_list
 from fedmerge.cli.options import (
@@ -21,8 +22,10 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 
 app = typer.Typer()
-federation_app = typer.Typer(no_args_is_help=True, help="Create, list and change federations.")
-member_app = typer.Typer(no_args_is_help=True, help="Add and remove members, and replace their tokens.")
+federation_app = typer.Typer(no_args_is_help=True, help="Create, list, change and delete federations.")
+member_app = typer.Typer(
+    no_args_is_help=True, help="Add, remove and erase members, and replace their tokens."
+)
 round_app = typer.Typer(no_args_is_help=True, help="Change or cancel the current round, or reject an input.")
 app.add_typer(federation_app, name="federation")
 app.add_typer(member_app, name="member")
@@ -141,6 +144,10 @@ def change_federation(
     print_document(info, as_json)
 
 
+federation_app.command("delete")(deletion.delete_federation)
+federation_app.command("deletions")(deletion.list_deletions)
+
+
 @member_app.command("add")
 def add_member(
     member: MemberArgument,
@@ -164,6 +171,9 @@ def remove_member(
     """Revoke a member's token, and stop awaiting the member. Its accepted upload stays."""
     info = create_operator_client(config, federation).remove_member(member)
     print_result({"removed_member": member, "members": info.members}, as_json)
+
+
+member_app.command("erase")(deletion.erase_member)
 
 
 @member_app.command("rotate-token")

@@ -3,9 +3,10 @@
 The modules ``upload`` and ``export`` need NumPy, so the methods that use them import them.
 """
 
+from fedmerge.client.evidence import verify_evidence
 from fedmerge.client.member import Client
 from fedmerge.client.operator import OperatorClient
 from fedmerge.client.versions import Version
 from fedmerge.protocol.messages import Receipt
 
-__all__ = ["Client", "OperatorClient", "Receipt", "Version"]
+__all__ = ["Client", "OperatorClient", "Receipt", "Version", "verify_evidence"]

@@ -11,6 +11,7 @@ from typing import Self
 
 from fedmerge.client.cache import evict_unused_models, get_model_path, reserve_model_path
 from fedmerge.client.download import download_mean_step, download_model
+from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE, translate_state_errors
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import (
@@ -31,9 +32,9 @@ from fedmerge.errors import (
 )
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.digest import compute_file_digest
-from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
@@ -57,7 +58,7 @@ def _warn_if_withdrawn(version: Version) -> None:
 class BaseClient:
     """A thread-safe connection to one federation.
 
-    ``config`` is the path of a credentials file. ``state_directory`` holds the version history and the
+    ``config`` is the path of a credentials file. ``state_directory`` holds the version history, evidence and
     downloaded models; the default is ``$FEDMERGE_STATE_DIRECTORY``, or ``.fedmerge`` beside ``config``.
     A call raises ``UnavailableError`` once no node has served it for ``retry_timeout_seconds``; a transfer
     that has started does so after ten times as long without progress.
@@ -89,6 +90,7 @@ class BaseClient:
         self._state_root = Path(
             state_directory or os.environ.get(STATE_DIRECTORY_VARIABLE) or Path(config).parent / ".fedmerge"
         ).absolute()
+        self._federation_info: messages.FederationInfo | None = None
         self._specs: dict[str, ModelSpec] = {}
 
     def __enter__(self) -> Self:
@@ -120,7 +122,8 @@ class BaseClient:
 
     def get_federation(self) -> messages.FederationInfo:
         """Return the members and the settings, including the importance kind that updates must hold."""
-        return self._fetch("get_federation", messages.FederationInfo)
+        info = self._federation_info = self._fetch("get_federation", messages.FederationInfo)
+        return info
 
     def get_spec(self, digest: str | None = None) -> ModelSpec:
         """Return the federation's current spec, or the one with ``digest``."""
@@ -264,12 +267,50 @@ class BaseClient:
         return self._fetch("list_evaluations", messages.EvaluationList).evaluations
 
     @property
+    def evidence_directory(self) -> Path:
+        """Holds each signed manifest and receipt that this client has seen, and the CA certificate."""
+        return self._state_directory / "evidence"
+
+    def export_evidence(self, output_path: str | os.PathLike[str], *, offline: bool = False) -> int:
+        """Write the evidence directory to one file for ``verify_evidence``, and return its statement count.
+
+        Unless ``offline``, it first adds the cluster's whole manifest chain, even one that has forked.
+        """
+        if not offline and (latest := self._fetch("get_latest_version", messages.LatestVersion).version):
+            self._evidence.keep_chain(latest.number)
+        with translate_state_errors():
+            statements = self._evidence.list_statements()
+        write_evidence(Path(output_path), statements)
+        return len(statements)
+
+    @property
+    def _successor_id(self) -> str | None:
+        """The federation's id, if a deleted one had its name. A member trusts only its credentials for it."""
+        if self.credentials.member is not None:
+            return self.credentials.federation_id
+        info = self._federation_info or self.get_federation()
+        return info.id if info.generation else None
+
+    @property
     def _state_directory(self) -> Path:
         # Names can recur in another cluster, so the certificate authority is part of the key.
         cluster_id = hashlib.sha256("".join(self.credentials.ca_certificate.split()).encode()).hexdigest()[
             :16
         ]
-        return self._state_root / f"{cluster_id}-{self.federation}" / (self.credentials.member or "_operator")
+        suffix = f"@{successor_id[:16]}" if (successor_id := self._successor_id) else ""
+        return (
+            self._state_root
+            / f"{cluster_id}-{self.federation}{suffix}"
+            / (self.credentials.member or "_operator")
+        )
+
+    @property
+    def _evidence(self) -> EvidenceStore:
+        return EvidenceStore(
+            self.evidence_directory,
+            self.credentials.ca_certificate,
+            lambda route_name, **path: self._fetch(route_name, SignedStatement, **path),
+        )
 
     @property
     def _cache_directory(self) -> Path:
@@ -277,10 +318,7 @@ class BaseClient:
 
     @property
     def _history(self) -> VersionHistory:
-        return VersionHistory(
-            self._state_directory / "versions.json",
-            lambda number: self._fetch("get_manifest", Manifest, version=number),
-        )
+        return VersionHistory(self._state_directory / "versions.json", self._evidence.fetch_manifest)
 
     def _fetch(
         self, route_name: str, response_type: type[Document], request: Schema | None = None, **path: str | int
@@ -331,5 +369,6 @@ class BaseClient:
         actual = (manifest.federation, manifest.version, info.number, manifest.model_digest)
         if actual != (self.federation, number, number, info.model_digest):
             raise IntegrityError("unexpected_response", f"The manifest does not describe version {number}.")
+        self._evidence.keep_manifest(manifest)  # First, so that a forked manifest is kept too.
         self._history.record_manifest(manifest)
         return Version(number, manifest.model_digest, manifest, info.status)

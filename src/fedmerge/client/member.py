@@ -74,6 +74,7 @@ class Client(BaseClient):
             if round_number == refused_round_number:  # A new member is refused until the next round.
                 time.sleep(_STATUS_POLL_SECONDS)
             refused_round_number = round_number
+        self._evidence.keep_receipt(receipt, self.credentials.member)
         # The cluster accepts a base that is one version behind, so it cannot refuse an omitted base_version.
         if update.is_base_omitted and receipt.round > 1:
             logger.warning(

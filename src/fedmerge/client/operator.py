@@ -3,9 +3,10 @@
 import operator
 import os
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -14,13 +15,14 @@ from fedmerge.client.round_selection import check_unambiguous_round
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Document, RetryTimer
 from fedmerge.client.versions import Version
-from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError
+from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError, NotFoundError
 from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
+from fedmerge.protocol.deletion_messages import DeletionList, DeletionStatus, EraseMember, Erasure
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo, VersionStatus
 from fedmerge.protocol.tokens import generate_token, hash_token
 
@@ -28,6 +30,8 @@ if TYPE_CHECKING:
     from fedmerge.formats.export import ExportDirectory
 
 _REPLAY_POLL_SECONDS = 1.0
+_DELETION_POLL_SECONDS = 0.25
+_DELETION_WAIT_SECONDS = 30.0
 
 
 def _create_request(request_type: type[Document], **fields: Any) -> Document:
@@ -37,6 +41,14 @@ def _create_request(request_type: type[Document], **fields: Any) -> Document:
 def _create_new_member(name: str, token: str) -> messages.NewMember:
     document = {"name": name, "token_hash": hash_token(token)}
     return messages.NewMember.parse_document(document, "invalid_name", f"The member name {name[:80]!r}")
+
+
+def _check_confirmation(name: str, confirm: str) -> None:
+    if confirm != name:
+        raise InvalidInputError(
+            "deletion_not_confirmed",
+            f"The data cannot be recovered. To proceed, pass --confirm {name} (confirm={name!r} in the SDK).",
+        )
 
 
 class OperatorClient(BaseClient):
@@ -100,9 +112,49 @@ class OperatorClient(BaseClient):
 
                 model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
                 request = request.model_copy(update={"initial_model_id": model_id})
-            self.transport.fetch_document("create_federation", FederationInfo, request)
+            self._federation_info = self.transport.fetch_document(
+                "create_federation", FederationInfo, request
+            )
         self._federation = name
         return paths
+
+    def delete_federation(
+        self, *, confirm: str, wait_seconds: float = _DELETION_WAIT_SECONDS
+    ) -> DeletionStatus:
+        """Delete the federation with all its data. ``confirm`` must be its name.
+
+        It is gone at once. The call waits up to ``wait_seconds`` until its chunks have left all disks.
+        """
+        _check_confirmation(self.federation, confirm)
+        federation_id = self.get_federation().id
+        with suppress(NotFoundError):  # The response to an earlier attempt was lost.
+            self.transport.send_request(
+                "delete_federation", query={"id": federation_id}, federation=self.federation
+            )
+        self._federation_info = None
+        return self._wait_for_deletion(federation_id, wait_seconds)
+
+    def erase_member(
+        self,
+        member: str,
+        *,
+        confirm: str = "",
+        dry_run: bool = False,
+        wait_seconds: float = _DELETION_WAIT_SECONDS,
+    ) -> Erasure:
+        """Erase the updates of a removed member, and return the versions that no longer replay.
+
+        ``confirm`` must be ``member``, unless ``dry_run`` is set. It waits as ``delete_federation`` does.
+        """
+        if not dry_run:
+            _check_confirmation(member, confirm)
+        erasure = self._fetch("erase_member", Erasure, EraseMember(dry_run=dry_run), member=member)
+        deletion = erasure.deletion and self._wait_for_deletion(erasure.deletion.id, wait_seconds)
+        return erasure.model_copy(update={"deletion": deletion})
+
+    def list_deletions(self) -> tuple[DeletionStatus, ...]:
+        """Return the progress of every deletion and erasure in the cluster, the oldest first."""
+        return self.transport.fetch_document("list_deletions", DeletionList).deletions
 
     def change_federation(
         self,
@@ -135,7 +187,7 @@ class OperatorClient(BaseClient):
         token = generate_token()
         request = _create_new_member(member, token)
         with self._stage_credentials(self.federation, {member: token}, Path(output_directory)) as paths:
-            self._fetch("add_member", FederationInfo, request)
+            self._federation_info = self._fetch("add_member", FederationInfo, request)
         return paths[member]
 
     def remove_member(self, member: str) -> FederationInfo:
@@ -145,6 +197,7 @@ class OperatorClient(BaseClient):
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Revoke a member's token now, and return a credentials file with a new one."""
         token = generate_token()
+        self.get_federation()  # The file can need its id, and no request may follow the registration.
         request = messages.ReplaceToken(token_hash=_create_new_member(member, token).token_hash)
         with self._stage_credentials(self.federation, {member: token}, Path(output_directory)) as paths:
             self.transport.send_request("replace_token", request, federation=self.federation, member=member)
@@ -248,6 +301,7 @@ class OperatorClient(BaseClient):
         self.download_mean_step(exported, export.mean_step_path)
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)
+        self.export_evidence(export.evidence_path)
         export.write_status(exported.status)
         return export
 
@@ -258,6 +312,14 @@ class OperatorClient(BaseClient):
         request = _create_request(messages.ChangeVersionStatus, status=status, reason=reason)
         info = self._fetch("change_version_status", VersionInfo, request, version=operator.index(version))
         return self._accept_version(info, info.number)
+
+    def _wait_for_deletion(self, deletion_id: str, wait_seconds: float) -> DeletionStatus:
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            status = next(item for item in self.list_deletions() if item.id == deletion_id)
+            if status.state in ("complete", "held") or time.monotonic() >= deadline:
+                return status
+            time.sleep(_DELETION_POLL_SECONDS)
 
     @contextmanager
     def _stage_credentials(
@@ -277,10 +339,21 @@ class OperatorClient(BaseClient):
                 )
         output_directory.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".staging-", dir=output_directory) as staging_directory:
-            for member, token in tokens.items():
-                fields = {"federation": federation, "member": member, "token": token}
-                self.credentials.model_copy(update=fields).save(Path(staging_directory, member))
+
+            def write_files(federation_id: str | None) -> None:
+                for member, token in tokens.items():
+                    fields = {
+                        "federation": federation,
+                        "federation_id": federation_id,
+                        "member": member,
+                        "token": token,
+                    }
+                    self.credentials.model_copy(update=fields).save(Path(staging_directory, member))
+
+            write_files(None)
             yield paths
+            if successor_id := self._successor_id:
+                write_files(successor_id)
             for member, path in paths.items():
                 Path(staging_directory, member).replace(path)
 

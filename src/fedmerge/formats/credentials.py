@@ -8,7 +8,7 @@ import tomli_w
 from pydantic import Field, StringConstraints, model_validator
 
 from fedmerge.formats.files import write_file_durably
-from fedmerge.formats.schema import Identifier, Schema
+from fedmerge.formats.schema import Digest, Identifier, Schema
 
 Endpoint = Annotated[str, StringConstraints(strip_whitespace=True, pattern=r"^https://[^\s/@?#]+/?$")]
 Token = Annotated[str, StringConstraints(strip_whitespace=True, pattern=r"^[!-~]{1,512}$")]
@@ -18,10 +18,12 @@ class Credentials(Schema):
     """A member's file names its ``federation`` and ``member``; the operator's file names neither.
 
     ``endpoints`` are base URLs such as ``https://a.example:8440``, and ``ca_certificate`` is the PEM text of
-    the only certificate authority that the client trusts.
+    the only certificate authority that the client trusts. ``federation_id`` is set if a deleted federation
+    had the same name.
     """
 
     federation: Identifier | None = None
+    federation_id: Digest | None = None
     member: Identifier | None = None
     endpoints: tuple[Endpoint, ...] = Field(min_length=1)
     token: Token = Field(repr=False)

@@ -29,6 +29,7 @@ class ExportDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
         self.manifest_path = self.path / "manifest.json"
+        self.evidence_path = self.path / "evidence.json"
         self.request_path = self.path / "request.json"
         self.spec_path = self.path / "spec.json"
         self.model_path = self.path / "model.safetensors"

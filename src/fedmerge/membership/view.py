@@ -50,6 +50,7 @@ class Heartbeat(BaseModel):
     free_bytes: int
     total_bytes: int
     certificate_expires_at: datetime | None = None
+    collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
 
 
 class Membership:
@@ -62,6 +63,7 @@ class Membership:
         certificate_expires_at: datetime | None = None,
     ) -> None:
         self.process_id = uuid.uuid4().hex
+        self.collected_revision = 0
         self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
@@ -214,6 +216,7 @@ class Membership:
             free_bytes=usage.free,
             total_bytes=usage.total,
             certificate_expires_at=self._certificate_expires_at,
+            collected_revision=self.collected_revision,
         )
 
     async def _handle_heartbeat(self, request: web.Request) -> web.Response:

@@ -7,6 +7,7 @@ from async_lru import alru_cache
 
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.signatures import Signer
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
@@ -42,6 +43,7 @@ class NodeContext:
         self.repository = Repository(store, self.clock.get_time)
         self.watcher = FederationWatcher(self.repository)
         self.counters = NodeCounters()
+        self.signer = Signer(config.tls.identity_file.read_bytes())
         # A renewed file takes effect at the next start, so the expiry is read only now.
         self.certificate_expires_at = config.tls.read_expiry_time()
         record = config.create_node_record().model_copy(

@@ -3,6 +3,7 @@
 import asyncio
 from datetime import UTC, datetime
 
+from fedmerge.errors import NotFoundError
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import RoundStatus
@@ -63,12 +64,22 @@ async def read_overview(node: NodeContext) -> Overview:
     names, cluster, health = await asyncio.gather(
         node.repository.list_federation_names(), read_cluster_status(node), node.storage.get_health()
     )
+    overviews = await asyncio.gather(*(_find_federation_overview(node, name) for name in names))
     return Overview(
         time=datetime.fromtimestamp(node.clock.get_time(), UTC),
         cluster=cluster,
         storage=StorageSummary(**health.model_dump(include=set(StorageSummary.model_fields))),
-        federations=tuple(await asyncio.gather(*(_read_federation_overview(node, name) for name in names))),
+        federations=tuple(filter(None, overviews)),
     )
+
+
+async def _find_federation_overview(node: NodeContext, name: str) -> FederationOverview | None:
+    try:
+        return await _read_federation_overview(node, name)
+    except NotFoundError:
+        if await node.repository.find_federation(name) is not None:
+            raise
+        return None  # It was deleted during the reads.
 
 
 async def _read_federation_overview(node: NodeContext, name: str) -> FederationOverview:

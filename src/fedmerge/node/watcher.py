@@ -22,7 +22,7 @@ class FederationWatcher:
         self.is_closed = False
 
     async def wait_until(self, name: str, condition: Condition, timeout_seconds: float) -> None:
-        """Return when ``condition`` held or the timeout passed. The caller then reads the record itself.
+        """Return when ``condition`` held, the federation was deleted or the timeout passed.
 
         Raises ``UnavailableError`` if the node is isolated or stops, so that the client moves to another.
         """
@@ -56,11 +56,11 @@ class FederationWatcher:
         while self._waiters[name]:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             try:
-                federation = await self._repository.read_federation(name)
+                federation = await self._repository.find_federation(name)
             except UnavailableError as error:
                 for future in self._list_pending(name):
                     future.set_exception(error)
                 continue
             for future in self._list_pending(name):
-                if self._waiters[name][future](federation):
+                if federation is None or self._waiters[name][future](federation):
                     future.set_result(None)

@@ -66,9 +66,14 @@ class SpecQuery(Schema):
 
 
 class FederationInfo(Schema):
-    """``members``, ``quorum`` and ``deadline_seconds`` are the values for the next round that opens."""
+    """``members``, ``quorum`` and ``deadline_seconds`` are the values for the next round that opens.
+
+    No other federation has the same ``id``. ``generation`` counts the deleted federations of this name.
+    """
 
     name: Identifier
+    id: Digest
+    generation: int
     spec_digest: Digest
     settings: MergeSettings
     members: tuple[Identifier, ...]

@@ -11,8 +11,10 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol import (
     catalog_messages,
+    deletion_messages,
     messages,
     monitoring_messages,
     node_messages,
@@ -83,6 +85,8 @@ _ROUTES = (
     Route("get_upload", "GET", _UPLOAD, "member_or_operator",
           "Get an upload. With wait, hold the request until it is published or rejected.",
           response=messages.UploadStatus, query=messages.WaitQuery),
+    Route("get_signed_receipt", "GET", _UPLOAD + "/signature", "member_or_operator",
+          "Get the signed receipt of an upload that was accepted.", response=SignedStatement),
     Route("download_update", "GET", _UPLOAD + "/file", "member_or_operator",
           "Download an accepted upload as an update file. Supports Range.", response=bytes),
 
@@ -98,6 +102,8 @@ _ROUTES = (
     Route("get_manifest", "GET", _VERSION + "/manifest", "member_or_operator",
           "Get a manifest as canonical JSON. Its SHA-256 is the next manifest's parent_digest.",
           response=Manifest),
+    Route("get_signed_manifest", "GET", _VERSION + "/signature", "member_or_operator",
+          "Get a manifest inside a signed statement.", response=SignedStatement),
     Route("download_model", "GET", _VERSION + "/model", "member_or_operator",
           "Download a model as a safetensors file. Supports Range.", response=bytes),
     Route("download_mean_step", "GET", _VERSION + "/mean-step", "member_or_operator",
@@ -140,6 +146,12 @@ _ROUTES = (
     Route("change_federation", "PATCH", _FEDERATION, "operator",
           "Change the quorum or the deadline of the rounds that open from now on.",
           request=operator_messages.ChangeLimits, response=messages.FederationInfo),
+    Route("delete_federation", "DELETE", _FEDERATION, "operator",
+          "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
+          response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery),
+    Route("list_deletions", "GET", "/v1/deletions", "operator",
+          "List the deletions of federations and the erasures of members, with their progress.",
+          response=deletion_messages.DeletionList),
     Route("add_classes", "POST", _FEDERATION + "/catalog", "operator",
           "Add the classes that the catalog lacks, from the next merge on.",
           request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
@@ -152,6 +164,9 @@ _ROUTES = (
     Route("remove_member", "DELETE", _FEDERATION + "/members/{member}", "operator",
           "Revoke a member's token, and stop awaiting the member. Its accepted upload stays.",
           response=messages.FederationInfo),
+    Route("erase_member", "POST", _FEDERATION + "/members/{member}/erase", "operator",
+          "Erase a removed member's updates, and list the versions that no longer replay.",
+          request=deletion_messages.EraseMember, response=deletion_messages.Erasure),
     Route("replace_token", "PUT", _FEDERATION + "/members/{member}/token", "operator",
           "Revoke a member's token and register another.", request=operator_messages.ReplaceToken),
     Route("change_round", "PATCH", _FEDERATION + "/rounds/{round}", "operator",

@@ -12,7 +12,15 @@ from fedmerge.protocol.operator_messages import (
 )
 from fedmerge.rounds import lifecycle, uploads, version_status
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
-from fedmerge.rounds.records import Federation, Round, RoundOutcome, StagedModelRecord, TokenTable, Version
+from fedmerge.rounds.records import (
+    Federation,
+    Round,
+    RoundOutcome,
+    StagedModelRecord,
+    TokenTable,
+    Version,
+    qualify_name,
+)
 from fedmerge.rounds.repository import Reader, Transaction
 
 
@@ -28,7 +36,10 @@ async def read_merged_version(reader: Reader, federation_name: str, number: int)
         manifest = (await read_version(reader, federation_name, manifest.restores_version)).manifest
     if not manifest.inputs:
         raise ConflictError("version_not_merged", f"Version {number} is the initial model and has no inputs.")
-    check_not_pruned(await reader.read_federation(federation_name), manifest.version)
+    federation = await reader.read_federation(federation_name)
+    check_not_pruned(federation, manifest.version)
+    for item in (*manifest.inputs, *manifest.carried_inputs):
+        check_not_erased(federation, item.member, manifest.round)
     return manifest
 
 
@@ -37,10 +48,15 @@ def check_not_pruned(federation: Federation, version: int) -> None:
         raise ConflictError("inputs_pruned", f"The operator pruned the inputs of version {version}.")
 
 
+def check_not_erased(federation: Federation, member: str, round_number: int) -> None:
+    if federation.is_erased(member, round_number):
+        message = f"The operator erased the update of member {member!r} that round {round_number} used."
+        raise ConflictError("inputs_erased", message)
+
+
 async def read_token_table(reader: Reader, federation_name: str) -> TokenTable:
-    table = await reader.read_record(FederationKeys(federation_name).tokens)
-    assert table is not None
-    return table
+    key = FederationKeys(federation_name).tokens
+    return await reader.require_record(key, "federation_not_found", "The federation was deleted.")
 
 
 async def read_staged_model(reader: Reader, model_id: str) -> StagedModelRecord:
@@ -49,8 +65,9 @@ async def read_staged_model(reader: Reader, model_id: str) -> StagedModelRecord:
 
 
 async def create_federation(transaction: Transaction, request: CreateFederation) -> Federation:
-    keys, creation_digest = FederationKeys(request.name), compute_document_digest(request)
-    if existing := await transaction.read_record(keys.federation):
+    creation_digest = compute_document_digest(request)
+    existing = await transaction.read_record(FederationKeys(request.name).federation)
+    if existing is not None and not existing.is_deleted:
         if existing.creation_digest != creation_digest:
             raise ConflictError("federation_exists", f"Federation {request.name!r} already exists.")
         return existing
@@ -60,8 +77,10 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
     members_by_token_hash = {member.token_hash: member.name for member in request.members}
     if len(members_by_token_hash) != len(members):
         raise InvalidInputError("duplicate_token", "Each member needs its own token_hash.")
+    name = qualify_name(request.name, existing.generation + 1 if existing else 0)
+    keys = FederationKeys(name)
     federation = Federation(
-        name=request.name,
+        name=name,
         creation_digest=creation_digest,
         spec_digest=request.spec.digest,
         settings=request.settings,
@@ -266,7 +285,9 @@ def _describe_action(code: str, message: str, comment: str) -> ErrorDetail:
 
 def _check_member_exists(federation: Federation, member: str) -> None:
     if member not in federation.members:
-        raise NotFoundError("member_not_found", f"Federation {federation.name!r} has no member {member!r}.")
+        raise NotFoundError(
+            "member_not_found", f"Federation {federation.public_name!r} has no member {member!r}."
+        )
 
 
 def _write_membership(

@@ -13,7 +13,8 @@ STAGED_MODEL_LIFETIME_SECONDS = 86400
 
 
 async def clean_up_federation(repository: Repository, name: str) -> None:
-    federation = await repository.read_federation(name)
+    if (federation := await repository.find_federation(name)) is None:
+        return
     cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
     for number in range(cursor.round + 1, federation.round.number):
         await _clean_up_round(repository, federation, number)
@@ -56,6 +57,7 @@ async def _clean_up_round(repository: Repository, federation: Federation, number
 
 async def _save_cursor(repository: Repository, name: str, cursor: CleanupCursor) -> CleanupCursor:
     async def write_cursor(transaction: Transaction) -> None:
+        await transaction.read_federation(name)  # No write may follow its deletion.
         transaction.put_record(FederationKeys(name).cleanup_cursor, cursor)
 
     await repository.run_transaction(write_cursor)

@@ -69,7 +69,12 @@ async def summarize_for_member(
         ):
             key = keys.get_public_evaluation_key(version)
             public = await repository.run_transaction(
-                partial(_store_once, key=key, candidate=compute_public_evaluation(complete_reports))
+                partial(
+                    _store_once,
+                    name=federation.name,
+                    key=key,
+                    candidate=compute_public_evaluation(complete_reports),
+                )
             )
         summaries.append(
             EvaluationSummary(
@@ -83,8 +88,9 @@ async def summarize_for_member(
 
 
 async def _store_once(
-    transaction: Transaction, key: Key[PublicEvaluation], candidate: PublicEvaluation
+    transaction: Transaction, name: str, key: Key[PublicEvaluation], candidate: PublicEvaluation
 ) -> PublicEvaluation:
+    await transaction.read_federation(name)  # No write may follow its deletion.
     if stored := await transaction.read_record(key):
         return stored
     transaction.put_record(key, candidate)

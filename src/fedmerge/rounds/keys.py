@@ -7,14 +7,14 @@ from fedmerge.metadata.keys import Key
 from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus, Review
 from fedmerge.rounds import records
 
+DELETION_PREFIX = "deletions/"
 FEDERATION_PREFIX = "federations/"
 REPLAY_PREFIX = "replays/"
 STAGED_MODEL_PREFIX = "staged-models/"
 
 
-def get_attempts_key(activity_id: str) -> Key[records.MergeAttempts]:
-    """``activity_id`` is a seal id or a replay id."""
-    return Key("merge-attempts/" + activity_id, records.MergeAttempts)
+def get_deletion_key(deletion_id: str) -> Key[records.Deletion]:
+    return Key(DELETION_PREFIX + deletion_id, records.Deletion)
 
 
 def get_staged_model_key(model_id: str) -> Key[records.StagedModelRecord]:
@@ -22,50 +22,53 @@ def get_staged_model_key(model_id: str) -> Key[records.StagedModelRecord]:
 
 
 class FederationKeys:
+    """``name`` is the internal name. Federations of one public name share only the key ``federation``."""
+
     def __init__(self, name: str) -> None:
-        self._name = name
-        self._prefix = f"federation-data/{name}/"
-        self.federation = Key(FEDERATION_PREFIX + name, records.Federation)
-        self.tokens = Key(self._prefix + "tokens", records.TokenTable)
-        self.cleanup_cursor = Key(self._prefix + "cleanup-cursor", records.CleanupCursor)
+        self.replay_prefix = f"{REPLAY_PREFIX}{name}/"
+        self.data_prefix = f"federation-data/{name}/"
+        self.federation = Key(FEDERATION_PREFIX + records.get_public_name(name), records.Federation)
+        self.tokens = Key(self.data_prefix + "tokens", records.TokenTable)
+        self.cleanup_cursor = Key(self.data_prefix + "cleanup-cursor", records.CleanupCursor)
         # Every commit overwrites this key without reading it, and the seal guards on it.
-        self.last_acceptance = Key(self._prefix + "last-acceptance", records.UploadReference)
-        self.reported_delay = Key(self._prefix + "reported-delay", records.ReportedDelay)
-        self.version_prefix = self._prefix + "versions/"
-        self.public_evaluation_prefix = self._prefix + "public-evaluations/"
-        self.review_prefix = self._prefix + "reviews/"
-        self.evaluation_prefix = self._prefix + "evaluations/"
+        self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.UploadReference)
+        self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
+        self.upload_prefix = self.data_prefix + "uploads/"
+        self.version_prefix = self.data_prefix + "versions/"
+        self.public_evaluation_prefix = self.data_prefix + "public-evaluations/"
+        self.review_prefix = self.data_prefix + "reviews/"
+        self.evaluation_prefix = self.data_prefix + "evaluations/"
 
     def get_spec_key(self, digest: str) -> Key[ModelSpec]:
-        return Key(f"{self._prefix}specs/{digest}", ModelSpec, is_compressed=True)
+        return Key(f"{self.data_prefix}specs/{digest}", ModelSpec, is_compressed=True)
 
     def get_request_key(self, digest: str) -> Key[MergeRequest]:
-        return Key(f"{self._prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)
+        return Key(f"{self.data_prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)
 
     def get_last_updates_key(self, version: int) -> Key[records.LastUpdates]:
-        return Key(f"{self._prefix}last-updates/{version}", records.LastUpdates, is_compressed=True)
+        return Key(f"{self.data_prefix}last-updates/{version}", records.LastUpdates, is_compressed=True)
 
     def get_upload_key(self, upload_id: str) -> Key[records.Upload]:
-        return Key(f"{self._prefix}uploads/{upload_id}", records.Upload)
+        return Key(self.upload_prefix + upload_id, records.Upload)
 
     def get_descriptor_key(self, upload_id: str) -> Key[UpdateDescriptor]:
-        return Key(f"{self._prefix}descriptors/{upload_id}", UpdateDescriptor, is_compressed=True)
+        return Key(f"{self.data_prefix}descriptors/{upload_id}", UpdateDescriptor, is_compressed=True)
 
     def get_receipt_key(self, member: str, digest: str) -> Key[records.UploadReference]:
         """The last accepted upload of an update. It is per member, so it reveals nothing about others."""
-        return Key(f"{self._prefix}receipts/{member}/{digest}", records.UploadReference)
+        return Key(f"{self.data_prefix}receipts/{member}/{digest}", records.UploadReference)
 
     def get_participation_prefix(self, round_number: int) -> str:
-        return f"{self._prefix}participations/{round_number}/"
+        return f"{self.data_prefix}participations/{round_number}/"
 
     def get_participation_key(self, round_number: int, member: str) -> Key[records.Participation]:
         return Key(self.get_participation_prefix(round_number) + member, records.Participation)
 
     def get_outcome_key(self, round_number: int) -> Key[records.RoundOutcome]:
-        return Key(f"{self._prefix}outcomes/{round_number}", records.RoundOutcome)
+        return Key(f"{self.data_prefix}outcomes/{round_number}", records.RoundOutcome)
 
     def get_round_change_key(self, round_number: int) -> Key[ChangeLimits]:
-        return Key(f"{self._prefix}round-changes/{round_number}", ChangeLimits)
+        return Key(f"{self.data_prefix}round-changes/{round_number}", ChangeLimits)
 
     def get_version_key(self, number: int) -> Key[records.Version]:
         return Key(f"{self.version_prefix}{number}", records.Version)
@@ -83,4 +86,8 @@ class FederationKeys:
         return Key(f"{self.public_evaluation_prefix}{version}", records.PublicEvaluation)
 
     def get_replay_key(self, version: int) -> Key[ReplayStatus]:
-        return Key(f"{REPLAY_PREFIX}{self._name}/{version}", ReplayStatus)
+        return Key(f"{self.replay_prefix}{version}", ReplayStatus)
+
+    def get_attempts_key(self, activity_id: str) -> Key[records.MergeAttempts]:
+        """``activity_id`` is a seal id or a replay id."""
+        return Key(f"{self.data_prefix}merge-attempts/{activity_id}", records.MergeAttempts)

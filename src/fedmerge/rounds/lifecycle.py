@@ -168,7 +168,7 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     has_new_fields = fields.get("carried_inputs") or fields.get("mean_step_digest") or number != successor
     defaults = {
         "format_version": 2 if has_new_fields else latest.manifest_format_version if latest else 1,
-        "federation": federation.name,
+        "federation": federation.public_name,
         "version": number,
         "first_lost_version": successor if number != successor else None,
         "round": federation.round.number,

@@ -1,12 +1,22 @@
 """The records that the metadata store holds for a federation. Times are Unix seconds of the cluster clock."""
 
-from typing import Literal
+import hashlib
+from typing import Literal, Self
 
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import RequestInput
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress, VersionStatus
+
+
+def qualify_name(public_name: str, generation: int) -> str:
+    """Return the internal name of the federation that follows ``generation`` deleted ones of its name."""
+    return f"{public_name}@{generation}" if generation else public_name
+
+
+def get_public_name(name: str) -> str:
+    return name.partition("@")[0]
 
 
 class Round(StoredRecord):
@@ -58,6 +68,9 @@ class Federation(StoredRecord):
 
     ``token_generation`` changes with the token table, and ``revocation_count`` whenever an accepted upload is
     rejected, so that one read of this record tells a node which of its cached answers are stale.
+
+    ``name`` is internal and never recurs, so no key, cache entry or transaction of a deleted federation
+    reaches its successor. Users see ``public_name``. With ``is_deleted``, the record is a tombstone.
     """
 
     name: str
@@ -81,6 +94,8 @@ class Federation(StoredRecord):
     token_generation: int = 0
     revocation_count: int = 0
     migrated_spec_digest: str | None = None
+    is_deleted: bool = False
+    erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
     lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
@@ -104,6 +119,33 @@ class Federation(StoredRecord):
     def get_upload_spec_digest(self, upload: "Upload") -> str:
         """An upload of storage format 1 names no spec, because its federation had only one."""
         return upload.spec_digest or self.migrated_spec_digest or self.spec_digest
+
+    @property
+    def public_name(self) -> str:
+        return get_public_name(self.name)
+
+    @property
+    def generation(self) -> int:
+        return int(self.name.partition("@")[2] or 0)
+
+    @property
+    def id(self) -> str:
+        """The creation request holds token hashes, so the id is unique across clusters and restores."""
+        return hashlib.sha256(f"{self.name}/{self.creation_digest}".encode()).hexdigest()
+
+    def is_erased(self, member: str, round_number: int) -> bool:
+        return round_number < self.erasure_stop_rounds.get(member, 0)
+
+    def mark_erased(self, member: str, stop_round: int) -> Self:
+        return self.model_copy(
+            update={"erasure_stop_rounds": self.erasure_stop_rounds | {member: stop_round}}
+        )
+
+    def get_epoch(self, number: int | None = None) -> int:
+        """Return the epoch (see ``formats.statements``) of a version, by default of the current round."""
+        return max(
+            (stop for _, stop in self.lost_version_ranges if number is None or stop <= number), default=0
+        )
 
     def is_lost_version(self, number: int) -> bool:
         return any(start <= number < stop for start, stop in self.lost_version_ranges)
@@ -222,6 +264,16 @@ class CleanupCursor(StoredRecord):
     pruned_version: int = 0
     pruned_state: tuple[int, ...] = ()
     spared_upload_ids: tuple[str, ...] = ()
+
+
+class Deletion(StoredRecord):
+    """Deletes a federation, or with ``member`` that member's uploads of the rounds before ``stop_round``."""
+
+    federation: str
+    requested_at: float
+    member: str | None = None
+    stop_round: int = 0
+    state: Literal["purging", "collecting", "complete"] = "purging"
 
 
 class StagedModelRecord(StoredRecord):

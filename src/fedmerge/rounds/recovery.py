@@ -13,6 +13,7 @@ from pydantic import JsonValue
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
 from fedmerge.rounds import administration, lifecycle
+from fedmerge.rounds.records import get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
 
 _REASON = "The cluster lost its latest metadata, and continues from an earlier state."
@@ -25,9 +26,11 @@ async def recover_federations(repository: Repository, action: str, **details: Js
         transaction.add_audit_entry(action, None, **details)
 
     await repository.run_transaction(add_audit_entry)
-    for entry in (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values():
-        if entry.action == "federation_created" and entry.federation is not None:
-            await _recover_federation(repository, entry.federation, entry.time.timestamp())
+    entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()
+    for name in await repository.list_federation_names():
+        creation = ("federation_created", get_public_name(name))
+        creation_time = max(entry.time for entry in entries if (entry.action, entry.federation) == creation)
+        await _recover_federation(repository, name, creation_time.timestamp())
 
 
 async def _recover_federation(repository: Repository, name: str, creation_time: float) -> None:

@@ -27,10 +27,11 @@ async def start_replay(transaction: Transaction, name: str, version: int) -> Rep
 
 async def list_running_replays(repository: Repository) -> dict[str, tuple[str, int]]:
     """Return the federation name and the version of each running replay, by replay id."""
+    names = set(await repository.list_federation_names())  # The listing keeps a deleted federation's replays.
     return {
         replay.replay_id: (path.partition("/")[0], replay.version)
         for path, replay in (await repository.list_records(REPLAY_PREFIX, ReplayStatus)).items()
-        if replay.state == "running"
+        if replay.state == "running" and path.partition("/")[0] in names
     }
 
 

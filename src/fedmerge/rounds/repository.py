@@ -3,29 +3,45 @@
 from collections.abc import Callable
 from functools import lru_cache
 
+from pydantic import JsonValue
+
 from fedmerge.errors import NotFoundError
-from fedmerge.metadata.store import MetadataStore
+from fedmerge.metadata.store import Entry, MetadataStore
 from fedmerge.metadata.transactions import StoreReader, StoreTransaction, TransactionRunner
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
-from fedmerge.rounds.records import Federation, Participation
+from fedmerge.rounds.records import Federation, Participation, get_public_name
 
 # Every request reads this record, which lists all members and rarely changes.
 _decode_federation: Callable[[bytes], Federation] = lru_cache(32)(Federation.decode_stored)
+
+
+def _decode_live_federation(entry: Entry | None) -> Federation | None:
+    federation = None if entry is None else _decode_federation(entry.value)
+    return None if federation is None or federation.is_deleted else federation
 
 
 class Reader(StoreReader):
     async def read_federation(self, name: str) -> Federation:
         federation = await self.find_federation(name)
         if federation is None:
-            raise NotFoundError("federation_not_found", f"Federation {name!r} does not exist.")
+            raise NotFoundError(
+                "federation_not_found", f"Federation {get_public_name(name)!r} does not exist."
+            )
         return federation
 
     async def find_federation(self, name: str) -> Federation | None:
-        entry = await self.read_entry(FEDERATION_PREFIX + name)
-        return None if entry is None else _decode_federation(entry.value)
+        """``name`` is the internal name, so the successor of a deleted federation does not match."""
+        federation = _decode_live_federation(await self.read_entry(FEDERATION_PREFIX + get_public_name(name)))
+        return federation if federation is not None and federation.name == name else None
 
 
 class Transaction(StoreTransaction, Reader):
+    def add_event(self, kind: str, federation: str | None, **details: JsonValue) -> None:
+        super().add_event(kind, federation and get_public_name(federation), **details)
+
+    def add_audit_entry(self, action: str, federation: str | None, **details: JsonValue) -> None:
+        super().add_audit_entry(action, federation and get_public_name(federation), **details)
+
     def put_federation(self, previous: Federation | None, federation: Federation) -> None:
         self.put_record(FederationKeys(federation.name).federation, federation)
         current = federation.round
@@ -39,13 +55,14 @@ class Repository(TransactionRunner[Transaction], Reader):
     def __init__(self, store: MetadataStore, get_time: Callable[[], float]) -> None:
         super().__init__(store, get_time, Transaction)
 
-    async def find_confirmed_federation(self, name: str) -> Federation | None:
+    async def find_confirmed_federation(self, public_name: str) -> Federation | None:
         """Neither the result nor any later read misses a commit that completed before the call."""
-        entry = await self.store.get_confirmed(FEDERATION_PREFIX + name)
-        return None if entry is None else _decode_federation(entry.value)
+        return _decode_live_federation(await self.store.get_confirmed(FEDERATION_PREFIX + public_name))
 
     async def list_federation_names(self) -> list[str]:
-        return list(await self.list_records(FEDERATION_PREFIX, Federation))
+        """Return the internal names, sorted by public name."""
+        records = await self.list_records(FEDERATION_PREFIX, Federation)
+        return [federation.name for federation in records.values() if not federation.is_deleted]
 
     async def list_participations(self, federation_name: str, round_number: int) -> tuple[Participation, ...]:
         """Return the round's records, sorted by member, as they were at one revision."""

@@ -17,7 +17,8 @@ from fedmerge.rounds.records import Federation, MergeActivity, Participation
 
 
 def describe_federation(federation: Federation) -> FederationInfo:
-    return FederationInfo(**{field: getattr(federation, field) for field in FederationInfo.model_fields})
+    fields = {field: getattr(federation, field) for field in FederationInfo.model_fields}
+    return FederationInfo.model_validate(fields | {"name": federation.public_name})
 
 
 def describe_version(manifest: Manifest, rollback_reason: str | None) -> VersionOverview:
@@ -64,7 +65,7 @@ def describe_round(
         delay_reason = ErrorDetail(code="weekly_limit", message=message)
     members = federation.members if current.is_scheduled else current.members
     return RoundStatus(
-        federation=federation.name,
+        federation=federation.public_name,
         round=current.number,
         state=state,
         quorum=federation.quorum if current.is_scheduled else current.quorum,

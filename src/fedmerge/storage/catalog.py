@@ -78,21 +78,21 @@ class CatalogMirror:
 
     def __init__(self, store: MetadataStore) -> None:
         self._store = store
-        self._revision = 0
+        self.revision = 0
         self._lock = asyncio.Lock()  # Concurrent refreshes could apply an older listing last.
         self.entries: dict[str, CatalogEntry] = {}
         self.tombstone_revisions: dict[str, int] = {}
 
     async def refresh(self) -> None:
         async with self._lock:
-            markers = await self._store.list_prefix(_SHARD_MARKER_PREFIX, after_revision=self._revision)
+            markers = await self._store.list_prefix(_SHARD_MARKER_PREFIX, after_revision=self.revision)
             shards = [entry.key.removeprefix(_SHARD_MARKER_PREFIX) for entry in markers.entries]
-            for shard in shards if self._revision else [""]:
+            for shard in shards if self.revision else [""]:
                 await self._read_changes(OBJECT_PREFIX + shard)
-            self._revision = markers.revision
+            self.revision = markers.revision
 
     async def _read_changes(self, prefix: str) -> None:
-        listing = await self._store.list_prefix(prefix, after_revision=self._revision)
+        listing = await self._store.list_prefix(prefix, after_revision=self.revision)
         for entry in listing.entries:
             object_id = entry.key.removeprefix(OBJECT_PREFIX)
             if entry.value == _TOMBSTONE:

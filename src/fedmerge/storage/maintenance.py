@@ -81,10 +81,11 @@ class Maintenance:
     async def _collect_garbage(self) -> None:
         await self._mirror.refresh()
         # Copied before the holds are read, so each hold that precedes one of these tombstones is seen.
-        tombstone_revisions = self._mirror.tombstone_revisions.copy()
+        mirror_revision, tombstone_revisions = self._mirror.revision, self._mirror.tombstone_revisions.copy()
         hold_revision = await find_oldest_hold(self._store)
         deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
         await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
+        self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
         # Age is measured on this node's monotonic clock, because clocks of different nodes may disagree.
         now = time.monotonic()
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries

@@ -12,7 +12,17 @@ from aiohttp.typedefs import Handler
 
 from fedmerge.errors import AuthenticationError, FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
-from fedmerge.node.api import catalog, cluster, federations, monitoring, nodes, uploads, versions
+from fedmerge.node.api import (
+    catalog,
+    cluster,
+    deletions,
+    federations,
+    monitoring,
+    nodes,
+    signatures,
+    uploads,
+    versions,
+)
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.throttling import MemberThrottle
 from fedmerge.node.context import NodeContext
@@ -29,7 +39,17 @@ from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 logger = logging.getLogger(__name__)
 
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
-_HANDLER_MODULES = (catalog, cluster, federations, monitoring, nodes, uploads, versions)
+_HANDLER_MODULES = (
+    catalog,
+    cluster,
+    deletions,
+    federations,
+    monitoring,
+    nodes,
+    signatures,
+    uploads,
+    versions,
+)
 _CALL_KEY = web.RequestKey("call", Call)
 
 RouteHandler = Callable[[Call], Awaitable[Schema | web.StreamResponse | None]]

@@ -57,9 +57,14 @@ class Call:
         repository = self.node.repository
         federation = await repository.find_confirmed_federation(name or "") if name or is_operator else None
         if not is_operator:
-            owners = await self.node.get_token_owners(name, federation.token_generation) if federation else {}
+            get_owners = self.node.get_token_owners
+            owners = await get_owners(federation.name, federation.token_generation) if federation else {}
             if token_hash not in owners:
-                subject = "The token is wrong or revoked" if name else "The token is not the operator's"
+                subject = (
+                    "The token is wrong or revoked, or its federation was deleted"
+                    if name
+                    else "The token is not the operator's"
+                )
                 raise AuthenticationError("invalid_token", f"{subject}. Check the credentials file.")
             self.member = owners[token_hash]
         if federation is not None:

@@ -32,7 +32,7 @@ from fedmerge.protocol.operator_messages import (
 )
 from fedmerge.rounds import administration
 from fedmerge.rounds.keys import get_staged_model_key
-from fedmerge.rounds.records import Federation, StagedModelRecord
+from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.status import describe_federation
 from fedmerge.storage.catalog import build_commit
@@ -41,7 +41,8 @@ _CHUNK_CONCURRENCY = 4
 
 
 async def list_federations(call: Call) -> FederationList:
-    return FederationList(federations=tuple(await call.node.repository.list_federation_names()))
+    names = await call.node.repository.list_federation_names()
+    return FederationList(federations=tuple(map(get_public_name, names)))
 
 
 async def get_federation(call: Call) -> FederationInfo:

@@ -136,6 +136,7 @@ async def download_update(call: Call) -> web.StreamResponse:
         node.repository, call.federation, call.request.match_info["upload_id"], call.member
     )
     status = await uploads.resolve_upload(node.repository, call.federation, upload)
+    administration.check_not_erased(call.federation, upload.member, upload.round)
     if status.receipt is None:
         raise ConflictError("upload_not_accepted", f"Upload {upload.upload_id} is {status.state}.")
     # The operator exports a carried input, which a prune spares, with the versions that carried it.

@@ -61,16 +61,16 @@ async def list_versions(call: Call) -> VersionList:
 
 
 async def get_version(call: Call) -> VersionInfo:
-    return await _describe_version(call, _get_version_number(call))
+    return await _describe_version(call, get_version_number(call))
 
 
 async def get_manifest(call: Call) -> web.Response:
-    version = await call.node.get_version(call.federation.name, _get_version_number(call))
+    version = await call.node.get_version(call.federation.name, get_version_number(call))
     return web.json_response(body=version.manifest.content)
 
 
 async def download_model(call: Call) -> web.StreamResponse:
-    node, name, number = call.node, call.federation.name, _get_version_number(call)
+    node, name, number = call.node, call.federation.name, get_version_number(call)
     version, model = await node.get_version(name, number), await node.get_model_object(name, number)
     return await send_file(
         call.request, model.size, version.manifest.model_digest, partial(node.storage.iterate_range, model)
@@ -78,7 +78,7 @@ async def download_model(call: Call) -> web.StreamResponse:
 
 
 async def download_mean_step(call: Call) -> web.StreamResponse:
-    node, name, number = call.node, call.federation.name, _get_version_number(call)
+    node, name, number = call.node, call.federation.name, get_version_number(call)
     version, mean_step = await node.get_version(name, number), await node.get_mean_step_object(name, number)
     if mean_step is None:
         raise NotFoundError("no_mean_step", f"Version {number} has no mean step.")
@@ -90,12 +90,13 @@ async def download_mean_step(call: Call) -> web.StreamResponse:
 
 async def report_evaluation(call: Call) -> None:
     key = FederationKeys(call.federation.name).get_evaluation_key(
-        _get_version_number(call), call.federation.get_member_id(call.get_member())
+        get_version_number(call), call.federation.get_member_id(call.get_member())
     )
     report = await call.read_document(Evaluation)
     evaluation = StoredEvaluation(**dict(report), spec_digest=call.federation.spec_digest)
 
     async def write_evaluation(transaction: Transaction) -> None:
+        await transaction.read_federation(call.federation.name)  # No write may follow its deletion.
         if await transaction.read_record(key) != evaluation:
             transaction.put_record(key, evaluation)
 
@@ -121,7 +122,7 @@ async def roll_back(call: Call) -> VersionInfo:
 
 
 async def change_version_status(call: Call) -> VersionInfo:
-    number, request = _get_version_number(call), await call.read_document(ChangeVersionStatus)
+    number, request = get_version_number(call), await call.read_document(ChangeVersionStatus)
     await call.run_transaction(version_status.change_status, number, request)
     return await _describe_changed_version(call, number)
 
@@ -164,7 +165,7 @@ async def get_replay(call: Call) -> ReplayStatus:
         call.node.watcher.check_running()
 
 
-def _get_version_number(call: Call) -> int:
+def get_version_number(call: Call) -> int:
     """Decide existence from the federation record: a cached lookup could predate the publication."""
     number, latest = call.get_integer("version"), call.federation.latest_version
     if call.federation.is_lost_version(number):

@@ -13,7 +13,7 @@ from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.node import capacity
 from fedmerge.node.context import NodeContext
-from fedmerge.rounds.keys import get_attempts_key
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import MergeAttempts
 from fedmerge.rounds.repository import Transaction
 
@@ -23,10 +23,10 @@ RETRY_DELAYS_SECONDS = (0, 20, 120, 600, 3600)
 
 @asynccontextmanager
 async def record_attempt(
-    node: NodeContext, activity_id: str, request: MergeRequest, spec: ModelSpec
+    node: NodeContext, federation_name: str, activity_id: str, request: MergeRequest, spec: ModelSpec
 ) -> AsyncIterator[None]:
     """Enter if the merge may run now, and otherwise raise a ``ConflictError`` that gives the cause."""
-    key, membership = get_attempts_key(activity_id), node.membership
+    key, membership = FederationKeys(federation_name).get_attempts_key(activity_id), node.membership
 
     def add_failure(attempts: MergeAttempts, now: float) -> MergeAttempts:
         count, code = attempts.failure_count + 1, "merge_crashed"
@@ -44,6 +44,7 @@ async def record_attempt(
 
     async def start_attempt(transaction: Transaction) -> tuple[MergeAttempts, bool]:
         """Return the record without this attempt, and whether the attempt may run."""
+        await transaction.read_federation(federation_name)  # No write may follow its deletion.
         stored = await transaction.read_record(key) or MergeAttempts()
         heartbeats = map(membership.get_heartbeat, membership.get_nodes_by_name())
         process_ids = {heartbeat.process_id for heartbeat in heartbeats if heartbeat}
@@ -64,7 +65,7 @@ async def record_attempt(
             transaction.put_record(key, add_failure(attempts, transaction.now))
 
     async def withdraw_attempt(transaction: Transaction) -> None:
-        if await transaction.read_record(key) != earlier:
+        if await transaction.read_record(key) not in (None, earlier):
             transaction.put_record(key, earlier)
 
     earlier, is_due = await node.repository.run_transaction(start_attempt)

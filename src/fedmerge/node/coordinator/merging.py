@@ -48,5 +48,5 @@ async def merge_on_cluster(
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     job = MergeJob(request, specs, tuple(inputs), models)
-    async with record_attempt(node, activity_id, request, specs[request.spec_digest]):
+    async with record_attempt(node, federation_name, activity_id, request, specs[request.spec_digest]):
         return await node.executor.run_merge(job, report_progress)

@@ -46,9 +46,11 @@ class RoundDriver:
 
     async def _advance_round(self) -> None:
         federation, last_acceptance = await asyncio.gather(
-            self._repository.read_federation(self._name),
+            self._repository.find_federation(self._name),
             self._repository.read_record(FederationKeys(self._name).last_acceptance),
         )
+        if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
+            return
         current, now = federation.round, self._repository.get_time()
         # A seal or a publication lowers the required report count. A withdrawal cancels the sealed round.
         review_state = (federation.latest_version, current.seal_id)

@@ -10,7 +10,7 @@ from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.monitoring.service import monitor_cluster
-from fedmerge.rounds import cleanup, replays
+from fedmerge.rounds import cleanup, purging, replays
 from fedmerge.rounds.administration import read_merged_version
 from fedmerge.rounds.merge_requests import read_version_request
 
@@ -35,9 +35,13 @@ async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
             await cleanup.clean_up_federation(repository, name)
         await cleanup.delete_expired_models(repository)
 
+    async def advance_deletions() -> None:
+        await purging.advance_deletions(repository, node.membership)
+
     async with TaskSet() as drivers, TaskSet() as replay_tasks, asyncio.TaskGroup() as group:
         group.create_task(repeat_step(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
+        group.create_task(repeat_step(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+from fedmerge.errors import NotFoundError
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import MAX_RANK, list_expected_tensors
 from fedmerge.node.context import NodeContext
@@ -11,6 +12,7 @@ from fedmerge.node.monitoring.webhooks import read_webhook_statuses
 from fedmerge.node.queries import read_overview
 from fedmerge.protocol.monitoring_messages import MetadataUsage, MonitoringReport
 from fedmerge.protocol.operator_messages import FederationOverview
+from fedmerge.rounds.records import qualify_name
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
@@ -40,7 +42,13 @@ async def _read_metadata_usage(node: NodeContext) -> MetadataUsage | None:
 async def _estimate_round_bytes(node: NodeContext, overview: FederationOverview) -> int:
     """Count the published model as one more update, and Kronecker factors at their largest useful rank."""
     federation = overview.federation
-    spec, update_bytes = await node.get_spec(federation.name, federation.spec_digest), 0
+    try:
+        spec = await node.get_spec(
+            qualify_name(federation.name, federation.generation), federation.spec_digest
+        )
+    except NotFoundError:  # The federation was deleted since the overview was read.
+        return 0
+    update_bytes = 0
     for tensor in list_expected_tensors(spec, federation.settings.importance).values():
         shape = tensor.resolve_shape(min((MAX_RANK, *tensor.shape[-1:])))
         update_bytes += math.prod(shape) * NUMPY_DTYPES[tensor.dtypes[0]].itemsize

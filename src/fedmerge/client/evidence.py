@@ -1,0 +1,139 @@
+"""The signed manifests and receipts that a client keeps, and their verification without a cluster."""
+
+import os
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from fedmerge.client.transport import logger
+from fedmerge.errors import IntegrityError
+from fedmerge.formats.evidence import EvidenceReport, judge_statements
+from fedmerge.formats.files import read_text_file, write_file_durably
+from fedmerge.formats.manifest import Manifest, compute_document_digest
+from fedmerge.formats.signatures import Verifier
+from fedmerge.formats.statements import Evidence, ManifestStatement, ReceiptStatement, SignedStatement
+from fedmerge.protocol.messages import Receipt
+
+Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
+FetchStatement = Callable[..., SignedStatement]
+
+
+class EvidenceStore:
+    """A directory with one evidence file per statement, and the CA certificate that verifies them.
+
+    A file is named by a digest and is never replaced, so both sides of a fork stay.
+    ``fetch_statement(route_name, **path_parameters)`` requests a statement.
+    """
+
+    def __init__(self, path: Path, ca_certificate: str, fetch_statement: FetchStatement) -> None:
+        self.path = path
+        self._ca_certificate = ca_certificate
+        self._fetch_statement = fetch_statement
+
+    def fetch_manifest(self, version: int) -> Manifest:
+        signed = self._fetch_statement("get_signed_manifest", version=version)
+        manifest = self._verify_statement(signed, ManifestStatement).manifest
+        _check_signed("the version number", manifest.version, version)
+        self._save_statement(self._get_manifest_path(manifest), signed)
+        return manifest
+
+    def keep_chain(self, newest_version: int) -> None:
+        manifest = self.fetch_manifest(newest_version)
+        while manifest.parent_digest is not None and manifest.parent_version < manifest.version:
+            manifest = self.fetch_manifest(manifest.parent_version)
+
+    def keep_manifest(self, manifest: Manifest) -> None:
+        if not self._get_manifest_path(manifest).exists():
+            _check_signed(
+                f"version {manifest.version}", self.fetch_manifest(manifest.version).digest, manifest.digest
+            )
+
+    def keep_receipt(self, receipt: Receipt, member: str | None) -> None:
+        path = self.path / f"receipt-{compute_document_digest(receipt)}.json"
+        if not path.exists():
+            signed = self._fetch_statement("get_signed_receipt", upload_id=receipt.upload_id)
+            statement = self._verify_statement(signed, ReceiptStatement)
+            _check_signed(
+                f"upload {receipt.upload_id}",
+                (statement.member, statement.upload_id, statement.round, statement.digest),
+                (member, receipt.upload_id, receipt.round, receipt.digest),
+            )
+            self._save_statement(path, signed)
+
+    def list_statements(self) -> list[SignedStatement]:
+        return [signed for path in sorted(self.path.glob("*.json")) for signed in _read_statements(path)]
+
+    def _get_manifest_path(self, manifest: Manifest) -> Path:
+        return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
+
+    def _verify_statement(self, signed: SignedStatement, subject_type: type[Subject]) -> Subject:
+        subject = Verifier([self._ca_certificate]).verify_statement(signed, "The response")
+        if not isinstance(subject, subject_type):
+            raise IntegrityError("unexpected_response", f"The cluster signed a {subject.kind!r} instead.")
+        return subject
+
+    def _save_statement(self, path: Path, signed: SignedStatement) -> None:
+        """A failure does not fail the call, because its upload is already accepted."""
+        try:
+            if not (self.path / "ca.crt").exists():
+                self.path.mkdir(parents=True, exist_ok=True)
+                write_file_durably(self.path / "ca.crt", self._ca_certificate.encode())
+            if not path.exists():
+                write_evidence(path, [signed])
+        except OSError as error:
+            logger.warning(
+                "A signed statement is not kept, because the state directory is unusable: %s", error
+            )
+
+
+def write_evidence(path: Path, statements: Sequence[SignedStatement]) -> None:
+    write_file_durably(path, Evidence(statements=tuple(statements)).model_dump_json(indent=1).encode())
+
+
+def verify_evidence(
+    paths: Sequence[str | os.PathLike[str]], ca_certificates: Sequence[str]
+) -> EvidenceReport:
+    """Verify all signatures in ``paths``, and compare the statements with each other. It needs no cluster.
+
+    A path is an evidence file, an exported version or a client's evidence directory. ``ca_certificates`` are
+    the PEM texts of the trusted CAs. An invalid signature proves nothing about the operator and raises
+    ``IntegrityError``; contradictions among valid statements are the report's ``violations``.
+    """
+    verifier = Verifier(ca_certificates)
+    return judge_statements([subject for path in paths for subject in _verify_path(Path(path), verifier)])
+
+
+def _verify_path(path: Path, verifier: Verifier) -> Iterator[ManifestStatement | ReceiptStatement]:
+    from fedmerge.formats.export import ExportDirectory
+
+    export = ExportDirectory(path)
+    is_export = export.manifest_path.exists()
+    files = [export.evidence_path] if is_export else sorted(path.glob("*.json")) if path.is_dir() else [path]
+    subjects = [
+        verifier.verify_statement(signed, str(file)) for file in files for signed in _read_statements(file)
+    ]
+    if is_export:
+        manifest = export.load_manifest()
+        if all(
+            item.manifest.digest != manifest.digest
+            for item in subjects
+            if isinstance(item, ManifestStatement)
+        ):
+            raise IntegrityError(
+                "invalid_signature", f"No statement in {files[0]} signs {export.manifest_path}."
+            )
+        export.check_model(manifest)
+    yield from subjects
+
+
+def _read_statements(path: Path) -> tuple[SignedStatement, ...]:
+    source = f"The evidence file {path}"
+    text = read_text_file(path, "invalid_evidence", source)
+    return Evidence.parse_document(text, "invalid_evidence", source, is_stored=True).statements
+
+
+def _check_signed(subject: str, signed: object, expected: object) -> None:
+    if signed != expected:
+        raise IntegrityError(
+            "unexpected_response", f"For {subject}, the cluster sent {expected} but signed {signed}."
+        )

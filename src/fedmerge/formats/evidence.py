@@ -1,0 +1,158 @@
+"""Finds contradictions among verified statements.
+
+Each violation follows from two statements that no honest cluster signs both. So a party that withholds
+statements can hide a violation, but cannot cause one.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.schema import Digest, Identifier, Schema
+from fedmerge.formats.statements import ManifestStatement, ReceiptStatement
+
+Outcome = Literal["included", "rejected", "cancelled", "lost", "unresolved", "dropped"]
+
+
+class Violation(Schema):
+    code: Literal["version_forked", "epoch_mismatch", "update_not_included"]
+    message: str
+
+
+class ReceiptOutcome(Schema):
+    """``version`` decides the outcome. ``rejection_codes`` are the member's in that version's manifest."""
+
+    member: Identifier
+    round: int
+    digest: Digest
+    outcome: Outcome
+    version: int | None = None
+    rejection_codes: tuple[str, ...] = ()
+
+
+class EvidenceReport(Schema):
+    """``lost_versions`` were signed, and a restore then declared them lost. ``missing_versions`` are parents
+    that the evidence lacks; the histories on both sides of one are not compared.
+    """
+
+    federation: Identifier
+    federation_id: Digest
+    versions: tuple[int, ...]
+    lost_versions: tuple[int, ...]
+    missing_versions: tuple[int, ...]
+    receipts: tuple[ReceiptOutcome, ...]
+    violations: tuple[Violation, ...]
+
+
+def judge_statements(statements: Sequence[ManifestStatement | ReceiptStatement]) -> EvidenceReport:
+    federation_ids = sorted({statement.federation_id for statement in statements})
+    if not federation_ids:
+        raise InvalidInputError("invalid_evidence", "The evidence holds no manifest and no receipt.")
+    if len(federation_ids) > 1:
+        raise InvalidInputError(
+            "different_federations",
+            f"The evidence is of the federations with the ids {', '.join(federation_ids)}. Its holders do "
+            "not share one federation, even if the names are equal.",
+        )
+    unique = {
+        (s.manifest.version, s.manifest.digest, s.epoch): s
+        for s in statements
+        if isinstance(s, ManifestStatement)
+    }
+    manifests = [unique[key] for key in sorted(unique)]
+    receipts = dict.fromkeys(s for s in statements if isinstance(s, ReceiptStatement))
+    versions = {item.manifest.version for item in manifests}
+    restores = [item.manifest for item in manifests if item.manifest.first_lost_version]
+    lost_versions = {n for n in versions for m in restores if m.parent_version < n < m.version}
+    parents = {item.manifest.parent_version for item in manifests if item.manifest.parent_digest}
+    outcomes = dict.fromkeys(
+        _judge_receipt(receipt, manifests, lost_versions)
+        for receipt in sorted(receipts, key=lambda item: (item.epoch, item.round, item.member, item.digest))
+    )
+    return EvidenceReport(
+        federation=manifests[0].manifest.federation if manifests else next(iter(receipts)).federation,
+        federation_id=federation_ids[0],
+        versions=tuple(sorted(versions)),
+        lost_versions=tuple(sorted(lost_versions)),
+        missing_versions=tuple(sorted(parents - versions)),
+        receipts=tuple(outcomes),
+        violations=(
+            *_find_forks(manifests),
+            *_find_wrong_epochs(manifests),
+            *_find_dropped_updates(outcomes),
+        ),
+    )
+
+
+def _find_forks(manifests: Sequence[ManifestStatement]) -> Iterator[Violation]:
+    """A manifest fixes its own digest and its parent's. A version number never recurs."""
+    digests: defaultdict[int, set[str]] = defaultdict(set)
+    for manifest in (item.manifest for item in manifests):
+        digests[manifest.version].add(manifest.digest)
+        if manifest.version > 0:
+            digests[manifest.parent_version].add(manifest.parent_digest or "none")
+    for version, values in sorted(digests.items()):
+        if len(values) > 1:
+            message = (
+                f"The cluster signed version {version} with the manifest digests {', '.join(sorted(values))}."
+            )
+            yield Violation(code="version_forked", message=message)
+
+
+def _find_wrong_epochs(manifests: Sequence[ManifestStatement]) -> Iterator[Violation]:
+    """Only a declared restore starts an epoch. Otherwise a new one would release the cluster's receipts."""
+    epochs = {item.manifest.digest: item.epoch for item in manifests}
+    for item in manifests:
+        manifest = item.manifest
+        inherited = epochs.get(manifest.parent_digest, item.epoch) if manifest.parent_digest else 0
+        expected = manifest.version if manifest.first_lost_version else inherited
+        if item.epoch != expected:
+            message = (
+                f"Version {manifest.version} was signed with the epoch {item.epoch}; expected {expected}."
+            )
+            yield Violation(code="epoch_mismatch", message=message)
+
+
+def _find_dropped_updates(outcomes: Iterable[ReceiptOutcome]) -> Iterator[Violation]:
+    for item in outcomes:
+        if item.outcome == "dropped":
+            yield Violation(
+                code="update_not_included",
+                message=f"The cluster accepted the update {item.digest} of member {item.member!r} in round "
+                f"{item.round}, and that round's version {item.version} neither includes nor rejects it.",
+            )
+
+
+def _judge_receipt(
+    receipt: ReceiptStatement, manifests: Sequence[ManifestStatement], lost_versions: set[int]
+) -> ReceiptOutcome:
+    def describe_outcome(outcome: Outcome, version: int | None, codes: Sequence[str] = ()) -> ReceiptOutcome:
+        fields = receipt.model_dump(include={"member", "round", "digest"})
+        return ReceiptOutcome(**fields, outcome=outcome, version=version, rejection_codes=tuple(codes))
+
+    # A receipt that is signed again after a restore has the later epoch, so inclusion ignores the epoch.
+    including = [
+        item
+        for item in manifests
+        if item.manifest.round == receipt.round
+        and any((i.member, i.digest) == (receipt.member, receipt.digest) for i in item.manifest.inputs)
+    ]
+    rounds = {item.manifest.digest: item.manifest.round for item in manifests}
+    for item in manifests:
+        manifest = item.manifest
+        if item.epoch != receipt.epoch or manifest.round < receipt.round or item in including:
+            continue
+        if manifest.round == receipt.round and manifest.restores_version is None:
+            codes = [entry.code for entry in manifest.rejected_uploads if entry.member == receipt.member]
+            return describe_outcome("rejected" if codes else "dropped", manifest.version, codes)
+        parent_round = rounds.get(manifest.parent_digest, receipt.round) if manifest.parent_digest else 0
+        if (
+            not including and parent_round < receipt.round
+        ):  # A rollback ended the round, or it has no version.
+            return describe_outcome("cancelled", manifest.version)
+    if including:
+        version = including[-1].manifest.version
+        return describe_outcome("lost" if version in lost_versions else "included", version)
+    restore = next((item.epoch for item in manifests if item.epoch > receipt.epoch), None)
+    return describe_outcome("unresolved" if restore is None else "lost", restore)

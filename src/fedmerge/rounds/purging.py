@@ -1,0 +1,125 @@
+"""Carries out the ``Deletion`` records. Every step can be repeated, by any number of coordinators.
+
+A record that names an object is deleted in the transaction that writes the object's tombstone, so a crash
+leaves no chunk without a record.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Literal, TypeVar
+
+from fedmerge.membership.view import Membership
+from fedmerge.metadata.store import Delete, Entry
+from fedmerge.protocol.deletion_messages import DeletionStatus
+from fedmerge.rounds import uploads
+from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
+from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
+from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.storage.catalog import build_deletion
+from fedmerge.storage.holds import find_oldest_hold
+
+Item = TypeVar("Item")
+
+_BATCH_SIZE = 200  # An item takes up to five writes.
+
+
+async def advance_deletions(repository: Repository, membership: Membership) -> None:
+    for deletion_id, deletion in (await repository.list_records(DELETION_PREFIX, Deletion)).items():
+        if deletion.state == "purging":
+            await (_purge_member if deletion.member else _purge_federation)(repository, deletion)
+        elif (
+            deletion.state == "complete"
+            or (await read_deletion_status(repository, membership, deletion_id)).pending_nodes
+        ):
+            continue
+        await repository.run_transaction(partial(_leave_state, deletion_id=deletion_id, state=deletion.state))
+
+
+async def read_deletion_status(
+    repository: Repository, membership: Membership, deletion_id: str
+) -> DeletionStatus:
+    """The state ``collecting`` is written after all tombstones, so its revision bounds theirs."""
+    key = get_deletion_key(deletion_id)
+    entry = await repository.read_entry(key.path)
+    assert entry is not None
+    deletion = key.decode_record(entry.value)
+    status = DeletionStatus(
+        id=deletion_id,
+        federation=get_public_name(deletion.federation),
+        member=deletion.member,
+        state=deletion.state,
+    )
+    if deletion.state != "collecting":
+        return status
+    heartbeats = {
+        node.name: membership.get_heartbeat(node.name) for node in membership.list_nodes() if node.is_member
+    }
+    pending = tuple(
+        name
+        for name, heartbeat in heartbeats.items()
+        if heartbeat is None or heartbeat.collected_revision < entry.revision
+    )
+    is_held = await find_oldest_hold(repository.store) < entry.revision
+    return status.model_copy(update={"state": "held" if is_held else "collecting", "pending_nodes": pending})
+
+
+async def _leave_state(
+    transaction: Transaction, deletion_id: str, state: Literal["purging", "collecting"]
+) -> None:
+    key = get_deletion_key(deletion_id)
+    deletion = await transaction.read_record(key)
+    if deletion is not None and deletion.state == state:
+        next_state = "collecting" if state == "purging" else "complete"
+        transaction.put_record(key, deletion.model_copy(update={"state": next_state}))
+        if next_state == "complete":
+            transaction.add_audit_entry("deletion_completed", deletion.federation, deletion_id=deletion_id)
+
+
+async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
+    keys = FederationKeys(deletion.federation)
+
+    async def delete_entry(transaction: Transaction, entry: Entry) -> None:
+        if entry.key.startswith(keys.upload_prefix):
+            uploads.delete_upload_data(
+                transaction, deletion.federation, entry.key.removeprefix(keys.upload_prefix)
+            )
+        elif entry.key.startswith(keys.version_prefix):
+            version = Version.decode_stored(entry.value)
+            for object_id in filter(None, (version.object_id, version.mean_step_object_id)):
+                transaction.include_operations(*build_deletion(object_id))
+        transaction.include_operations([], [Delete(entry.key)])
+
+    # The uploads are first, so that the last listing does not load their descriptors.
+    for prefix in (keys.upload_prefix, keys.replay_prefix, keys.data_prefix):
+        await _apply_in_batches(
+            repository, delete_entry, (await repository.store.list_prefix(prefix)).entries
+        )
+
+
+async def _purge_member(repository: Repository, deletion: Deletion) -> None:
+    keys = FederationKeys(deletion.federation)
+
+    async def erase_upload(transaction: Transaction, upload_id: str) -> None:
+        key = keys.get_upload_key(upload_id)
+        if upload := await transaction.read_record(key):  # The federation may have been deleted since.
+            transaction.put_record(key, upload.model_copy(update={"statistics": None}))
+            uploads.delete_upload_data(transaction, deletion.federation, upload_id)
+
+    listing = await repository.store.list_prefix(keys.upload_prefix)
+    stored = await asyncio.to_thread(lambda: [Upload.decode_stored(entry.value) for entry in listing.entries])
+    upload_ids = [
+        u.upload_id for u in stored if u.member == deletion.member and u.round < deletion.stop_round
+    ]
+    await _apply_in_batches(repository, erase_upload, upload_ids)
+
+
+async def _apply_in_batches(
+    repository: Repository, apply: Callable[[Transaction, Item], Awaitable[None]], items: Sequence[Item]
+) -> None:
+    async def apply_batch(transaction: Transaction, start: int) -> None:
+        for item in items[start : start + _BATCH_SIZE]:
+            await apply(transaction, item)
+
+    for start in range(0, len(items), _BATCH_SIZE):
+        await repository.run_transaction(partial(apply_batch, start=start))

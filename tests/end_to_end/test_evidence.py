@@ -1,0 +1,195 @@
+"""Signed manifests and receipts verify offline, expose two histories, and never accuse an honest cluster."""
+
+import json
+import random
+import shutil
+import subprocess
+import sys
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from fedmerge import Client, IntegrityError, verify_evidence
+from fedmerge.client.evidence import write_evidence
+from fedmerge.cluster import certificates
+from fedmerge.formats.evidence import judge_statements
+from fedmerge.formats.signatures import Signer, Verifier
+from fedmerge.formats.statements import Evidence
+from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from tests.support.commands import assert_command_fails, run_command, run_json_command
+from tests.support.federations import start_federation
+from tests.support.training import TrainedFederation
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "audit_evidence.py"
+
+
+def export_evidence(client, directory, **options):
+    path = directory / f"{client.credentials.member}.json"
+    client.export_evidence(path, **options)
+    return path
+
+
+def list_outcomes(report):
+    return [(item.round, item.outcome) for item in report.receipts]
+
+
+def read_subjects(paths, ca_certificate):
+    statements = [signed for path in paths for signed in Evidence.decode_stored(path.read_bytes()).statements]
+    return [Verifier([ca_certificate]).verify_statement(signed, "The test") for signed in statements]
+
+
+def assert_no_subset_has_a_violation(paths, ca_certificate):
+    subjects, generator = read_subjects(paths, ca_certificate), random.Random(0)
+    for _ in range(300):
+        assert not judge_statements(
+            generator.sample(subjects, generator.randint(1, len(subjects)))
+        ).violations
+
+
+def test_every_honest_end_of_a_receipt_is_recognised(shared_cluster, tmp_path):
+    trained = TrainedFederation(shared_cluster, tmp_path, 4)
+    operator, client = trained.operator, trained.clients[3]
+    trained.run_round([0, 1, 2, 3])
+    trained.upload(3)
+    operator.reject_input("member-03")
+    trained.run_round([0, 1, 2])
+    trained.upload(3)
+    operator.cancel_round(round_number=3)
+    trained.upload(3)
+    operator.roll_back(1)
+    trained.upload(3)
+
+    path, config = tmp_path / "evidence.json", ("--config", trained.federation.config_paths["member-03"])
+    assert run_json_command("evidence", "export", "--output", path, *config)["statement_count"] == 9
+    report = run_json_command("evidence", "verify", path, *config)
+    assert (report["versions"], report["missing_versions"], report["violations"]) == ([0, 1, 2, 3], [], [])
+    assert [(item["outcome"], item["version"], item["rejection_codes"]) for item in report["receipts"]] == [
+        ("included", 1, []),
+        ("rejected", 2, ["rejected_by_operator"]),
+        ("cancelled", 3, []),
+        ("cancelled", 3, []),
+        ("unresolved", None, []),
+    ]
+    assert "rejected_by_operator" in run_command("evidence", "verify", path, *config).stdout
+    paths = [export_evidence(member, tmp_path) for member in trained.clients]
+    assert_no_subset_has_a_violation(paths, client.credentials.ca_certificate)
+
+
+def test_undeclared_restore_is_evidence_against_the_operator(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    trained = TrainedFederation(cluster, tmp_path, 4)
+    trained.run_round([0, 1, 2, 3])
+    cluster.kill(*cluster.nodes)
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.restart(*cluster.nodes)
+    victim, other = trained.clients[3], trained.clients[0]
+    for index in (3, 0, 1, 2):
+        trained.upload(index, base_version=1)
+    trained.wait_for_version(3)
+    victim_path = export_evidence(victim, tmp_path)
+
+    cluster.kill(*cluster.nodes)
+    shutil.rmtree(cluster.data_directory)
+    (tmp_path / "copy").rename(cluster.data_directory)
+    cluster.restart(*cluster.nodes)
+    trained.run_round([0, 1, 2])
+    paths, ca_path = (victim_path, export_evidence(other, tmp_path)), other.evidence_directory / "ca.crt"
+    assert not verify_evidence([victim_path], [ca_path.read_text()]).violations
+    with pytest.raises(IntegrityError, match="forked"):
+        victim.get_latest_version()
+    cluster.kill(*cluster.nodes)
+
+    result = run_command("evidence", "verify", *paths, "--ca", ca_path, "--json")
+    violations = json.loads(result.stdout)["violations"]
+    assert (result.exit_code, violations[0]["code"]) == (1, "version_forked")
+    assert any(v["code"] == "update_not_included" and "'member-03'" in v["message"] for v in violations)
+    example = subprocess.run(
+        [sys.executable, EXAMPLE_PATH, ca_path, *paths], capture_output=True, text=True, check=False
+    )
+    assert (example.returncode, "VIOLATION version_forked" in example.stdout) == (1, True), example.stderr
+    # The member that was refused has kept both sides by itself.
+    report = verify_evidence([export_evidence(victim, tmp_path, offline=True)], [ca_path.read_text()])
+    assert [violation.code for violation in report.violations] == ["version_forked", "update_not_included"]
+
+
+def test_evidence_survives_a_restore_and_a_new_authority(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
+    client = federation.clients["member-00"]
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    federation.run_round()
+    client.upload(federation.create_update(77, 2))
+    restore_backup(cluster, tmp_path / "backup")
+    latest = federation.run_round()  # It has the number of the round that was lost.
+
+    paths = [export_evidence(member, tmp_path) for member in federation.clients.values()]
+    old_ca = client.credentials.ca_certificate
+    report = verify_evidence(paths[:1], [old_ca])
+    assert (report.lost_versions, report.violations) == ((2,), ())
+    assert list_outcomes(report) == [(1, "included"), (2, "lost"), (3, "lost"), (3, "included")]
+    assert_no_subset_has_a_violation(paths, old_ca)
+
+    cluster.kill(*cluster.nodes)
+    run_json_command("cluster", "replace-authority", "--cluster-dir", cluster.bundles.path)
+    cluster.restart(*cluster.nodes)
+    options = ("--config", cluster.bundles.operator_config_path, "--output-dir", tmp_path / "new")
+    config_path = run_json_command("member", "rotate-token", "member-00", *options)["path"]
+    new_path = export_evidence(Client(config_path), tmp_path / "new")
+    verify = ("evidence", "verify", "--config", config_path, new_path)
+    assert run_json_command(*verify)["versions"] == [1, latest.number - 1, latest.number]
+    assert_command_fails("untrusted_signer", "earlier CA", *verify, paths[0])
+    both = run_json_command(*verify, paths[0], "--ca", client.evidence_directory / "ca.crt")
+    assert both == report.model_dump(mode="json")
+
+
+def test_export_is_signed_and_changed_or_foreign_evidence_is_refused(
+    create_federation, shared_cluster, tmp_path
+):
+    federation, other = create_federation(), create_federation()
+    version, _ = federation.run_round(), other.run_round()
+    client = federation.clients["member-00"]
+    verify = ("evidence", "verify", "--config", federation.config_paths["member-00"])
+    export = federation.operator.export_version(version.number, tmp_path / "export")
+    assert (
+        run_json_command(*verify, export.path, client.evidence_directory)["receipts"][0]["outcome"]
+        == "included"
+    )
+    foreign_path = other.clients["member-00"].evidence_directory
+    assert_command_fails("different_federations", "ids", *verify, export.path, foreign_path)
+    export.manifest_path.write_bytes(version.manifest.model_copy(update={"quorum": 1}).content)
+    assert_command_fails("invalid_signature", "manifest.json", *verify, export.path)
+
+    path = export_evidence(client, tmp_path)
+    text = path.read_text()
+    path.write_text("\ufeff" + text, newline="\r\n")
+    assert run_json_command(*verify, path)["versions"] == [1]
+    path.write_text(text.replace("member-01", "member-02"))
+    assert_command_fails("invalid_signature", str(path), *verify, path)
+    path.write_text(text[:-20])
+    assert_command_fails("invalid_evidence", str(path), *verify, path)
+    assert_command_fails("invalid_authority", "PEM", *verify, path, "--ca", path)
+
+
+def test_signature_outlasts_its_certificate_and_binds_the_epoch(create_federation, tmp_path, monkeypatch):
+    federation = create_federation()
+    federation.run_round()
+    client = federation.clients["member-00"]
+    manifest, receipt = read_subjects([export_evidence(client, tmp_path)], client.credentials.ca_certificate)
+    authority = certificates.CertificateAuthority.create()
+    monkeypatch.setattr(certificates, "_NODE_LIFETIME", timedelta(hours=-1))
+    signer = Signer(authority.issue_certificate("node", "127.0.0.1", tmp_path).identity_file.read_bytes())
+    path = tmp_path / "expired.json"
+
+    def list_violation_codes(*subjects):
+        write_evidence(path, [signer.sign_statement(subject) for subject in subjects])
+        return [
+            item.code
+            for item in verify_evidence([path], [authority.encode_certificate().decode()]).violations
+        ]
+
+    assert list_violation_codes(manifest, receipt) == []
+    assert list_violation_codes(manifest.model_copy(update={"epoch": 1}), receipt) == ["epoch_mismatch"]
+    with pytest.raises(IntegrityError, match="no trusted CA"):
+        verify_evidence([path], [client.credentials.ca_certificate])
