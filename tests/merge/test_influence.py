@@ -119,8 +119,16 @@ def test_members_of_every_size_keep_their_weight(sample_counts, exponent):
         train_member(0, 2.5 * STEP_SIZE, classes=[9, 10, 11], class_means=CLASS_MEANS[::-1].copy()),
         train_member(0, class_means=CLASS_MEANS + 3 * CLASS_MEANS[0]),
         train_member(0, class_means=np.roll(CLASS_MEANS, 1, axis=0), class_size=2),
+        train_member(0, class_means=(0.8 * CLASS_MEANS + np.roll(CLASS_MEANS, 1, axis=0)) / 1.3),
     ],
-    ids=["one class", "untrained", "new classes", "unfamiliar images", "noisy means of rare classes"],
+    ids=[
+        "one class",
+        "untrained",
+        "new classes",
+        "unfamiliar images",
+        "noisy means of rare classes",
+        "look-alike classes",
+    ],
 )
 def test_an_unusual_honest_member_discounts_nobody(update):
     assert_none_is_discounted(merge([update, *(train_member(seed, classes=range(9)) for seed in (1, 2))]))
@@ -190,6 +198,14 @@ def test_late_and_carried_inputs_are_measured_against_their_own_base():
     misdeclared = Update(late.arrays, late.sample_count, 5)
     assert merge([*current_updates, misdeclared]).input_reports[misdeclared.digest].weight_factor <= 1 / 16
     assert_left_out([scale_tensors(late, 100)], current_updates, "outlier_norm", old_bases=old_bases)
+
+
+def test_classes_that_only_a_later_base_recognises_are_no_evidence_against_a_late_input():
+    old_model = BASE | {"layers.1.weight": np.roll(CLASS_MEANS, 1, axis=0)}
+    late = train_member(3, start=old_model, base_version=2)
+    assert_none_is_discounted(
+        merge([late, *map(train_member, range(3))], old_bases={2: OldBase(3, old_model)})
+    )
 
 
 def test_a_merge_of_only_broken_inputs_fails():

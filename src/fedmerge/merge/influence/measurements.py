@@ -18,7 +18,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all, sum_floats
+from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows
 from fedmerge.merge.parallel import map_in_parallel
 from fedmerge.merge.permutation import is_identity
 
@@ -160,12 +160,11 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
 
 
 def _grade_logits(logits: Array, labels: Array) -> Array:
+    """A label whose logit is nearer the largest than the mean may be a look-alike, and is just ``WRONG``."""
     rows, predictions = np.arange(len(labels)), logits.argmax(axis=1)
     is_distinct = np.bincount(predictions)[predictions] <= MAX_SHARED_PREDICTION_COUNT
-    own_logits = logits[rows, labels]
-    logits[rows, labels] = -np.inf
     with np.errstate(over="ignore", invalid="ignore"):
-        margins = own_logits - logits.max(axis=1)
-    return np.select(
-        [margins > 0, is_distinct & (margins < -CLEAR_LOGIT_MARGIN)], [RIGHT, CLEARLY_WRONG], WRONG
-    )
+        deficits = logits[rows, predictions] - logits[rows, labels]
+        leads = logits[rows, labels] - sum_rows(logits.T) / logits.shape[1]
+    is_clear = is_distinct & (deficits > CLEAR_LOGIT_MARGIN) & (deficits > leads)
+    return np.select([predictions == labels, is_clear], [RIGHT, CLEARLY_WRONG], WRONG)

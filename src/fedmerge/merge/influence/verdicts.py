@@ -104,7 +104,8 @@ def create_report(weight_factor: float, fault: int) -> InputReport:
 
 def judge_inputs(plan: MergePlan, evidence: Evidence) -> tuple[Array, Array]:
     """Return each input's float64 weight factor, and the ``Fault`` that set it as int8."""
-    has_base = np.array([plan.get_base_index(index) is not None for index in range(len(plan.inputs))])
+    base_indices = np.array([plan.get_base_index(index) or 0 for index in range(len(plan.inputs))])
+    has_base = base_indices < 0
     # Rounded to powers of 2, so that no factor reveals more of a sample count.
     sizes = np.array([summary.sample_count.bit_length() for summary in plan.inputs])
     verdicts = [[(1.0, Fault.NONE)] for _ in plan.inputs]
@@ -120,9 +121,13 @@ def judge_inputs(plan: MergePlan, evidence: Evidence) -> tuple[Array, Array]:
         is_peer[index] = False
         if is_peer.any():
             classes = np.flatnonzero(evidence.label_outcomes[index])
-            outcomes = evidence.label_outcomes[index, classes], evidence.label_outcomes[:, classes][is_peer]
-            verdicts[index].append(movements.judge_input(index, is_peer, _compute_novelty(*outcomes)))
-            verdicts[index].append(_judge_labels(*outcomes))
+            outcomes = evidence.label_outcomes[:, classes]
+            # What a later base recognises says nothing about an earlier one.
+            label_peers = outcomes[is_peer & (base_indices == base_indices[index])]
+            verdicts[index].append(
+                movements.judge_input(index, is_peer, _compute_novelty(outcomes[index], label_peers))
+            )
+            verdicts[index].append(_judge_labels(outcomes[index], label_peers))
     factors, faults = zip(*(min(options) for options in verdicts), strict=True)
     return np.array(factors), np.array(faults, np.int8)
 
