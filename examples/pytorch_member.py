@@ -4,9 +4,11 @@
     fedmerge federation create shelves --spec shared/spec.json --initial-model shared/initial.safetensors \\
         --members a,b,c --quorum 3 --deadline 1h --output-dir credentials
     python examples/pytorch_member.py train --config credentials/a.toml --seed 1 &
-    python examples/pytorch_member.py train --config credentials/b.toml --seed 2
+    python examples/pytorch_member.py train --config credentials/b.toml --seed 2 &
+    python examples/pytorch_member.py train --config credentials/c.toml --seed 3 --output c.safetensors
 
-Replace ``create_model`` and ``create_member_data`` with your own.
+With ``--rounds 1``, each round is a new process. Replace ``create_model`` and ``create_member_data``
+with your own.
 """
 
 import argparse
@@ -17,9 +19,7 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
-import fedmerge
 import fedmerge.torch
-from fedmerge.torch import recipe
 
 CLASS_COUNT = 16
 IMAGE_SHAPE = (3, 8, 8)
@@ -67,19 +67,14 @@ def create_member_data(seed):
     return [draw_images(generator.choice(CLASS_COUNT, size, p=frequencies), generator) for size in sizes]
 
 
-def count_classes(dataset):
-    return dataset.tensors[1].bincount(minlength=CLASS_COUNT)
-
-
-def train_model(model, dataset):
-    log_prior = recipe.compute_log_prior(count_classes(dataset))
+def train_model(model, loader, member):
     optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
+    member.attach_optimizer(optimizer)
     model.train()
     for _ in range(EPOCH_COUNT):
-        for images, labels in DataLoader(dataset, batch_size=32, shuffle=True):
+        for images, labels in loader:
             optimizer.zero_grad()
-            recipe.compute_loss(model(images), labels, log_prior).backward()
-            nn.utils.clip_grad_norm_(model.parameters(), recipe.MAX_GRADIENT_NORM)
+            member.compute_loss(model(images), labels).backward()
             optimizer.step()
 
 
@@ -93,31 +88,18 @@ def prepare_federation(arguments):
 def run_member(arguments):
     model = create_model()
     training_set, held_out_set = create_member_data(arguments.seed)
-    class_counts = count_classes(training_set)
-
-    client = fedmerge.Client(arguments.config)
-    importance = client.get_federation().settings.importance
-    version = client.get_latest_version()
+    loader = DataLoader(training_set, batch_size=32, shuffle=True)
+    member = fedmerge.torch.Member(
+        arguments.config, model, loader, validation_loader=DataLoader(held_out_set, batch_size=32)
+    )
     for _ in range(arguments.rounds):
-        base_model = recipe.load_start_model(model, client, version)
-        train_model(model, training_set)
-        update = fedmerge.torch.create_update(
-            model,
-            DataLoader(training_set, batch_size=32),
-            base_version=version,
-            base_model=base_model,
-            importance=importance,
-            class_counts=class_counts,
-        )
-        version = client.wait_for_version(client.upload(update, wait=True))
-        published_model = client.download_model(version)
-
-        held_out_loader = DataLoader(held_out_set, batch_size=32)
-        scores = fedmerge.torch.score_models(
-            model, published_model, held_out_loader, class_counts=class_counts
-        )
-        client.report_evaluation(version, *scores)
-        print(f"version {version.number}: published {scores.published_score:.1%}, own {scores.own_score:.1%}")
+        member.start_round()
+        train_model(model, loader, member)
+        receipt = member.finish_round()
+        print(f"Uploaded to round {receipt.round}.")
+    if arguments.output:
+        member.load_version(member.client.wait_for_version(receipt), personalize=True)
+        fedmerge.torch.save_model(model, arguments.output)
 
 
 def main():
@@ -130,6 +112,7 @@ def main():
     train.add_argument("--config", required=True, help="the member's credentials file")
     train.add_argument("--seed", type=int, required=True, help="selects the member's synthetic data")
     train.add_argument("--rounds", type=int, default=4)
+    train.add_argument("--output", help="wait for the last version, personalise it, and write it here")
     train.set_defaults(run=run_member)
     arguments = parser.parse_args()
     torch.manual_seed(arguments.seed)

@@ -1,17 +1,45 @@
-"""The Python code blocks of the PyTorch manual, executed as written against a real cluster."""
+"""The Python code blocks of the README and the PyTorch manual, executed as written against a real cluster."""
 
 import re
 import shutil
 from pathlib import Path
 
+import torch
+from torch.utils.data import DataLoader
+
 import fedmerge
+from examples import pytorch_member
+from tests.support.commands import run_json_command
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.models import create_loader, create_model
 
-MANUAL_PATH = Path(__file__).parents[2] / "docs" / "pytorch.md"
+ROOT = Path(__file__).parents[2]
+
+
+def read_code_blocks(name, language="python"):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / name).read_text(), re.DOTALL)
+
+
+def test_quick_start_publishes_versions_with_a_mean_step(start_cluster, tmp_path, monkeypatch):
+    (setup_block, round_block), shell_block = (
+        read_code_blocks("README.md"),
+        read_code_blocks("README.md", "sh")[1],
+    )
+    monkeypatch.chdir(tmp_path)
+    torch.manual_seed(0)
+    exec(setup_block, {"model": pytorch_member.create_model(), "example_input": torch.randn(1, 3, 8, 8)})
+    arguments = shell_block[shell_block.index("federation create") :].replace("\\", "").split()
+    run_json_command(*arguments, "--config", start_cluster().operator_config_path)
+    for seed, name in [*enumerate(("north", "south", "east", "west"))] * 2:
+        loader, held_out = (DataLoader(dataset, 16) for dataset in pytorch_member.create_member_data(seed))
+        variables = {"model": pytorch_member.create_model(), "loader": loader, "held_out": held_out}
+        exec(round_block.replace("north", name), variables)
+    version = variables["member"].client.wait_for_newer_version(1, DEFAULT_TIMEOUT_SECONDS)
+    assert (len(version.manifest.inputs), bool(version.manifest.mean_step_digest)) == (4, True)
 
 
 def test_code_blocks_run_two_rounds_and_report_evaluations(create_federation, tmp_path, monkeypatch):
-    setup_block, *round_blocks = re.findall(r"```python\n(.*?)```", MANUAL_PATH.read_text(), re.DOTALL)
+    setup_block, *round_blocks = read_code_blocks("docs/pytorch.md")
     variables = {
         "model": create_model("resnet"),
         "loader": create_loader(32),

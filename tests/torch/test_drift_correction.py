@@ -93,6 +93,13 @@ def test_next_correction_is_the_decayed_applied_part_plus_the_mean_step_less_the
     assert not state.add_mean_step(None).corrections
 
 
+def test_named_state_without_a_step_of_the_classifier_loads_again(tmp_path):
+    arrays = {"0.bias": np.ones(3, np.float32), "2.bias": np.ones(2, np.float32)}
+    state = DriftState(ModelArrays(arrays, ("a", "b"), ("2.bias",)), dict.fromkeys(arrays, 1.0), "0" * 64)
+    state.add_mean_step(create_mean_step({"0.bias": arrays["0.bias"]}, 0.5)).save(tmp_path / "state")
+    assert list(DriftState.load(tmp_path / "state").corrections) == ["0.bias"]
+
+
 def test_update_without_an_attached_optimizer_is_not_flagged():
     _, trainer, start = create_trainer()
     trainer.start_round(start)

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -16,9 +17,10 @@ import fedmerge
 import fedmerge.torch
 from examples import pytorch_member
 from fedmerge.torch import recipe
+from fedmerge.torch.trainer import RoundTrainer
 from tests.support.cluster import SINGLE_THREAD_ENVIRONMENT
 from tests.support.federations import start_federation
-from tests.support.waiting import wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.torch.models import create_vit
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -59,6 +61,15 @@ def measure_accuracy(model):
         return (model.eval()(images).argmax(dim=1) == labels).float().mean().item()
 
 
+class RecipeMember:
+    """The loss and the clipping of ``Member``, without a federation."""
+
+    def __init__(self, model, dataset):
+        counts = dataset.tensors[1].bincount(minlength=pytorch_member.CLASS_COUNT)
+        self.compute_loss = partial(recipe.compute_loss, log_prior=recipe.compute_log_prior(counts))
+        self.attach_optimizer = RoundTrainer(model, [], counts.numpy).attach_optimizer
+
+
 def measure_fedavg(initial_model):
     """Return FedAvg's accuracy per round, with the members' data, initial model and recipe."""
     torch.manual_seed(0)
@@ -73,7 +84,8 @@ def measure_fedavg(initial_model):
         average = dict.fromkeys(model.state_dict(), 0)
         for dataset in datasets:
             member_model = copy.deepcopy(model)
-            pytorch_member.train_model(member_model, dataset)
+            loader = torch.utils.data.DataLoader(dataset, batch_size=32, shuffle=True)
+            pytorch_member.train_model(member_model, loader, RecipeMember(member_model, dataset))
             for name, tensor in member_model.state_dict().items():
                 average[name] += tensor * (len(dataset) / sum(map(len, datasets)))
         model.load_state_dict(average)
@@ -81,17 +93,22 @@ def measure_fedavg(initial_model):
     return accuracies
 
 
-@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
-def test_residual_network_beats_fedavg_after_four_rounds(importance, start_cluster, tmp_path):
+@pytest.mark.parametrize(("importance", "rounds_per_process"), [("diagonal", ROUND_COUNT), ("kronecker", 1)])
+def test_residual_network_beats_fedavg_after_four_rounds(
+    importance, rounds_per_process, start_cluster, tmp_path
+):
     run_scripts("pytorch_member.py", [["prepare", "--output-dir", tmp_path]], tmp_path)
     operator, credentials = create_federation(
         start_cluster(), tmp_path, len(MEMBER_SEEDS), importance=importance
     )
     commands = [
-        ["train", "--config", path, "--seed", seed, "--rounds", ROUND_COUNT]
+        ["train", "--config", path, "--seed", seed, "--rounds", rounds_per_process]
         for path, seed in zip(credentials, MEMBER_SEEDS, strict=True)
     ]
-    run_scripts("pytorch_member.py", commands, tmp_path)
+    commands[0] += ["--output", "personalized.safetensors"]
+    for _ in range(ROUND_COUNT // rounds_per_process):
+        run_scripts("pytorch_member.py", commands, tmp_path)
+    assert operator.get_version(ROUND_COUNT).manifest.mean_step_digest is not None
 
     model, accuracies = pytorch_member.create_model(), []
     for number in range(1, ROUND_COUNT + 1):
@@ -100,6 +117,9 @@ def test_residual_network_beats_fedavg_after_four_rounds(importance, start_clust
     fedavg_accuracies = measure_fedavg(tmp_path / "initial.safetensors")
     print(f"{importance}: {np.round(accuracies, 3)}, FedAvg: {np.round(fedavg_accuracies, 3)}")
     assert accuracies[-1] > fedavg_accuracies[-1]
+    held_out_loader = [pytorch_member.create_member_data(MEMBER_SEEDS[0])[1].tensors]
+    scores = fedmerge.torch.score_models(model, tmp_path / "personalized.safetensors", held_out_loader)
+    assert scores.published_score >= scores.own_score
 
 
 def test_transformers_members_publish_a_fine_tuned_model(start_cluster, tmp_path):
@@ -116,14 +136,19 @@ def test_transformers_members_publish_a_fine_tuned_model(start_cluster, tmp_path
                 tmp_path / name / f"{index}.png"
             )
 
-    options = ["--classes", "classes.txt", "--model", "pretrained"]
-    run_scripts("transformers_member.py", [["prepare", "--output-dir", ".", *options]], tmp_path)
+    options = ["--model", "pretrained"]
+    run_scripts(
+        "transformers_member.py",
+        [["prepare", "--output-dir", ".", "--classes", "classes.txt", *options]],
+        tmp_path,
+    )
     operator, credentials = create_federation(start_cluster(), tmp_path, 2, importance="kronecker")
     commands = [
         ["train", "--config", path, "--images", index, *options] for index, path in enumerate(credentials)
     ]
-    run_scripts("transformers_member.py", commands, tmp_path)
+    for _ in range(2):
+        run_scripts("transformers_member.py", commands, tmp_path)
 
-    version = operator.get_latest_version()
-    assert (version.number, len(version.manifest.inputs)) == (1, 2)
+    version = operator.wait_for_newer_version(1, DEFAULT_TIMEOUT_SECONDS)
+    assert (version.number, len(version.manifest.inputs)) == (2, 2)
     assert version.model_digest != operator.get_version(0).model_digest

@@ -6,7 +6,7 @@ w, and u is the mean step of the version that merged w. The next round adds d to
 
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Self
 
@@ -33,6 +33,14 @@ def arrange_rows(array: Array, source_names: RowNames | None, target_names: RowN
     arranged: Array = array[rows]
     arranged[rows < 0] = 0
     return arranged
+
+
+def name_rows(
+    arrays: Mapping[str, Array], class_names: RowNames | None, class_tensor_names: Iterable[str]
+) -> ModelArrays:
+    """``arrays`` may lack the class tensors, if they are frozen or have no step."""
+    present_names = tuple(name for name in class_tensor_names if name in arrays)
+    return ModelArrays(arrays, class_names if present_names else None, present_names)
 
 
 @dataclass(frozen=True)
@@ -62,8 +70,7 @@ class DriftState:
             if step.shape == correction.shape:
                 has_step = step.any(axis=tuple(range(1, step.ndim)), keepdims=True)
                 corrections[name] = np.asarray((correction + step) * has_step)
-        class_tensor_names = tuple(name for name in pending.class_tensor_names if name in corrections)
-        arrays = ModelArrays(corrections, pending.class_names, class_tensor_names)
+        arrays = name_rows(corrections, pending.class_names, pending.class_tensor_names)
         return replace(self, corrections=arrays, pending_digest=None)
 
     def save(self, path: str | os.PathLike[str]) -> None:

@@ -188,9 +188,16 @@ class Member:
         self, number: Version | int | None, personalize: bool
     ) -> tuple[Version, ModelSpec, ModelArrays]:
         if number is None:
-            self._review_latest_version()
-            if (number := self.client.get_approved_version()) is None:
-                logger.warning("No version is approved, so load_version loads the latest one.")
+            latest, number = self._review_latest_version(), self.client.get_approved_version()
+            if latest is not None and number is None:
+                logger.warning("No version is approved, so load_version loads the latest, %d.", latest.number)
+            elif latest is not None and number is not None and number.number < latest.number:
+                logger.warning(
+                    "Version %d is not approved yet, so load_version loads version %d. It needs the reports "
+                    "of members with a validation_loader, or the operator's approval.",
+                    latest.number,
+                    number.number,
+                )
         version, spec = self.client.get_version(number), self.client.get_spec()
         arrays = ModelArrays.load(self.client.download_model(version))
         if personalize:

@@ -15,12 +15,11 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames, parse_class_names
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import MeanStep
-from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, require_class_names
 from fedmerge.torch.class_mapping import ClassMapping, map_classes, parse_label_names
-from fedmerge.torch.drift import DriftState, arrange_rows
+from fedmerge.torch.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.inference import expand_logits, extract_logits
 from fedmerge.torch.model_state import (
     ModelSource,
@@ -237,8 +236,7 @@ class RoundTrainer:
                 pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
                 if fraction := schedule.get_applied_fraction(name):
                     pending[name] += self.recipe.correction_decay * fraction * current.corrections[name]
-            class_tensor_names = tuple(name for name in start.spec.class_tensor_names if name in pending)
-            corrections = ModelArrays(pending, update.class_names, class_tensor_names)
+            corrections = name_rows(pending, update.class_names, start.spec.class_tensor_names)
             state = DriftState(corrections, schedule.rate_sums, update.digest)
         self.state, self._round = state, None
         return update
