@@ -39,11 +39,14 @@ def test_responses_match_their_documented_schemas(create_federation):
         ("roll_back", None, {"version": 1, "round": 2}),
         ("prune_inputs", None, {"through_version": 1}),
         ("list_inputs", "a", None),
+        ("erase_member", None, {"dry_run": False}),
+        ("list_deletions", None, None),
     ]
+    error_statuses = {("list_inputs", "a"): 403, ("download_mean_step", None): 404}
     for name, caller, body in calls:
         token = MonitoringClient(federation.operator).metrics_token if name == "get_metrics" else None
         response = federation.send(name, caller, body, token=token, parameters=parameters)
-        assert response.status == (403 if (name, caller) == ("list_inputs", "a") else 200), name
+        assert response.status == error_statuses.get((name, caller), 200), name
         content = OPERATIONS[name]["responses"]["200" if response.status == 200 else "default"]["content"]
         if schema := content[response.headers["Content-Type"].partition(";")[0]].get("schema"):
             jsonschema.validate(response.json(), schema | {"components": DOCUMENT["components"]})

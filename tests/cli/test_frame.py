@@ -15,7 +15,8 @@ COMMANDS = """
     federation change, member add, member remove, member rotate-token, round change, round cancel,
     round reject, status, upload, download, manifest, evaluation report, evaluation list, replay,
     export, verify, audit, rollback, prune, merge, inspect, spec show, alerts, prometheus-config,
-    webhook add, webhook list, webhook remove
+    webhook add, webhook list, webhook remove, evidence export, evidence verify, federation delete,
+    federation deletions, member erase
 """
 
 

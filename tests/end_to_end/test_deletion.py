@@ -9,6 +9,7 @@ from fedmerge import AuthenticationError, Client, ConflictError, NotFoundError, 
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.formats.tensor_file import write_model_file
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from tests.end_to_end.test_mean_step import publish_mean_step
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import SMALL_SPEC, Federation, create_random_update
 from tests.support.training import TrainedFederation
@@ -110,6 +111,17 @@ def test_deletion_survives_a_coordinator_crash_and_waits_for_its_disk(start_clus
     wait_until(lambda: operator.list_deletions()[0].state == "complete")
     assert list_keys(cluster, trained.federation.name) == [f"federations/{trained.federation.name}"]
     assert list_stored_ids(cluster) == set()
+
+
+def test_deletion_frees_mean_steps_and_spares_other_federations(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    kept, _, version = publish_mean_step(cluster, tmp_path)
+    kept_ids = list_stored_ids(cluster)
+    deleted, _, same_version = publish_mean_step(cluster, tmp_path)
+    assert same_version.manifest.mean_step_digest == version.manifest.mean_step_digest is not None
+    assert deleted.operator.delete_federation(confirm=deleted.name).state == "complete"
+    assert list_stored_ids(cluster) == kept_ids
+    assert kept.operator.replay_on_cluster(version.number) == version.model_digest
 
 
 def test_erasure_and_deletion_in_a_sealed_round(start_cluster, tmp_path):

@@ -120,6 +120,9 @@ def test_stored_versions_replay_and_the_open_round_publishes(archive_path, tmp_p
                 statuses = [item.status for item in operator.list_versions() if item.version]
                 assert statuses == ["approved", "withdrawn", "approved"]
             assert_open_round_publishes(operator, stored, tmp_path / stored["name"])
+            export_path = tmp_path / stored["name"] / "export"
+            report = run_json_command("evidence", "verify", export_path, "--config", config_path)
+            assert report["versions"][:-1] == [version["number"] for version in stored["versions"]]
         assert [entry.action for entry in operator.list_audit_entries()].count("rolled_back") == len(
             federations
         )

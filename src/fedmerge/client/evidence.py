@@ -1,18 +1,23 @@
-"""The signed manifests and receipts that a client keeps, and their verification without a cluster."""
+"""The signed manifests and receipts that a client keeps, and their verification without a cluster.
+
+Most calls verify nothing new, so ``cryptography`` is imported on first use.
+"""
 
 import os
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from fedmerge.client.transport import logger
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.evidence import EvidenceReport, judge_statements
 from fedmerge.formats.files import read_text_file, write_file_durably
 from fedmerge.formats.manifest import Manifest, compute_document_digest
-from fedmerge.formats.signatures import Verifier
 from fedmerge.formats.statements import Evidence, ManifestStatement, ReceiptStatement, SignedStatement
 from fedmerge.protocol.messages import Receipt
+
+if TYPE_CHECKING:
+    from fedmerge.formats.signatures import Verifier
 
 Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
 FetchStatement = Callable[..., SignedStatement]
@@ -67,6 +72,8 @@ class EvidenceStore:
         return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
 
     def _verify_statement(self, signed: SignedStatement, subject_type: type[Subject]) -> Subject:
+        from fedmerge.formats.signatures import Verifier
+
         subject = Verifier([self._ca_certificate]).verify_statement(signed, "The response")
         if not isinstance(subject, subject_type):
             raise IntegrityError("unexpected_response", f"The cluster signed a {subject.kind!r} instead.")
@@ -99,11 +106,13 @@ def verify_evidence(
     the PEM texts of the trusted CAs. An invalid signature proves nothing about the operator and raises
     ``IntegrityError``; contradictions among valid statements are the report's ``violations``.
     """
+    from fedmerge.formats.signatures import Verifier
+
     verifier = Verifier(ca_certificates)
     return judge_statements([subject for path in paths for subject in _verify_path(Path(path), verifier)])
 
 
-def _verify_path(path: Path, verifier: Verifier) -> Iterator[ManifestStatement | ReceiptStatement]:
+def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement | ReceiptStatement]:
     from fedmerge.formats.export import ExportDirectory
 
     export = ExportDirectory(path)
