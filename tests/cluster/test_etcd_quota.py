@@ -87,6 +87,10 @@ async def test_records_that_fill_the_quota_raise_an_alert_until_the_quota_is_lar
             return list_space_alerts(cluster) == ["critical"]
 
         await wait_until_async(is_full)
+        cluster.kill("node-2")
+        cluster.start("node-2")
+        await wait_for_voters(cluster)
+        assert (await gateway.call("/v3/maintenance/alarm", {"action": "GET"}))["alarms"]
         set_quota(cluster, 4 * QUOTA_BYTES)
         cluster.restart(*cluster.nodes)
         await wait_for_writes(gateway)

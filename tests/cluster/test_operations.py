@@ -171,10 +171,14 @@ def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
     with pytest.raises(AuthenticationError):
         federation.operator.get_status()
     federation.operator = OperatorClient(cluster.operator_config_path)
-    entries = federation.operator.list_audit_entries()[: len(audit_log)]
-    assert [(entry.action, entry.details) for entry in entries] == audit_log
+    entries = [(entry.action, entry.details) for entry in federation.operator.list_audit_entries()]
+    assert entries[:-3] == audit_log
+    assert [action for action, _ in entries[-3:]] == ["metadata_restored", "versions_skipped", "rolled_back"]
     assert_replay_matches(federation, version)
-    assert federation.run_round().manifest.base_digest == version.model_digest
+    restored = federation.operator.get_latest_version()
+    assert (restored.manifest.restores_version, restored.model_digest) == (1, version.model_digest)
+    merged = federation.run_round()
+    assert (merged.number, merged.manifest.base_digest) == (restored.number + 1, version.model_digest)
 
 
 def test_replacing_the_authority_locks_out_old_certificates(cluster, tmp_path):

@@ -241,7 +241,7 @@ def _check_privacy(history):
     for event in history.events:
         if "probe" in event.arguments:
             refusals = (401,) if event.arguments["probe"] == "revoked_token" else (401, 403, 404)
-            if event.status not in (0, 429, 503, *refusals):
+            if event.status not in (0, 503, *refusals):
                 yield f"The {event.arguments['probe']} probe {event.operation} got the status {event.status}"
         if event.actor == "operator":
             continue
@@ -281,7 +281,8 @@ def _check_availability(history):
         if event.status is None:
             if event.error and event.error not in _EXPECTED_SDK_ERRORS.get(event.operation, ()):
                 yield f"{event.operation} of {event.actor} failed with {event.error}: {event.result}"
-        elif event.status >= 500 and event.status != 503:
+        # No member of the load exceeds the documented request rate, so a 429 is a violation too.
+        elif event.status == 429 or (event.status >= 500 and event.status != 503):
             yield f"{event.operation} on {event.arguments['node']} got the status {event.status}"
 
 

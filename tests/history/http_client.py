@@ -23,7 +23,7 @@ _RETRY_INTERVAL_SECONDS = 0.2
 
 
 def is_transient(event):
-    return event.status in (0, 429, 503)
+    return event.status in (0, 503)
 
 
 class HttpClient:

@@ -64,6 +64,14 @@ def leak_discount(history):
     status.result["discounts"] = [{"member": "member-99"}]
 
 
+def refuse_declared_base(history):
+    digests = {
+        e.arguments["digest"] for e in history.list_answers("create_update") if e.arguments["base_version"]
+    }
+    upload = next(e for e in history.list_answers("sdk_upload") if e.arguments["digest"] in digests)
+    upload.error = "base_version_too_old"
+
+
 def accept_probe(history, probe):
     next(event for event in history.events if event.arguments.get("probe") == probe).status = 200
 
@@ -90,6 +98,8 @@ FALSIFICATIONS = [
     ("privacy", lambda h: accept_probe(h, "revoked_token")),
     ("weekly_limit", lambda h: h.settings.update(round_count=2)),
     ("availability", lambda h: setattr(find_answer(h, "sdk_upload"), "error", "cluster_unreachable")),
+    ("availability", lambda h: setattr(find_answer(h, "download_model"), "status", 429)),
+    ("availability", refuse_declared_base),
 ]
 
 
