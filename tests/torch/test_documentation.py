@@ -38,8 +38,8 @@ def test_quick_start_publishes_versions_with_a_mean_step(start_cluster, tmp_path
     assert (len(version.manifest.inputs), bool(version.manifest.mean_step_digest)) == (4, True)
 
 
-def test_code_blocks_run_two_rounds_and_report_evaluations(create_federation, tmp_path, monkeypatch):
-    setup_block, *round_blocks = read_code_blocks("docs/pytorch.md")
+def test_code_blocks_run_rounds_and_report_evaluations(create_federation, tmp_path, monkeypatch):
+    setup_block, member_block, *round_blocks = read_code_blocks("docs/pytorch.md")
     variables = {
         "model": create_model("resnet"),
         "loader": create_loader(32),
@@ -53,8 +53,12 @@ def test_code_blocks_run_two_rounds_and_report_evaluations(create_federation, tm
         spec=fedmerge.ModelSpec.load("spec.json"),
         importance="kronecker",
         initial_model=tmp_path / "initial.safetensors",
+        max_rounds_per_week=10,
     )
     shutil.copy(federation.config_paths["member-00"], "chain-07.toml")
+    for _ in range(2):
+        exec(member_block, variables)
+    variables["member"].client.wait_for_version(variables["receipt"], DEFAULT_TIMEOUT_SECONDS)
     for block in round_blocks * 2:
         exec(block, variables)
-    assert [summary.version for summary in federation.operator.list_evaluations()] == [1, 2]
+    assert [summary.version for summary in federation.operator.list_evaluations()] == [0, 1, 3, 4]

@@ -30,13 +30,18 @@ logger = logging.getLogger("fedmerge")
 Content = TypeVar("Content")
 
 
+class StoredReceipt(StoredRecord):
+    upload_id: str
+    round: int
+
+
 class MemberRecord(StoredRecord):
     """``update_digest`` is that of the last update. It is pending until it is merged or rejected."""
 
     noise_seed: int = Field(default_factory=lambda: secrets.randbits(128))
     update_digest: Digest | None = None
     is_pending: bool = False
-    receipt: Receipt | None = None
+    receipt: StoredReceipt | None = None
     merged_version: int | None = None
 
 
@@ -99,8 +104,18 @@ class MemberState:
         """Return the receipt of the pending update, after uploading it if it has none."""
         record = self.read_record()
         if record.is_pending and record.receipt is None and (update := update or self.read_update()):
-            record = self._write_record(record, receipt=self._client.upload(update, wait=True))
-        return record.receipt if record.is_pending else None
+            return self._send_update(update)
+        if not (record.is_pending and record.receipt and record.update_digest):
+            return None
+        return Receipt(
+            upload_id=record.receipt.upload_id, round=record.receipt.round, digest=record.update_digest
+        )
+
+    def _send_update(self, update: Update) -> Receipt:
+        receipt = self._client.upload(update, wait=True)
+        stored_receipt = StoredReceipt(upload_id=receipt.upload_id, round=receipt.round)
+        self._write_record(self.read_record(), receipt=stored_receipt)
+        return receipt
 
     def wait_for_pending_update(self) -> None:
         """Wait until the pending update is merged or rejected, and complete or reset its correction."""
@@ -130,8 +145,7 @@ class MemberState:
             except UploadRejectedError as error:
                 if error.code != "input_lost" or (update := self.read_update()) is None:
                     raise
-            receipt = self._client.upload(update, wait=True)
-            self._write_record(self.read_record(), receipt=receipt)
+            receipt = self._send_update(update)
 
     def read_mean_step(self, version: Version) -> MeanStep | None:
         path = self._client.download_mean_step(version) if version.manifest.mean_step_digest else None
