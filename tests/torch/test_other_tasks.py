@@ -59,6 +59,7 @@ def test_targets_of_another_task_are_refused(name, importance):
     [
         (functional.normalize, LABELS, "unsupported_task"),
         (lambda output: output / output.norm(dim=1).clamp(min=1e-6).unsqueeze(1), LABELS, "unsupported_task"),
+        (lambda output: output * output.square().sum(1, keepdim=True).rsqrt(), LABELS, "unsupported_task"),
         (lambda output: output, torch.arange(40), "invalid_labels"),
     ],
 )

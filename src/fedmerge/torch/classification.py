@@ -14,6 +14,8 @@ from fedmerge.torch.tracing import Trace, find_producer
 _ROW_SUM_TOLERANCE = 0.1
 # With fewer samples, the outputs of a classifier can be close to its soft labels by chance.
 _MIN_REGRESSION_SAMPLE_COUNT = 8
+_UNIT_NORM_TOLERANCE = 1e-5
+_EMBEDDING_EVIDENCE = "The model's output is normalised to length 1, like an embedding."
 _NORMS = ("norm", "linalg_norm", "linalg_vector_norm")
 _NORM_ADJUSTMENTS = ("add", "clamp", "clamp_min", "expand", "expand_as")
 
@@ -34,7 +36,7 @@ def refuse_embedding_output(trace: Trace) -> None:
             norm is not None and norm.call.name in _NORMS and norm.inputs[0] is operation.inputs[0]
         )
     if is_normalized:
-        raise _create_task_error("The model's output is normalised to length 1, like an embedding.")
+        raise _create_task_error(_EMBEDDING_EVIDENCE)
 
 
 def validate_targets(labels: Tensor, logits: Tensor) -> None:
@@ -42,6 +44,7 @@ def validate_targets(labels: Tensor, logits: Tensor) -> None:
 
     A model with one output z has the logits (0, z). Negative integers mark samples without a label.
     """
+    _refuse_unit_vectors(logits.detach().cpu().double())
     rows = labels.detach().cpu().reshape(len(labels), -1).double()
     if rows.shape[1] == 1:
         _validate_scalar_targets(rows[:, 0], logits.detach().cpu().double())
@@ -58,6 +61,13 @@ def validate_targets(labels: Tensor, logits: Tensor) -> None:
                 f"A row of the labels has the sum {row.sum():.3g} and the minimum {row.min():.3g}, like a "
                 "multi-label or regression target; expected non-negative values with the sum 1."
             )
+
+
+def _refuse_unit_vectors(logits: Tensor) -> None:
+    """Detect a normalisation that ``refuse_embedding_output`` does not recognise among the operations."""
+    has_unit_norms = ((logits.norm(dim=1) - 1).abs() < _UNIT_NORM_TOLERANCE).all()
+    if has_unit_norms and len(logits.unique(dim=0)) >= _MIN_REGRESSION_SAMPLE_COUNT:
+        raise _create_task_error(_EMBEDDING_EVIDENCE)
 
 
 def _validate_scalar_targets(labels: Tensor, logits: Tensor) -> None:
