@@ -209,6 +209,14 @@ def test_bad_class_names_are_listed(spec, base_path, class_names, code, text):
     assert len(model[2].weight) == 3
 
 
+def test_unknown_name_is_listed_without_a_spec(base_path):
+    model, class_names = create_model(), (CATALOG[5], CATALOG[3], "0042")
+    load_model(model, base_path)
+    model[2].bias.data[5] = 100
+    options = {"base_model": base_path, "class_names": class_names}
+    assert_refused("unknown_class", "'0042'", create_update, model, create_loader(SUBSET), **options)
+
+
 def test_catalog_must_name_every_logit():
     assert_refused("invalid_class_names", "6 rows", derive_spec, create_model(), CENTERS, class_names=SUBSET)
     model = nn.Sequential(create_model(), nn.Tanh())

@@ -188,6 +188,9 @@ def resolve_mapping(
         # In catalog order, the samples of some label would be predicted in a row beyond the labels.
         if (predictions == labels).mean() > 0.5 and predictions.max() < len(names):
             return label_order
+        if spec is None and source is not None and source.class_names:
+            hint = "If the catalog has grown since, pass spec=client.get_spec(), here and to load_model."
+            check_known_classes(names, source.class_names, "The published model", hint)
         raise _create_order_error(row_count)
     hits = {item: item.label_rows.numpy()[labels] == predictions for item in (*mappings, label_order)}
     default, best = mappings[0], max(hits, key=lambda item: hits[item].sum())
