@@ -2,7 +2,7 @@
 
 For each optimizer, the search scores a point and its neighbors at a factor of 2 in each hyperparameter, and
 moves to the best until that is the center. The selected value is therefore never at the edge of its grid.
-A baseline then gets the better of its loss and ``ALTERNATIVE_LOSS``; fedmerge keeps the product's defaults.
+A baseline then also tries ``ALTERNATIVE_LOSS`` and ``ALTERNATIVE_MOMENTUM``; fedmerge keeps its defaults.
 """
 
 import math
@@ -15,6 +15,7 @@ from benchmarks.quality.runs import METHODS, Run
 TUNING_SEED = 0
 TUNED_FIELDS = ("learning_rate", "proximal_weight", "server_learning_rate")
 ALTERNATIVE_LOSS = {"prior_offset": 0.1, "margin": 2.0}
+ALTERNATIVE_MOMENTUM = 0.8
 
 
 @dataclass(frozen=True)
@@ -98,9 +99,13 @@ def tune_method(cache, task, method):
         return None, missing_runs
     best = max((run for run, _ in searches), key=partial(compute_score, cache))
     if best.algorithm != "fedmerge":
-        alternative = replace(best, **ALTERNATIVE_LOSS)
-        if cache.load_rounds(alternative) is None:
-            return None, [alternative]
-        best = max(best, alternative, key=partial(compute_score, cache))
+        alternatives = [replace(best, **ALTERNATIVE_LOSS)]
+        if best.round_momentum and best.round_count > 1:
+            alternatives += [
+                replace(run, round_momentum=ALTERNATIVE_MOMENTUM) for run in (best, *alternatives)
+            ]
+        if missing_runs := [run for run in alternatives if cache.load_rounds(run) is None]:
+            return None, missing_runs
+        best = max(best, *alternatives, key=partial(compute_score, cache))
     fields = {"task": task, "round_count": Run.round_count} | METHODS[method]
     return replace(best, **{name: fields[name] for name in fields if name not in TUNED_FIELDS}), []

@@ -86,16 +86,15 @@ def test_no_mean_step_without_a_base_or_in_algorithm_1():
     assert merge_updates(SMALL_SPEC, updates, base_model=BASE, algorithm_version=1).mean_step is None
 
 
-def test_late_input_adds_its_change_from_its_own_base():
+def test_late_input_adds_half_its_change_from_its_own_base():
     old_base = create_trained_update(50).tensors
     updates = [create_trained_update(seed, base_version=2) for seed in range(3)]
     late_update = create_trained_update(3, base=old_base)
     result = merge_updates(
         SMALL_SPEC, [*updates, late_update], base_model=BASE, old_bases={1: OldBase(1, old_base)}
     )
-    assert_mean_step(
-        result.mean_step, [*map(compute_changes, updates), compute_changes(late_update, old_base)]
-    )
+    late_changes = {name: change / 2 for name, change in compute_changes(late_update, old_base).items()}
+    assert_mean_step(result.mean_step, [*map(compute_changes, updates), late_changes])
 
 
 def test_permuted_input_adds_its_aligned_change():

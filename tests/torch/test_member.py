@@ -94,10 +94,14 @@ def alliance(create_federation, tmp_path):
 
 def test_rounds_start_with_momentum_and_corrections_that_sum_to_zero(alliance):
     version = alliance.run_round()
-    step = MeanStep.load(alliance.operator.download_mean_step(version)).read_change("0.weight")
+    mean_step = MeanStep.load(alliance.operator.download_mean_step(version))
+    step, momentum = mean_step.read_change("0.weight"), mean_step["momentum"]
+    assert 0.25 < momentum <= 1
     member, model = alliance.create_member(0)
     assert member.start_round() == version
-    np.testing.assert_allclose(model[0].weight.detach(), alliance.read_weight(version) + step / 2, atol=1e-6)
+    np.testing.assert_allclose(
+        model[0].weight.detach(), alliance.read_weight(version) + momentum * step, atol=1e-6
+    )
 
     corrections = np.array([alliance.measure_correction(index) for index in range(4)])
     own_weight = fedmerge.Update.load(member.client.get_state_path("update.safetensors")).tensors["0.weight"]

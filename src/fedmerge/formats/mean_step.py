@@ -2,7 +2,8 @@
 
 It is a safetensors file with the metadata of the model file. For each parameter that changed it holds
 ``values/<name>``, int8 in the parameter's shape, and ``scales/<name>``, float32 with one entry per index of
-the first axis. A row with the scale 0 has no step.
+the first axis. A row with the scale 0 has no step. The float32 scalar ``momentum``, if present, is the
+multiple of the step that members add to the model at the start of the next round.
 """
 
 import os
@@ -18,6 +19,7 @@ from fedmerge.formats.tensor_file import ArraysWithMetadata, compute_model_diges
 
 VALUES_PREFIX = "values/"
 SCALES_PREFIX = "scales/"
+MOMENTUM_KEY = "momentum"
 _MAX_VALUE = 127
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import Alignment, build_alignment
-from fedmerge.merge.averaging.adaptation import adapt_parameters, build_adaptation_tasks
+from fedmerge.merge.averaging.adaptation import adapt_parameters, build_adaptation_tasks, build_momentum_task
 from fedmerge.merge.averaging.components import (
     Component,
     list_component_reads,
@@ -104,6 +104,8 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         if mean_step_reads:
             key = f"mean_step/{component.name}"
             mean_step_tasks.append(replace(publish, key=key, function=partial(_select_mean_step, keys)))
+    if mean_step_tasks and adaptation_tasks:
+        mean_step_tasks.append(build_momentum_task(parameters))
     guard = Task(
         GUARD_KEY,
         partial(_apply_guard, plan, parameters, objective_keys),
@@ -150,7 +152,7 @@ def _merge_candidate(
     parameters = adapt_parameters(parameters, context) if parameters.adapt_to_training else parameters
     context = SubsetContext(context, indices, factors)
     if list_rebased_inputs(plan, parameters):
-        context = RebasedContext(context, plan, parameters, permutations)
+        context = RebasedContext(context, plan, permutations)
     inputs = AlignedInputs(context, plan, parameters, shares, permutations)
     if needs_equal_shares(inputs, component):
         inputs = replace(inputs, shares=normalize_weights(factors))

@@ -37,7 +37,6 @@ from fedmerge.torch.model_state import (
 )
 
 LABEL_SMOOTHING = 0.02
-MARGIN = 0.0
 MAX_GRADIENT_NORM = 2.0
 ROUND_MOMENTUM = 0.5
 CORRECTION_DECAY = 0.9
@@ -47,9 +46,9 @@ CORRECTION_DECAY = 0.9
 class Recipe:
     """The constants with which a member trains. docs/training-recipe.md has their formulas."""
 
-    prior_offset: float = PRIOR_OFFSET
+    prior_offset: float = 0.1
     label_smoothing: float = LABEL_SMOOTHING
-    margin: float = MARGIN
+    margin: float = 2.0
     max_gradient_norm: float = MAX_GRADIENT_NORM
     round_momentum: float = ROUND_MOMENTUM
     correction_decay: float = CORRECTION_DECAY
@@ -85,7 +84,7 @@ def compute_loss(
     log_prior: Tensor,
     *,
     label_smoothing: float = LABEL_SMOOTHING,
-    margin: float = MARGIN,
+    margin: float = 0.0,
 ) -> Tensor:
     """Return the mean cross-entropy of ``logits`` [N, C] + ``log_prior`` [C], in float32.
 

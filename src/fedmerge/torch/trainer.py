@@ -14,7 +14,7 @@ from torch.optim import Optimizer
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames, parse_class_names
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.mean_step import MOMENTUM_KEY, MeanStep
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, require_class_names
@@ -124,11 +124,12 @@ class RoundTrainer:
             return arrange_rows(array, class_names or catalog_prefix, mapping.row_names)
 
         if start.mean_step is not None:
+            momentum = float(start.mean_step.get(MOMENTUM_KEY, self.recipe.round_momentum))
             with unwrap_model(self.model) as root, use_training_mode(root), torch.no_grad():
                 for name, parameter in parameters.items():
                     if parameter.requires_grad and (step := start.mean_step.read_change(name)) is not None:
                         change = convert_to_tensor(arrange_classes(name, step, start.mean_step.class_names))
-                        parameter.add_(change.to(parameter.device), alpha=self.recipe.round_momentum)
+                        parameter.add_(change.to(parameter.device), alpha=momentum)
         elif start.previous_model is not None:
             previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
             extrapolate_model(self.model, previous_model, self.recipe.round_momentum)

@@ -1,7 +1,8 @@
-"""Derives the strength of the Kronecker weighting and of the pooled classifier from the inputs.
+"""Derives the strength of the merge's corrections, and the members' round momentum, from the inputs.
 
-Both gain most while local training still changes the predictions a lot, and hold the model back later. Each
-member measures that as its accuracy gain: its own model's accuracy less the base's, on its own samples.
+All of them gain most while local training still changes the predictions a lot, and hold the model back later.
+Each member measures that as its accuracy gain: its own model's accuracy less the base's, on its own samples.
+journal/adaptive-merge.md has the measurements.
 """
 
 import statistics
@@ -10,12 +11,15 @@ from functools import partial
 
 import numpy as np
 
+from fedmerge.formats.mean_step import MOMENTUM_KEY
 from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext, TensorReference
 
 ADAPTATION_KEY = "adaptation"
 _GAIN_STEP = 1 / 32
+_MIN_ACTIVATION_SCALE_GAIN = 0.7
+_MOMENTUM_STEP = 1 / 8  # The momentum is published, so it tells the median gain only coarsely.
 
 
 def build_adaptation_tasks(plan: MergePlan, parameters: AveragingParameters) -> list[Task]:
@@ -36,11 +40,23 @@ def _compute_median_gain(reads: tuple[TensorReference, ...], context: TaskContex
 
 
 def adapt_parameters(parameters: AveragingParameters, context: TaskContext) -> AveragingParameters:
-    """Divide the dampings by the median gain, and multiply the classifier weight by it."""
+    """As the gain falls, move from the Kronecker solution to the mean, and trust the trained classifier."""
     gain = float(context.get_result(ADAPTATION_KEY)["gain"])
     return replace(
         parameters,
         input_damping=parameters.input_damping / gain,
         output_damping=parameters.output_damping / gain,
-        classifier_weight=max(parameters.max_classifier_weight * gain, parameters.min_classifier_weight),
+        activation_scale=parameters.activation_scale and gain >= _MIN_ACTIVATION_SCALE_GAIN,
+        classifier_tolerance=parameters.classifier_tolerance * (1 - gain) * (1 - gain),
     )
+
+
+def build_momentum_task(parameters: AveragingParameters) -> Task:
+    """Return the task whose result adds the next round's momentum to the mean step."""
+
+    def compute_momentum(context: TaskContext) -> Arrays:
+        gain = float(context.get_result(ADAPTATION_KEY)["gain"])
+        momentum = min(parameters.min_momentum + parameters.momentum_per_gain * gain, 1.0)
+        return {MOMENTUM_KEY: np.array(round(momentum / _MOMENTUM_STEP) * _MOMENTUM_STEP, np.float32)}
+
+    return Task(MOMENTUM_KEY, compute_momentum, dependencies=(ADAPTATION_KEY,))

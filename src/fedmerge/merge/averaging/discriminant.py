@@ -20,10 +20,11 @@ from fedmerge.merge.averaging.class_pooling import (
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads, read_class_statistics
 from fedmerge.merge.averaging.classifier import compute_midpoint_biases
+from fedmerge.merge.averaging.classifier_blend import choose_weight, compute_tolerance, draw_whitened_samples
 from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import compute_discounts
-from fedmerge.merge.averaging.stale_classes import update_class_means
+from fedmerge.merge.averaging.stale_classes import compute_stale_biases, update_class_means
 from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_cholesky_factor
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
@@ -32,13 +33,14 @@ from fedmerge.merge.shares import compute_size_weights
 
 _MAX_DENSE_SIZE = 4096
 _MAX_PRIOR_CLASS_COUNT = 8192
+_MAX_FEATURES_PER_CLASS = 1.5
 _SPAN_DAMPING = 1e-5
 
 
 def compute_discriminant_target(
     inputs: AlignedInputs, layer: LayerSpec, merged: Array, input_means: Array
-) -> Array | None:
-    """Return the float32 target V of the classifier, or None without statistics of two classes.
+) -> tuple[Array, float] | None:
+    """Return the float32 target V of the classifier and its weight; None without statistics of two classes.
 
     ``merged`` (C, D) or (C, D + 1) is the plain solution, and ``input_means`` (K, D) has each input's own
     mean feature. The class means are shifted together, so that their features have that mean on average.
@@ -64,21 +66,29 @@ def compute_discriminant_target(
     center = sum_rows(means) / len(means)
     offsets = means - center.astype(np.float32)
     whitened = multiply_matrices(offsets, whitening.T)
-    shrunk = _shrink_means(whitened, inputs.parameters.class_mean_noise / round_counts(counts))
+    shrunk = _shrink_means(whitened, round_counts(counts), inputs.parameters.class_mean_noise)
     rows = multiply_matrices(shrunk, whitening)
     rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
     center += (
         sum_rows(get_relative_shares(inputs, groups[0])[:, None] * input_means[[*groups[0]]]) - feature_mean
     )
-    # A stale mean is further from its class's samples than its count explains, which the bias offsets.
-    biases = 0.5 * (inputs.parameters.stale_error_compensation * errors - dot_rows(shrunk, shrunk))
+    biases = compute_stale_biases(shrunk, errors, inputs.parameters.stale_margin_ratio)
+    biases -= 0.5 * dot_rows(shrunk, shrunk)
     biases -= multiply_vector(rows, center)
     biases -= sum_floats(biases) / len(biases)
     if merged.shape[1] > rows.shape[1]:
         rows = np.column_stack([rows, biases.astype(np.float32)])
     else:
         _absorb_biases(rows, biases, covariance, center)
-    return _scale_to_classifier(inputs, merged, classes, rows, offsets + center.astype(np.float32))
+    labels, samples = draw_whitened_samples(shrunk, errors)
+    origin = center.astype(np.float32)
+    samples = multiply_matrices(samples, covariance.multiply_right(whitening)) + origin
+    blend = _blend_classifiers(inputs, merged[classes], rows, offsets + origin, samples, labels)
+    if blend is None:
+        return None
+    target = merged.copy()
+    target[classes] = blend[0]
+    return target, blend[1]
 
 
 def _group_inputs_by_age(inputs: AlignedInputs, layer: LayerSpec) -> list[dict[int, float]]:
@@ -136,12 +146,14 @@ def _add_stale_means(
     return pooled, errors[pooled.classes] / np.square(pooled.counts)
 
 
-def _shrink_means(means: Array, noise_variances: Array) -> Array:
-    """Return m B (B + λ I)⁻¹ for each centred, whitened mean m with noise variance λ.
+def _shrink_means(means: Array, counts: Array, excess_noise: float) -> Array:
+    """Return m B (B + λ I)⁻¹ for each centred, whitened mean m, with λ about 1 / its count.
 
     B is the covariance between classes. This is the posterior mean under the prior N(0, B): it removes the
-    part of a mean's sampling noise that lies in directions in which classes do not differ.
+    part of a mean's sampling noise that lies in directions in which classes do not differ. Unless there are
+    many more classes than features, B holds much of that very noise, so λ grows with their ratio.
     """
+    noise_variances = (1 + excess_noise * min(means.shape[1] / len(means), _MAX_FEATURES_PER_CLASS)) / counts
     sample = means[:: -(-len(means) // _MAX_PRIOR_CLASS_COUNT)]
     between = multiply_matrices(sample.T, sample) / np.float32(len(sample))
     shrunk = means.copy()
@@ -159,20 +171,29 @@ def _absorb_biases(rows: Array, biases: Array, covariance: Factor, center: Array
         multiply_matrices((biases[:, None] / response).astype(np.float32), direction, add_to=rows)
 
 
-def _scale_to_classifier(
-    inputs: AlignedInputs, merged: Array, classes: Array, rows: Array, means: Array
-) -> Array | None:
-    """With a base, the biases also move those of ``merged`` midway between the ``means``, in the blend."""
-    input_count = means.shape[1]
-    mean_row = (sum_rows(merged[classes]) / len(classes)).astype(np.float32)
-    centered = merged[classes] - mean_row
+def _blend_classifiers(
+    inputs: AlignedInputs, merged: Array, rows: Array, means: Array, samples: Array, labels: Array
+) -> tuple[Array, float] | None:
+    """Return the target's rows for the classes of ``means``, and its weight.
+
+    With a base, the target's biases also move those of ``merged`` midway between the means, in the blend.
+    Without one, the means are those of different networks' features, and the weight is a small constant.
+    """
+    input_count, parameters = means.shape[1], inputs.parameters
+    mean_row = (sum_rows(merged) / len(merged)).astype(np.float32)
+    centered = merged - mean_row
     weights = centered[:, :input_count]
     squared_norm = dot_all(rows[:, :input_count], rows[:, :input_count])
     if not squared_norm > 0:
         return None
-    target = merged.copy()
-    target[classes] = mean_row + rows * np.float32(np.sqrt(dot_all(weights, weights) / squared_norm))
-    if merged.shape[1] > input_count and inputs.plan.has_base:
-        errors = compute_midpoint_biases(weights, means) - centered[:, -1]
-        target[classes, -1] += errors / inputs.parameters.classifier_weight
-    return target
+    scale = np.sqrt(dot_all(weights, weights) / squared_norm)
+    rows *= np.float32(scale)
+    if not inputs.plan.has_base:
+        return mean_row + rows, parameters.classifier_weight
+    bias_changes = np.zeros(len(rows))
+    if merged.shape[1] > input_count:
+        bias_changes = compute_midpoint_biases(weights, means) - centered[:, -1]
+        centered[:, -1] += bias_changes
+    weight = choose_weight(centered, rows, samples, labels, compute_tolerance(inputs, weights.size))
+    rows[:, -1] += bias_changes / weight
+    return mean_row + rows, weight

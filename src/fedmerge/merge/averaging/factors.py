@@ -77,6 +77,11 @@ class Factor:
             multiply_matrices(block.T, block, add_to=dense)
         return invert_cholesky_factor(dense, float(self.diagonal.min()))
 
+    def multiply_right(self, matrix: Array) -> Array:
+        """Return matrix · self, for a float32 ``matrix`` (M, N)."""
+        projection = multiply_matrices(matrix, self.basis.T)
+        return multiply_matrices(projection, self.basis, add_to=matrix * self.diagonal.astype(np.float32))
+
     def compute_row_forms(self, matrix: Array) -> Array:
         """Return diag(matrix · self · matrixᵀ) as float64 (M,), for a float32 ``matrix`` (M, N)."""
         projection = multiply_matrices(matrix, self.basis.T)

@@ -120,7 +120,8 @@ class KroneckerLayer:
             target = None
         elif self._parameters.use_shrunk_discriminant:
             input_means = np.array([member.mean[: self._folded.input_count] for member in self._moments])
-            target = compute_discriminant_target(self._inputs, self._layer, plain, input_means)
+            blend = compute_discriminant_target(self._inputs, self._layer, plain, input_means)
+            target, weight = blend or (None, weight)
         else:
             target = compute_classifier_target(self._inputs, self._layer, plain, self._pooled.mean)
         if target is None:

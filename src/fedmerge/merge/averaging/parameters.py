@@ -42,18 +42,17 @@ class AveragingParameters:
 
     use_shrunk_discriminant: bool = False
     """The classifier's target comes from ``discriminant.py`` instead of ``classifier.py``."""
-    class_mean_noise: float = 4.0
-    stale_error_compensation: float = 0.5
+    class_mean_noise: float = 2.5
+    classifier_tolerance: float = 0.12
+    stale_margin_ratio: float = 0.55
 
     adapt_to_training: bool = False
-    """``adaptation.py`` derives the dampings and the classifier weight from the inputs' accuracy gains."""
-    max_classifier_weight: float = 12.0
-    min_classifier_weight: float = 1.0
+    """``adaptation.py`` derives the corrections' strengths and the momentum from the inputs."""
+    min_momentum: float = 0.35
+    momentum_per_gain: float = 1.5
 
     rebase_stale_inputs: bool = False
     """``rebasing.py`` moves late and carried inputs to the newest base."""
-    late_step: float = 1.0
-    carried_step: float = 1.0
 
     publish_mean_step: bool = False
     """``mean_step.py`` computes a second output, which does not affect the model."""

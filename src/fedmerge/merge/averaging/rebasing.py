@@ -45,13 +45,13 @@ def list_rebasing_reads(
 class RebasedContext:
     """Reads a weight w of an input from the old base θ' as θ + s (w - θ'), in the input's own unit order.
 
-    A running variance reads as θ (1 + s (w / θ' - 1)), which stays positive. The step s of a carried input
-    falls with its age, since every round of its member's absence repeats it.
+    The step is s = 1 / (1 + age): the newer versions have learned a part of an old change, and every round of
+    a member's absence repeats it. A running variance changes by the factor 1 + s (w - θ') / max(w, θ'), so it
+    stays positive and bounded.
     """
 
     context: TaskContext
     plan: MergePlan
-    parameters: AveragingParameters
     permutations: Sequence[Permutations]
 
     def get_result(self, task_key: str) -> Arrays:
@@ -76,8 +76,7 @@ class RebasedContext:
         )
         change = array.astype(dtype, copy=False) - old_base
         if tensor.role == "running_var":
-            change = np.where(old_base > 0, change / old_base * base, change)
-        summary, parameters = self.plan.inputs[input_index], self.parameters
-        step = parameters.carried_step / max(summary.age, 1) if summary.is_carried else parameters.late_step
+            change = change / np.maximum(np.maximum(old_base, array), np.finfo(dtype).tiny) * base
+        step = 1 / (1 + self.plan.inputs[input_index].age)
         rebased = np.where(change == 0, base, base + dtype.type(step) * change)
         return rebased if rebased.dtype == array.dtype else round_to_tensor(rebased, tensor)

@@ -9,6 +9,8 @@ from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 
 _MAX_SHARED_CLASS_COUNT = 2048
+_BLOCK_CLASS_COUNT = 256
+MIN_STALE_ERROR = 4.0
 _MAX_SHARED_WEIGHT = 10.0  # Beyond this count, the error of an affine map exceeds the sampling noise.
 
 
@@ -46,3 +48,32 @@ def update_class_means(stale: ClassMeans, newest: ClassMeans, whitening: Array) 
     similarities = multiply_matrices(features, features[stale_rows].T)
     means = multiply_matrices(similarities, coefficients.astype(np.float32), add_to=stale.means.copy())
     return ClassMeans(stale.classes, 1 / (1 / stale.counts + error / len(whitening)), means), error
+
+
+def compute_stale_biases(means: Array, errors: Array, margin_ratio: float) -> Array:
+    """Return what to add to each class's bias, for whitened ``means`` (C, M) with squared ``errors`` (C,).
+
+    A class's samples are further from a mean with an error than from an exact one, so it loses them to its
+    neighbours. Adding half of the error would offset that, but the error is only an estimate. So the bias
+    stops where the boundary comes as close to another class's mean as is usual between nearest neighbours.
+    """
+    biases = np.zeros(len(means))
+    is_stale = errors > MIN_STALE_ERROR
+    if not is_stale.any() or np.count_nonzero(~is_stale) < 2:
+        return biases
+    fresh = means[~is_stale]
+    norms = dot_rows(fresh, fresh)
+
+    def compute_distances(rows: Array) -> Array:
+        squares = dot_rows(rows, rows)[:, None] + norms - 2 * multiply_matrices(rows, fresh.T)
+        distances: Array = np.sqrt(np.maximum(squares, 0))
+        return distances
+
+    sample = fresh[:: -(-len(fresh) // _BLOCK_CLASS_COUNT)]
+    margin = margin_ratio * np.median(np.partition(compute_distances(sample), 1, axis=1)[:, 1]) / 2
+    stale_rows = np.flatnonzero(is_stale)
+    for start in range(0, stale_rows.size, _BLOCK_CLASS_COUNT):
+        rows = stale_rows[start : start + _BLOCK_CLASS_COUNT]
+        nearest = compute_distances(means[rows]).min(axis=1)
+        biases[rows] = np.clip(nearest * (nearest / 2 - margin), 0, errors[rows] / 2)
+    return biases
