@@ -1,11 +1,15 @@
 """A member refuses a cluster whose history is older than, or differs from, the one that it has seen."""
 
 import shutil
+from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
 from fedmerge import Client, IntegrityError, InvalidInputError, NotFoundError
+from fedmerge.client.versions import VersionHistory
 from fedmerge.cluster.local import LocalCluster
+from fedmerge.formats.manifest import Manifest
 from tests.support.federations import start_federation
 
 
@@ -67,3 +71,33 @@ def test_waiting_with_a_version_instead_of_a_receipt_names_the_correction(create
     version = federation.run_round()
     with pytest.raises(InvalidInputError, match="wait_for_newer_version"):
         federation.clients["member-00"].wait_for_version(version)
+
+
+def test_chain_of_several_pages_is_verified_and_kept_with_few_requests(create_federation, tmp_path):
+    federation = create_federation(1)
+    first, second = federation.run_round(), federation.run_round()
+    returning_client = federation.clients["member-00"]
+    for _ in range(110):
+        latest = federation.operator.roll_back(first.number)
+    second_path = federation.operator.download_model(second)
+    client = Client(federation.config_paths["member-00"], state_directory=tmp_path / "new-member")
+
+    with patch.object(client.transport, "send_request", wraps=client.transport.send_request) as send_request:
+        verified = client.verify_model(second_path)
+    assert (verified, verified.status) == (second, "withdrawn")
+    assert send_request.call_count == 4  # The latest version, its signature and two pages.
+    assert client.export_evidence(tmp_path / "evidence.json", offline=True) == latest.number
+    assert returning_client.get_latest_version() == latest
+
+
+@pytest.mark.parametrize("changes", [{"parent_digest": None}, {"parent_digest": "0" * 64}, {"quorum": 7}])
+def test_chain_with_a_changed_manifest_is_refused(create_federation, tmp_path, changes):
+    federation = create_federation(1, max_rounds_per_week=10)
+    versions = [federation.run_round() for _ in range(4)]
+    changed = Manifest.model_validate(versions[2].manifest.model_dump() | changes)
+    chain = [versions[3], replace(versions[2], manifest=changed), versions[1]]
+    history = VersionHistory(tmp_path / "versions.json", lambda newest, lowest: chain[1:])
+    history.record_manifest(versions[0].manifest)
+    assert_integrity_error("version_forked", history.record_manifest, versions[3].manifest)
+    assert_integrity_error("version_forked", history.record_chain, [item.manifest for item in chain])
+    assert history.get_highest_version() == 1

@@ -34,7 +34,6 @@ from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
@@ -277,7 +276,7 @@ class BaseClient:
         Unless ``offline``, it first adds the cluster's whole manifest chain, even one that has forked.
         """
         if not offline and (latest := self._fetch("get_latest_version", messages.LatestVersion).version):
-            self._evidence.keep_chain(latest.number)
+            self._evidence.fetch_chain(latest.number, 0)
         with translate_state_errors():
             statements = self._evidence.list_statements()
         write_evidence(Path(output_path), statements)
@@ -309,7 +308,8 @@ class BaseClient:
         return EvidenceStore(
             self.evidence_directory,
             self.credentials.ca_certificate,
-            lambda route_name, **path: self._fetch(route_name, SignedStatement, **path),
+            self.transport,
+            self.federation,
         )
 
     @property
@@ -318,7 +318,7 @@ class BaseClient:
 
     @property
     def _history(self) -> VersionHistory:
-        return VersionHistory(self._state_directory / "versions.json", self._evidence.fetch_manifest)
+        return VersionHistory(self._state_directory / "versions.json", self._evidence.fetch_chain)
 
     def _fetch(
         self, route_name: str, response_type: type[Document], request: Schema | None = None, **path: str | int
@@ -359,9 +359,10 @@ class BaseClient:
 
     def _list_chain(self, newest: Version, lowest_number: int) -> list[Version]:
         """Return ``newest`` and its ancestors down to ``lowest_number``, across any skipped numbers."""
-        chain = [newest]
-        while (manifest := chain[-1].manifest).parent_digest and manifest.parent_version >= lowest_number:
-            chain.append(self.get_version(manifest.parent_version))
+        if not newest.manifest.parent_digest or newest.manifest.parent_version < lowest_number:
+            return [newest]
+        chain = [newest, *self._evidence.fetch_chain(newest.manifest.parent_version, lowest_number)]
+        self._history.record_chain([version.manifest for version in chain])
         return chain
 
     def _accept_version(self, info: messages.VersionInfo, number: int) -> Version:

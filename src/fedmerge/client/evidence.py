@@ -4,72 +4,89 @@ Most calls verify nothing new, so ``cryptography`` is imported on first use.
 """
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from fedmerge.client.transport import logger
+from fedmerge.client.transport import Transport, logger
+from fedmerge.client.versions import Version
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.evidence import EvidenceReport, judge_statements
 from fedmerge.formats.files import read_text_file, write_file_durably
 from fedmerge.formats.manifest import Manifest, compute_document_digest
 from fedmerge.formats.statements import Evidence, ManifestStatement, ReceiptStatement, SignedStatement
-from fedmerge.protocol.messages import Receipt
+from fedmerge.protocol.messages import ChainPage, Receipt
 
 if TYPE_CHECKING:
     from fedmerge.formats.signatures import Verifier
 
 Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
-FetchStatement = Callable[..., SignedStatement]
+
+_WRITER_THREAD_COUNT = 32  # The file system commits concurrent fsyncs together.
 
 
 class EvidenceStore:
     """A directory with one evidence file per statement, and the CA certificate that verifies them.
 
     A file is named by a digest and is never replaced, so both sides of a fork stay.
-    ``fetch_statement(route_name, **path_parameters)`` requests a statement.
     """
 
-    def __init__(self, path: Path, ca_certificate: str, fetch_statement: FetchStatement) -> None:
+    def __init__(self, path: Path, ca_certificate: str, transport: Transport, federation: str) -> None:
         self.path = path
         self._ca_certificate = ca_certificate
-        self._fetch_statement = fetch_statement
+        self._fetch = partial(transport.fetch_document, federation=federation)
 
-    def fetch_manifest(self, version: int) -> Manifest:
-        signed = self._fetch_statement("get_signed_manifest", version=version)
-        manifest = self._verify_statement(signed, ManifestStatement).manifest
-        _check_signed("the version number", manifest.version, version)
-        self._save_statement(self._get_manifest_path(manifest), signed)
-        return manifest
+    def fetch_chain(self, newest_version: int, lowest_version: int) -> list[Version]:
+        """Keep and return a version and its ancestors down to ``lowest_version``, the newest first.
 
-    def keep_chain(self, newest_version: int) -> None:
-        manifest = self.fetch_manifest(newest_version)
-        while manifest.parent_digest is not None and manifest.parent_version < manifest.version:
-            manifest = self.fetch_manifest(manifest.parent_version)
+        The signatures and the numbers are verified, but not ``parent_digest``: a forked chain is kept too.
+        """
+        chain: list[Version] = []
+        number: int | None = newest_version
+        while number is not None:
+            query, statements = {"lowest_version": lowest_version}, {}
+            for entry in self._fetch("get_signed_chain", ChainPage, query=query, version=number).entries:
+                manifest = self._verify_manifest(entry.signed_manifest, number)
+                statements[self._get_manifest_path(manifest)] = entry.signed_manifest
+                chain.append(Version(manifest.version, manifest.model_digest, manifest, entry.status))
+                if not (manifest.parent_digest and lowest_version <= manifest.parent_version < number):
+                    number = None
+                    break
+                number = manifest.parent_version
+            self._save_statements(statements)
+        return chain
 
     def keep_manifest(self, manifest: Manifest) -> None:
         if not self._get_manifest_path(manifest).exists():
-            _check_signed(
-                f"version {manifest.version}", self.fetch_manifest(manifest.version).digest, manifest.digest
-            )
+            signed = self._fetch("get_signed_manifest", SignedStatement, version=manifest.version)
+            signed_manifest = self._verify_manifest(signed, manifest.version)
+            self._save_statements({self._get_manifest_path(signed_manifest): signed})
+            _check_signed(f"version {manifest.version}", signed_manifest.digest, manifest.digest)
 
     def keep_receipt(self, receipt: Receipt, member: str | None) -> None:
         path = self.path / f"receipt-{compute_document_digest(receipt)}.json"
         if not path.exists():
-            signed = self._fetch_statement("get_signed_receipt", upload_id=receipt.upload_id)
+            signed = self._fetch("get_signed_receipt", SignedStatement, upload_id=receipt.upload_id)
             statement = self._verify_statement(signed, ReceiptStatement)
             _check_signed(
                 f"upload {receipt.upload_id}",
                 (statement.member, statement.upload_id, statement.round, statement.digest),
                 (member, receipt.upload_id, receipt.round, receipt.digest),
             )
-            self._save_statement(path, signed)
+            self._save_statements({path: signed})
 
     def list_statements(self) -> list[SignedStatement]:
         return [signed for path in sorted(self.path.glob("*.json")) for signed in _read_statements(path)]
 
     def _get_manifest_path(self, manifest: Manifest) -> Path:
         return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
+
+    def _verify_manifest(self, signed: SignedStatement, version: int) -> Manifest:
+        manifest = self._verify_statement(signed, ManifestStatement).manifest
+        _check_signed("the version number", manifest.version, version)
+        return manifest
 
     def _verify_statement(self, signed: SignedStatement, subject_type: type[Subject]) -> Subject:
         from fedmerge.formats.signatures import Verifier
@@ -79,14 +96,16 @@ class EvidenceStore:
             raise IntegrityError("unexpected_response", f"The cluster signed a {subject.kind!r} instead.")
         return subject
 
-    def _save_statement(self, path: Path, signed: SignedStatement) -> None:
+    def _save_statements(self, statements: Mapping[Path, SignedStatement]) -> None:
         """A failure does not fail the call, because its upload is already accepted."""
         try:
             if not (self.path / "ca.crt").exists():
                 self.path.mkdir(parents=True, exist_ok=True)
                 write_file_durably(self.path / "ca.crt", self._ca_certificate.encode())
-            if not path.exists():
-                write_evidence(path, [signed])
+            paths = [path for path in statements if not path.exists()]
+            with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as pool:
+                map_paths = pool.map if len(paths) > 1 else map
+                list(map_paths(lambda path: write_evidence(path, [statements[path]]), paths))
         except OSError as error:
             logger.warning(
                 "A signed statement is not kept, because the state directory is unusable: %s", error

@@ -1,7 +1,9 @@
 """Published versions, and the persistent record that keeps them from going backward or forking."""
 
+import itertools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -41,9 +43,9 @@ class VersionHistory:
     can declare the versions before it lost in a restore; those leave the run with a warning.
     """
 
-    def __init__(self, path: Path, fetch_manifest: Callable[[int], Manifest]) -> None:
+    def __init__(self, path: Path, fetch_chain: Callable[[int, int], list[Version]]) -> None:
         self._path = path
-        self._fetch_manifest = fetch_manifest
+        self._fetch_chain = fetch_chain
 
     @translate_state_errors()
     def get_highest_version(self) -> int | None:
@@ -64,26 +66,47 @@ class VersionHistory:
         """Link ``manifest`` to the known run, fetching the manifests in between, and persist the result."""
         if self._read_digests().get(manifest.version) == manifest.digest:
             return
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        with lock_partial_file(self._path) as descriptor:
-            digests = self._read_digests()
+        with self._change_digests() as digests:
             highest = max(digests, default=manifest.version)
             successor = min(
                 (number for number in digests if number >= manifest.version), default=manifest.version
             )
             self._add_digest(digests, manifest.version, manifest.digest)
             if manifest.version > highest:
-                self._link_parents(digests, manifest, highest)
+                ancestors = self._iterate_chain(manifest.parent_version, highest + 1)
+                self._link_parents(digests, itertools.chain([manifest], ancestors), highest)
             elif manifest.version < successor:
-                self._link_parents(digests, self._fetch_manifest(successor), manifest.version)
+                descendants = self._iterate_chain(successor, manifest.version + 1)
+                self._link_parents(digests, descendants, manifest.version)
+
+    @translate_state_errors()
+    def record_chain(self, manifests: Sequence[Manifest]) -> None:
+        """Check and persist a manifest that is already recorded, followed by one or more of its ancestors."""
+        oldest = manifests[-1]
+        with self._change_digests() as digests:
+            self._link_parents(digests, manifests, oldest.version)
+            self._add_digest(digests, oldest.version, oldest.digest)
+
+    @contextmanager
+    def _change_digests(self) -> Iterator[dict[int, str]]:
+        """Yield the digests under the file's lock, and persist them if the ``with`` block succeeds."""
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        with lock_partial_file(self._path) as descriptor:
+            digests = self._read_digests()
+            yield digests
             with open(descriptor, "wb", closefd=False) as file:
                 file.write(_HistoryFile(manifest_digests=digests).model_dump_json(indent=1).encode())
                 file.truncate()
             os.fsync(descriptor)
             get_partial_path(self._path).replace(self._path)
 
-    def _link_parents(self, digests: dict[int, str], manifest: Manifest, target_version: int) -> None:
-        while True:
+    def _iterate_chain(self, newest_version: int, lowest_version: int) -> Iterator[Manifest]:
+        """A generator, so that a manifest that directly follows the run causes no request."""
+        for version in self._fetch_chain(newest_version, lowest_version):
+            yield version.manifest
+
+    def _link_parents(self, digests: dict[int, str], chain: Iterable[Manifest], target_version: int) -> None:
+        for manifest in chain:
             parent = manifest.parent_version
             self._add_digest(digests, manifest.version, manifest.digest)
             for number in [number for number in digests if parent < number < manifest.version]:
@@ -100,7 +123,11 @@ class VersionHistory:
             self._add_digest(digests, parent, manifest.parent_digest or "none")
             if parent <= target_version:
                 return
-            manifest = self._fetch_manifest(parent)
+        raise IntegrityError(
+            "version_forked",
+            f"The manifest chain ends before it reaches version {target_version}. The digests seen earlier "
+            f"are in {self._path}.",
+        )
 
     def _add_digest(self, digests: dict[int, str], version: int, digest: str) -> None:
         if digests.setdefault(version, digest) != digest:

@@ -8,6 +8,7 @@ from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, Identifier, Schema, StoredRecord
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.statements import SignedStatement
 
 MAX_WAIT_SECONDS = 60.0
 
@@ -53,6 +54,12 @@ class LatestVersionQuery(WaitQuery):
     """The node holds the request until a version above ``newer_than`` exists (any version, if absent)."""
 
     newer_than: int = Field(default=-1, ge=-1)
+
+
+class ChainQuery(Schema):
+    """The chain ends with the last version whose number is at least ``lowest_version``."""
+
+    lowest_version: int = Field(default=0, ge=0)
 
 
 class StatusQuery(WaitQuery):
@@ -195,6 +202,17 @@ class VersionInfo(Schema):
     manifest: Manifest
     ranges: tuple[ModelRange, ...]
     mean_step_ranges: tuple[ModelRange, ...] = Field(default=(), exclude_if=lambda ranges: not ranges)
+
+
+class ChainEntry(Schema):
+    signed_manifest: SignedStatement
+    status: VersionStatus
+
+
+class ChainPage(Schema):
+    """The start of a chain. The next page is the chain of the last entry's parent version."""
+
+    entries: tuple[ChainEntry, ...] = Field(min_length=1)
 
 
 class LatestVersion(Schema):

@@ -4,18 +4,51 @@ A node signs on request and stores nothing. So every version has a signature und
 that release 0.1.0 published.
 """
 
+import asyncio
+import math
+
 from fedmerge.errors import ConflictError
+from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.statements import ManifestStatement, ReceiptStatement, SignedStatement
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.versions import get_version_number
+from fedmerge.protocol.messages import ChainEntry, ChainPage, ChainQuery
 from fedmerge.rounds import uploads
+from fedmerge.rounds.administration import read_version
+
+_MAX_PAGE_VERSION_COUNT = 100
+_MAX_PAGE_INPUT_COUNT = 5000  # A manifest has about 100 bytes per member.
 
 
 async def get_signed_manifest(call: Call) -> SignedStatement:
-    federation, number = call.federation, get_version_number(call)
-    manifest = (await call.node.get_version(federation.name, number)).manifest
+    version = await call.node.get_version(call.federation.name, get_version_number(call))
+    return _sign_manifest(call, version.manifest)
+
+
+async def get_signed_chain(call: Call) -> ChainPage:
+    federation, newest = call.federation, get_version_number(call)
+    lowest = min(call.parse_query(ChainQuery).lowest_version, newest)
+    numbers = [number for number in reversed(federation.list_version_numbers()) if lowest <= number <= newest]
+    page_size = min(_MAX_PAGE_VERSION_COUNT, math.ceil(_MAX_PAGE_INPUT_COUNT / len(federation.members)))
+    # These reads bypass the node's cache, from which they would evict the recent versions.
+    versions = await asyncio.gather(
+        *(read_version(call.node.repository, federation.name, number) for number in numbers[:page_size])
+    )
+    return ChainPage(
+        entries=tuple(
+            ChainEntry(
+                signed_manifest=_sign_manifest(call, version.manifest),
+                status=federation.get_version_status(version.manifest.version),
+            )
+            for version in versions
+        )
+    )
+
+
+def _sign_manifest(call: Call, manifest: Manifest) -> SignedStatement:
+    epoch = call.federation.get_epoch(manifest.version)
     return call.node.signer.sign_statement(
-        ManifestStatement(federation_id=federation.id, epoch=federation.get_epoch(number), manifest=manifest)
+        ManifestStatement(federation_id=call.federation.id, epoch=epoch, manifest=manifest)
     )
 
 
