@@ -115,9 +115,9 @@ class KroneckerFactors:
         from_numpy: Converter = np.asarray,
         to_numpy: Converter = np.asarray,
     ) -> None:
-        # The output basis of a very wide layer, such as a large classifier, is at most 1/16 of its weight.
+        # The output basis of a very wide layer, such as a large classifier, is at most 1/32 of its weight.
         is_wide = output_count > MAX_FULL_RANK_OUTPUT_COUNT
-        self._output_rank = min(OUTPUT_RANK, max(input_count // 16, 1)) if is_wide else OUTPUT_RANK
+        self._output_rank = min(OUTPUT_RANK, max(input_count // 32, 1)) if is_wide else OUTPUT_RANK
         self.inputs = MomentSketch(input_count, is_centered=True, from_numpy=from_numpy, to_numpy=to_numpy)
         self.output_gradients = MomentSketch(
             output_count, is_centered=False, from_numpy=from_numpy, to_numpy=to_numpy
