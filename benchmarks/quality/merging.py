@@ -1,17 +1,12 @@
-"""The fedmerge rows: the product's recipe, ``create_update``, a node's screening and ``merge_updates``."""
-
-from dataclasses import dataclass, field
-from types import SimpleNamespace
+"""The fedmerge rows: the product's recipe, ``create_update``, and ``merge_round``."""
 
 import torch
 
 import fedmerge
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
-from fedmerge.formats.values import validate_values
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
-from fedmerge.merge.api import MergeResult, OldBase
-from fedmerge.rounds import screening
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from fedmerge.rounds.in_memory import RoundOutcome, merge_round
 from fedmerge.torch.recipe import Recipe
 from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
 
@@ -75,9 +70,14 @@ class ProductMember(CrossEntropyMember):
             convert_to_arrays(versions[number].state) if number in versions else None
             for number in (base_number, base_number - 1)
         )
-        state = (base_number in versions and versions[base_number].server_state) or ServerState()
+        state = (base_number in versions and versions[base_number].server_state) or RoundOutcome()
         if digest := self.trainer.state.pending_digest:
-            self.trainer.state = self.trainer.state.add_mean_step(state.mean_steps.get(digest))
+            mean_steps = {
+                item.update.digest: item.mean_step
+                for item in state.merged_updates.values()
+                if item.weight_factor > LARGE_DISCOUNT
+            }
+            self.trainer.state = self.trainer.state.add_mean_step(mean_steps.get(digest))
         mean_step = state.result and state.result.mean_step
         self.trainer.start_round(StartingPoint(self.spec, base_number, base_model, mean_step, previous_model))
 
@@ -85,25 +85,11 @@ class ProductMember(CrossEntropyMember):
         return self.trainer.finish_round(**self.update_options)
 
 
-@dataclass(frozen=True)
-class ServerState:
-    """``latest_updates`` has each member's last merged update, and ``base_models`` their bases by number.
-
-    ``mean_steps`` has, by digest, the mean step of the version that merged each without a large discount.
-    """
-
-    result: MergeResult | None = None
-    latest_updates: dict = field(default_factory=dict)
-    base_models: dict = field(default_factory=dict)
-    mean_steps: dict = field(default_factory=dict)
-
-
 class MergeStrategy:
-    """Merges as a cluster does. A version's ``server_state`` is a ``ServerState``."""
+    """Merges as a cluster does. A version's ``server_state`` is a ``RoundOutcome``."""
 
     def __init__(self, run, data, model):
         self.run, self.data, self.model = run, data, model
-        self.algorithm = get_algorithm(run.algorithm_version or NEWEST_ALGORITHM_VERSION)
         spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
         self.spec = spec if run.is_aligned else remove_groups(spec)
 
@@ -114,59 +100,27 @@ class MergeStrategy:
 
     def aggregate_updates(self, updates, versions):
         number = max(versions, default=0)
-        previous = (versions and versions[number].server_state) or ServerState()
-        base_models = previous.base_models | {n: convert_to_arrays(v.state) for n, v in versions.items()}
-        if not self.algorithm.accepts_old_bases:
-            updates = {index: update for index, update in updates.items() if update.base_version == number}
-        rejected_members = self.screen_updates(updates)
-        carried_updates = previous.latest_updates if self.algorithm.accepts_carried_inputs else {}
-        while True:  # An input that the merge rejects is revoked, and the round is merged again.
-            accepted = {index: update for index, update in updates.items() if index not in rejected_members}
-            carried = [update for index, update in carried_updates.items() if index not in accepted]
-            result = self.merge_updates(list(accepted.values()), carried, base_models, number)
-            reports = {index: result.input_reports[update.digest] for index, update in accepted.items()}
-            if not any(report.rejection_code for report in reports.values()):
-                break
-            rejected_members += [index for index, report in reports.items() if report.rejection_code]
+        previous = (versions and versions[number].server_state) or RoundOutcome()
+        outcome = merge_round(
+            self.spec,
+            updates,
+            number,
+            {key: convert_to_arrays(version.state) for key, version in versions.items()},
+            previous.merged_updates,
+            algorithm_version=self.run.algorithm_version or NEWEST_ALGORITHM_VERSION,
+            thread_count=torch.get_num_threads(),
+        )
         device = self.data.test.labels.device
-        state = {name: torch.tensor(array, device=device) for name, array in result.tensors.items()}
+        state = {name: torch.tensor(array, device=device) for name, array in outcome.result.tensors.items()}
         update_size = max(
             sum(array.nbytes for array in update.arrays.values()) for update in updates.values()
         )
+        reports = outcome.reports.items()
         details = {
-            "rejected_members": rejected_members,
-            "weight_factors": {index: report.weight_factor for index, report in reports.items()},
+            "rejected_members": sorted(index for index, report in reports if report.rejection_code),
+            "weight_factors": {
+                index: report.weight_factor for index, report in reports if not report.rejection_code
+            },
             "update_size_ratio": update_size / sum(tensor.nbytes for tensor in state.values()),
         }
-        latest_updates = carried_updates | accepted
-        used_bases = {u.base_version: base_models.get(u.base_version) for u in latest_updates.values()}
-        mean_steps = {u.digest: previous.mean_steps.get(u.digest) for u in latest_updates.values()}
-        for index, update in accepted.items():
-            if reports[index].weight_factor > LARGE_DISCOUNT:
-                mean_steps[update.digest] = result.mean_step
-        return Version(state, ServerState(result, latest_updates, used_bases, mean_steps), details)
-
-    def merge_updates(self, updates, carried_updates, base_models, number):
-        old_numbers = {update.base_version for update in (*updates, *carried_updates)} - {number}
-        return fedmerge.merge_updates(
-            self.spec,
-            updates,
-            base_model=base_models.get(number),
-            thread_count=torch.get_num_threads(),
-            algorithm_version=self.algorithm.version,
-            carried_updates=carried_updates,
-            old_bases={old: OldBase(number - old, base_models.get(old)) for old in old_numbers},
-        )
-
-    def screen_updates(self, updates):
-        """Return the indices of the members whose updates a node rejects before the seal."""
-        uploads = []
-        tensor = screening.find_signature_tensor(self.spec)
-        for index, update in updates.items():
-            sums = {key: validate_values(self.spec, key, array) for key, array in update.arrays.items()}
-            signature = screening.compute_signature(update.tensors[tensor.name]) if tensor else ()
-            statistics = screening.compute_statistics(self.spec, sums, signature)
-            uploads.append(
-                SimpleNamespace(upload_id=index, base_version=update.base_version, statistics=statistics)
-            )
-        return sorted(screening.find_outliers(uploads))
+        return Version(state, outcome, details)

@@ -8,6 +8,7 @@ import math
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from typing import Protocol
 
 import numpy as np
 
@@ -30,6 +31,17 @@ _MIN_GROUP_SIZE = 5
 _MIN_GROUP_SIMILARITY = 0.7
 _MAX_RANDOM_SIMILARITY = 0.25
 _MAX_RANDOM_DEVIATION = 1.25
+
+
+class ScreenedUpload(Protocol):
+    """The part of an ``Upload`` that screening reads."""
+
+    @property
+    def upload_id(self) -> str: ...
+    @property
+    def base_version(self) -> int: ...
+    @property
+    def statistics(self) -> UpdateStatistics | None: ...
 
 
 def find_signature_tensor(spec: ModelSpec) -> TensorSpec | None:
@@ -82,7 +94,7 @@ def compute_statistics(
     )
 
 
-def find_outliers(uploads: Sequence[Upload]) -> dict[str, ErrorDetail]:
+def find_outliers(uploads: Sequence[ScreenedUpload]) -> dict[str, ErrorDetail]:
     """Return the reason for each upload to reject, by upload id. No message reveals others' values."""
     statistics = {upload.upload_id: upload.statistics for upload in uploads if upload.statistics}
     signatures_by_base: defaultdict[int, dict[str, tuple[float, ...]]] = defaultdict(dict)
