@@ -91,10 +91,10 @@ def install_holds(control_directory):
 
         return prepare_and_hold
 
-    async def merge_with_hold(node, federation_name, request, activities, activity_id):
+    async def merge_with_hold(node, federation_name, request, activities, activity_id, **options):
         round_number = (await node.repository.read_federation(federation_name)).round.number
         _merge_hold.set((find_hold(federation_name, "merge", round_number), activities, activity_id))
-        return await merge_on_cluster(node, federation_name, request, activities, activity_id)
+        return await merge_on_cluster(node, federation_name, request, activities, activity_id, **options)
 
     async def read_message_with_hold(stream):
         message = await read_message(stream)

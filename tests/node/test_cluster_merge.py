@@ -3,10 +3,11 @@ import random
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 
-from fedmerge import create_mlp_spec, merge_updates
+from fedmerge import create_mlp_spec, merge_updates, read_model
 from fedmerge.formats.tensor_file import write_model_file
 from tests.support.federations import create_random_update, start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -20,6 +21,17 @@ def test_tensors_that_span_chunks_merge_to_the_offline_digest(create_federation,
     updates = [federation.create_update(seed) for seed in range(3)]
     version = federation.run_round(updates)
     assert version.model_digest == merge_updates(spec, updates, base_model=base_model).model_digest
+
+
+def test_workers_store_the_chunks_of_a_large_model(start_cluster, tmp_path):
+    cluster, spec = start_cluster(node_count=3), create_mlp_spec((9000, 500, 9000, 10))  # Three chunks.
+    federation = start_federation(cluster, tmp_path, 3, spec=spec, importance="diagonal")
+    updates = [create_random_update(spec, 0, "diagonal") for _ in range(3)]
+    version = federation.run_round(updates)
+    path = federation.operator.download_model(version, tmp_path / "model")
+    assert all(np.array_equal(array, updates[0].tensors[name]) for name, array in read_model(path).items())
+    logs = "".join(node.log_path.read_text() for node in cluster.nodes.values())
+    assert "in 3 chunks, 2 of them by delegation" in logs
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -108,3 +108,28 @@ def test_tasks_with_an_empty_condition_are_not_dispatched():
     assert scheduler.assign_tasks(0) == [("a", "0")]
     scheduler.complete_task("a", "0", None, 0.1)
     assert scheduler.is_final_task_ready
+
+
+def test_empty_condition_does_not_wait_for_the_other_dependencies():
+    tasks = {"condition": TaskInfo((), (), 0.1, 1), "slow": TaskInfo((), (), 0.1, 0)}
+    tasks["skipped"] = TaskInfo(("condition", "slow"), (), 0.1, 0, condition_key="condition")
+    tasks["next"] = TaskInfo(("skipped",), (), 0.1, 0)
+    tasks["final"] = TaskInfo(("next", "slow"), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", {"a": 4}, {})
+    assert scheduler.assign_tasks(0) == [("a", "condition"), ("a", "slow")]
+    scheduler.complete_task("a", "condition", None, 0.1)
+    assert scheduler.assign_tasks(0) == [("a", "next")]
+    scheduler.complete_task("a", "next", 8, 0.1)
+    assert not scheduler.is_final_task_ready
+    scheduler.complete_task("a", "slow", 8, 0.1)
+    assert scheduler.is_final_task_ready
+
+
+def test_sparse_reads_do_not_attract_later_tasks_to_a_worker_without_their_input():
+    own, other = Chunk("own", 2**31), Chunk("other", 2**30)
+    tasks = {"0": TaskInfo((), (own, other), 0.1, 1, has_sparse_reads=True)}
+    tasks |= {key: TaskInfo(("0",), (other,), 1.0, 0) for key in "12"}
+    tasks["final"] = TaskInfo(("1", "2"), (), 0, 0)
+    holders = {"own": ["a"], "other": ["b"]}
+    _, executions, _ = simulate_run(tasks, dict.fromkeys("ab", 4), holders, random.Random(0))
+    assert sorted(executions) == [("a", "0"), ("b", "1"), ("b", "2")]

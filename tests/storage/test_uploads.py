@@ -181,6 +181,26 @@ async def test_any_byte_range_of_a_stored_file_is_served_by_any_node(start_clust
             assert b"".join([piece async for piece in pieces]) == content[start:stop]
 
 
+@pytest.mark.parametrize("behavior", ["stores", "declines", "fails", "has_other_bytes"])
+async def test_file_is_stored_whole_whatever_its_delegate_does(start_cluster, behavior):
+    cluster = await start_cluster()
+    content = memoryview(random.Random(0).randbytes(2**24 + 12345))
+    storage, worker_storage = cluster.get_storage("node0"), cluster.get_storage("node1")
+
+    async def delegate_chunk(header, position):
+        if behavior == "fails":
+            raise UnavailableError("peer_unreachable", "The worker has stopped.")
+        payload = content[header.index * 2**24 :][: header.chunk.size]
+        parts = [payload[:100], payload[100:]][:: -1 if behavior == "has_other_bytes" else 1]
+        return [] if behavior == "declines" else await worker_storage.store_chunk(header, parts, position)
+
+    stored_object = await storage.store_parts([content[:7], content[7:7], content[7:]], delegate_chunk)
+    assert [len(names) for names in stored_object.replicas] == [2, 2]
+    assert await read_object(cluster.get_storage("node2"), stored_object) == content
+    assert (storage.get_counters()["replicated_bytes"] == 0) == (behavior == "stores")
+    assert (worker_storage.get_counters()["replicated_bytes"] > 0) == (behavior == "stores")
+
+
 async def test_concurrent_readers_share_one_fetch(start_cluster):
     cluster = await start_cluster(min_read_hedge_seconds=3600)
     stored_object = await cluster.get_storage("node0").store_bytes(b"model" * 1000)

@@ -101,6 +101,10 @@ def read_tensor_file(
     return metadata, arrays
 
 
+def list_file_order(arrays: Mapping[str, Array]) -> list[str]:
+    return sorted(arrays, key=lambda key: (-arrays[key].dtype.itemsize, key))
+
+
 def serialize_tensors(
     arrays: Mapping[str, Array], metadata: Mapping[str, str] | None = None
 ) -> Iterator[memoryview]:
@@ -111,7 +115,7 @@ def serialize_tensors(
     """
     if metadata is None and isinstance(arrays, ArraysWithMetadata):
         metadata = arrays.metadata
-    keys = sorted(arrays, key=lambda key: (-arrays[key].dtype.itemsize, key))
+    keys = list_file_order(arrays)
     header: dict[str, object] = {"__metadata__": dict(sorted(metadata.items()))} if metadata else {}
     offset = 0
     for key in keys:

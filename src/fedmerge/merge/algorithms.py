@@ -45,6 +45,7 @@ ALGORITHMS = {
                 use_size_classes=True,
                 bound_influence=True,
                 use_buffer_rules=True,
+                evaluate_incrementally=True,
                 gradient_step=0.0,
                 use_shrunk_discriminant=True,
                 adapt_to_training=True,

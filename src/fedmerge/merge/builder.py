@@ -1,7 +1,7 @@
 """The whole merge as a task graph: alignment, two candidates per component, and the guard.
 
-    align/*  ->  influence  -+->  aligned/<component>  --+->  guard  ->  publish/<component>
-                             +-> unaligned/<component> --+             mean_step/<component>
+    align/*  ->  influence  -+->  aligned/<component>  --+->  guard  ->  choice  ->  publish/<component>
+                             +-> unaligned/<component> --+                         mean_step/<component>
 
 Without a base, or without influence bounds, the unaligned tasks do not wait for alignment, and use the cores
 that it leaves idle.
@@ -17,6 +17,7 @@ import numpy as np
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import Alignment, build_alignment
+from fedmerge.merge.alignment.tasks import MOVED_KEY
 from fedmerge.merge.averaging.adaptation import adapt_parameters, build_adaptation_tasks, build_momentum_task
 from fedmerge.merge.averaging.components import (
     Component,
@@ -44,10 +45,12 @@ from fedmerge.merge.permutation import get_tensor_groups, is_identity
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
 GUARD_KEY = "guard"
+CHOICE_KEY = "choice"
+"""Its result is empty unless the guard chose the aligned candidate. If no unit moved, it needs no guard."""
 
 # Core-seconds per element and input, at width 2048. They only guide scheduling.
 DIAGONAL_COST = 1e-9
-KRONECKER_COST = 3e-8
+KRONECKER_COST = 5e-8
 
 
 def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> TaskGraph:
@@ -61,6 +64,9 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
     adaptation_tasks = build_adaptation_tasks(plan, parameters)
     parameters = replace(parameters, adapt_to_training=bool(adaptation_tasks))
     shared_keys = (*influence_keys, *(task.key for task in adaptation_tasks))
+    moved_keys = (MOVED_KEY,) if alignment and alignment.tasks else ()
+    # These candidates wait for the whole alignment anyway, so they can be skipped if it moved no unit.
+    condition_keys = moved_keys if influence_keys and plan.has_base else ()
     candidate_tasks, publish_tasks, mean_step_tasks = [], [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
@@ -82,11 +88,14 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         )
         candidates = [unaligned]
         if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):
-            key = f"aligned/{component.name}"
-            dependencies += shared_keys
-            candidates.append(
-                replace(unaligned, key=key, function=partial(merge, alignment), dependencies=dependencies)
+            aligned = replace(
+                unaligned,
+                key=f"aligned/{component.name}",
+                function=partial(merge, alignment),
+                dependencies=(*dependencies, *shared_keys, *condition_keys),
+                condition_key=MOVED_KEY if condition_keys else None,
             )
+            candidates.append(aligned)
         keys = tuple(task.key for task in candidates)
         # The guard reads objectives through small results, so that candidates stay on their nodes.
         objectives = Task(f"objectives/{component.name}", partial(_read_objectives, keys), dependencies=keys)
@@ -97,7 +106,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         publish = Task(
             f"publish/{component.name}",
             partial(_select_tensors, keys, sources),
-            dependencies=(GUARD_KEY, *keys),
+            dependencies=(CHOICE_KEY, *keys),
         )
         publish_tasks.append(publish)
         output_keys |= dict.fromkeys(sources, publish.key)
@@ -111,12 +120,16 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         partial(_apply_guard, plan, parameters, objective_keys),
         dependencies=(*objective_keys, *influence_keys),
     )
+    choice = Task(CHOICE_KEY, lambda context: {})
+    if moved_keys:
+        choice = Task(CHOICE_KEY, _read_choice, dependencies=(GUARD_KEY, MOVED_KEY), condition_key=MOVED_KEY)
     tasks = (
         *(alignment.tasks if alignment else ()),
         *influence_tasks,
         *adaptation_tasks,
         *candidate_tasks,
         guard,
+        choice,
         *publish_tasks,
         *mean_step_tasks,
     )
@@ -199,10 +212,14 @@ def _apply_guard(
     }
 
 
+def _read_choice(context: TaskContext) -> Arrays:
+    return {"aligned": np.array(True)} if context.get_result(GUARD_KEY)["aligned"] else {}
+
+
 def _select_mean_step(keys: Sequence[str], context: TaskContext) -> Arrays:
-    return select_mean_step(_get_candidate(context, keys, bool(context.get_result(GUARD_KEY)["aligned"])))
+    return select_mean_step(_get_candidate(context, keys, bool(context.get_result(CHOICE_KEY))))
 
 
 def _select_tensors(keys: Sequence[str], sources: dict[str, str], context: TaskContext) -> Arrays:
-    candidate = _get_candidate(context, keys, bool(context.get_result(GUARD_KEY)["aligned"]))
+    candidate = _get_candidate(context, keys, bool(context.get_result(CHOICE_KEY)))
     return {name: candidate[WEIGHT_PREFIX + source] for name, source in sources.items()}

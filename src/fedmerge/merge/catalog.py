@@ -6,7 +6,7 @@ of the spec. A row that an input lacks has zero importance, and ``read_row_weigh
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import numpy as np
@@ -25,7 +25,17 @@ from fedmerge.formats.update_schema import (
     WEIGHT_PREFIX,
     get_kronecker_keys,
 )
-from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    Arrays,
+    MergePlan,
+    Rows,
+    Task,
+    TaskContext,
+    TaskGraph,
+    TensorReference,
+    select_rows,
+)
 from fedmerge.merge.kernels.floats import sum_rows
 
 ABSENT_ROW_WEIGHT = 2.0**-60
@@ -56,7 +66,7 @@ def _list_class_axes(spec: ModelSpec) -> dict[str, int]:
 
 
 def _compute_mean_row(array: Array) -> Array:
-    matrix = array.reshape(len(array), -1).astype(np.float64)
+    matrix = array.reshape(len(array), -1)
     mean: Array = (sum_rows(matrix) / len(matrix)).reshape(array.shape[1:]).astype(array.dtype)
     return mean
 
@@ -75,6 +85,7 @@ class _Catalog:
         self.plan, self.class_names = plan, plan.spec.class_names or ()
         self.axes = _list_class_axes(plan.spec)
         self._rows: dict[int, Array] = {}
+        self.stored_row_counts: dict[int, int] = {}
 
     def get_row_source(self, index: int) -> TensorReference:
         """Return the tensor that tells which classes an input holds."""
@@ -94,6 +105,7 @@ class _Catalog:
             names = (
                 decode_row_names(array) if source.key == CLASS_NAMES_KEY else self.class_names[: len(array)]
             )
+            self.stored_row_counts[index] = len(names)
             self._rows[index] = np.array(find_rows(self.class_names, names))
         return self._rows[index]
 
@@ -109,33 +121,45 @@ class _CatalogReader:
     catalog: _Catalog
     context: TaskContext
     is_alignment: bool = False
+    _mean_rows: dict[TensorReference, Array] = field(default_factory=dict)
 
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(task_key)
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        if key not in (_ROWS_KEY, CLASS_STATISTIC_KEYS.classes) and key not in self.catalog.axes:
+            return self.context.read_tensor(input_index, key, rows)
+        own_rows = self.catalog.read_rows(self.context, input_index)
         if key == _ROWS_KEY:
-            return self.catalog.read_rows(self.context, input_index)
-        array, axis = self.context.read_tensor(input_index, key), self.catalog.axes.get(key)
+            return select_rows(own_rows, rows)
         if key == CLASS_STATISTIC_KEYS.classes:
-            return _translate_rows(array, self.catalog.read_rows(self.context, input_index))
-        if axis is None:
-            return array
-        rows = self.catalog.read_rows(self.context, input_index)
-        if np.array_equal(rows, np.arange(array.shape[axis])):
-            return array
-        is_absent = rows < 0
+            return _translate_rows(self.context.read_tensor(input_index, key, rows), own_rows)
+        stored_count, axis = self.catalog.stored_row_counts[input_index], self.catalog.axes[key]
+        if np.array_equal(own_rows, np.arange(stored_count)):
+            return self.context.read_tensor(input_index, key, rows)
+        classes = select_rows(np.arange(own_rows.size), None if axis else rows)
+        is_absent = own_rows[classes] < 0
         # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
-        ordered = array.take(np.where(is_absent, np.arange(rows.size) % array.shape[axis], rows), axis)
+        sources = np.where(is_absent, classes % stored_count, own_rows[classes])
+        if axis:
+            ordered = self.context.read_tensor(input_index, key, rows).take(sources, axis)
+        else:
+            ordered = self.context.read_tensor(input_index, key, sources)
         if not is_absent.any():
             return ordered
+        ordered = np.require(ordered, requirements="W")
         if input_index < 0:
-            ordered[is_absent] = _compute_mean_row(array)
+            ordered[is_absent] = self._read_mean_row(TensorReference(input_index, key))
         elif self.is_alignment or not key.startswith(WEIGHT_PREFIX):
             np.moveaxis(ordered, axis, 0)[is_absent] = 0
         elif (base_index := self.catalog.get_fill_index(input_index)) is not None:
-            ordered[is_absent] = self.read_tensor(base_index, key)[is_absent]
+            ordered[is_absent] = self.read_tensor(base_index, key, classes[is_absent])
         return ordered
+
+    def _read_mean_row(self, reference: TensorReference) -> Array:
+        if reference not in self._mean_rows:
+            self._mean_rows[reference] = _compute_mean_row(self.context.read_tensor(*reference))
+        return self._mean_rows[reference]
 
 
 def _run_task(catalog: _Catalog, task: Task, context: TaskContext) -> Arrays:

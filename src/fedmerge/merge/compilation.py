@@ -25,7 +25,7 @@ def compile_kernels(dtype: DtypeName = "F32") -> None:
     generator = np.random.default_rng(0)
     for importance in get_args(ImportanceKind):
         merge_updates(spec, [_create_update(spec, importance, generator) for _ in range(3)], thread_count=1)
-    matrix = create_permuted_matrix(np.zeros((1, 1), np.float32), None, None)
+    matrix = create_permuted_matrix(np.zeros((1, 1), np.float32))
     add_difference(matrix, matrix, 1.0, np.zeros((1, 1), np.float32))
 
 

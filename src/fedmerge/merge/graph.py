@@ -14,6 +14,9 @@ from fedmerge.formats.spec import ModelSpec
 
 Arrays = dict[str, Array]
 
+Rows = slice | Array | None
+"""Indices into a tensor's first axis: a slice with the step 1, an integer vector, or None for the tensor."""
+
 BASE_INDEX = -1
 """The input index of the base model, whose tensor keys are ``weight/<name>`` as in an update.
 
@@ -71,6 +74,10 @@ def get_canonical_sort_key(summary: InputSummary) -> tuple[int, str]:
     return -summary.sample_count, summary.digest
 
 
+def select_rows(array: Array, rows: Rows) -> Array:
+    return array if rows is None else array[rows]
+
+
 class TensorReference(NamedTuple):
     input_index: int
     key: str
@@ -79,8 +86,11 @@ class TensorReference(NamedTuple):
 class TaskContext(Protocol):
     """A task's only access to data. Both calls may block, and return arrays that must not be modified."""
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
-        """Return a tensor listed in ``Task.reads``, in its stored dtype, usually memory-mapped."""
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        """Return ``rows`` of a tensor listed in ``Task.reads``, in its stored dtype, usually memory-mapped.
+
+        A tensor that spans chunks, is reordered or is rebased is copied, so read a large one in row blocks.
+        """
 
     def get_result(self, task_key: str) -> Arrays:
         """Return the result of a task listed in ``Task.dependencies``."""
@@ -94,7 +104,8 @@ class Task:
     (on one core) and ``memory_bytes`` are estimates that guide scheduling and never affect the result.
 
     ``condition_key`` names a dependency. If that task's result is empty, ``function`` returns an empty result
-    too, so an executor may record that without running it.
+    too, so an executor may record that without running it or waiting for the other dependencies.
+    ``has_sparse_reads`` tells the scheduler that the task usually requests few of its ``reads``.
     """
 
     key: str
@@ -104,6 +115,7 @@ class Task:
     cost_seconds: float = 0.0
     condition_key: str | None = None
     memory_bytes: int = 0
+    has_sparse_reads: bool = False
 
 
 @dataclass(frozen=True)

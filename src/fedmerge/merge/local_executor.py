@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from contextlib import ExitStack
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.merge.graph import Arrays, Task, TaskGraph
+from fedmerge.merge.graph import Arrays, Rows, Task, TaskGraph, select_rows
 from fedmerge.merge.parallel import TaskPool
 
 TensorReader = Callable[[int, str], Array]
@@ -38,10 +38,10 @@ class _LocalContext:
         self._read_tensor = read_tensor
         self._results = {key: results[key] for key in task.dependencies}
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if (input_index, key) not in self._reads:
             raise KeyError(f"Task {self._task_key!r} does not list ({input_index}, {key!r}) in its reads.")
-        return self._read_tensor(input_index, key)
+        return select_rows(self._read_tensor(input_index, key), rows)
 
     def get_result(self, task_key: str) -> Arrays:
         return self._results[task_key]

@@ -17,6 +17,7 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.kernels.averaging import add_difference, create_permuted_matrix
+from fedmerge.merge.parallel import map_row_blocks
 
 MIN_AVERAGED_COUNT = 4
 MIN_OMITTED_COUNT = 3
@@ -72,16 +73,19 @@ def _average_changes(inputs: AlignedInputs, indices: Sequence[int], name: str) -
     """A classifier row is averaged over the inputs that hold it, and is 0 unless that is private too."""
     tensor = inputs.get_tensor_spec(name)
     total = np.zeros(get_matrix_shape(tensor), np.float32)
-    base_matrix = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name).reshape(total.shape)
-    base = create_permuted_matrix(base_matrix, None, None)
+
+    def add_changes(rows: slice) -> None:
+        base = create_permuted_matrix(inputs.read_stored_rows(BASE_INDEX, name, rows))
+        for index in indices:  # A row that the input lacks reads as the base's, and adds 0.
+            add_difference(inputs.read_matrix(index, name, rows), base, inputs.shares[index], total[rows])
+
+    map_row_blocks(add_changes, total.shape)
     row_count = tensor.shape[0] if tensor.shape else 1
     share_sums, (averaged_counts, omitted_counts) = np.zeros(row_count), np.zeros((2, row_count), np.int64)
     for index in inputs.indices:
         row_weights = read_row_weights(inputs.context, inputs.plan, index, name)
         is_held = True if row_weights is None else row_weights == 1
         if index in indices:
-            # A row that the input lacks reads as the base's, and adds 0.
-            add_difference(inputs.read_matrix(index, name), base, inputs.shares[index], total)
             share_sums += inputs.shares[index] * is_held
             averaged_counts += is_held
         else:

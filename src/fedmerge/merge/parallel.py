@@ -20,6 +20,11 @@ _Result = TypeVar("_Result")
 MIN_PARALLEL_ELEMENT_COUNT = 1 << 17
 """A pass over fewer elements takes less time than handing it to another thread."""
 
+ROW_BLOCK_ALIGNMENT = 256
+"""The GEMM's depth block, so that a product summed over row blocks has the bits of the whole product."""
+
+_ROW_BLOCK_ELEMENT_COUNT = 1 << 19
+
 _thread_state = threading.local()
 
 
@@ -97,6 +102,19 @@ def map_in_parallel(
         return [function(item) for item in items]
     pool: TaskPool = _thread_state.pool
     return pool._map_items(function, items)
+
+
+def list_row_blocks(row_count: int, column_count: int) -> list[slice]:
+    """Partition the rows of a matrix into blocks of about 2 MiB. The result depends only on the shape."""
+    step = ROW_BLOCK_ALIGNMENT * max(
+        1, _ROW_BLOCK_ELEMENT_COUNT // (ROW_BLOCK_ALIGNMENT * max(column_count, 1))
+    )
+    return [slice(start, min(start + step, row_count)) for start in range(0, row_count, step)]
+
+
+def map_row_blocks(function: Callable[[slice], _Result], shape: Sequence[int]) -> list[_Result]:
+    """Return ``function(rows)`` for each row block of a matrix of ``shape``, evaluated in parallel."""
+    return map_in_parallel(function, list_row_blocks(*shape), _ROW_BLOCK_ELEMENT_COUNT)
 
 
 def _run_with_default_floats(function: Callable[..., _Result], *arguments: Any) -> _Result:

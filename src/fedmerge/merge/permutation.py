@@ -55,9 +55,11 @@ def compute_column_index(tensor: TensorSpec, permutations: Permutations) -> Arra
     return None if index is None else index.ravel()
 
 
-def permute_tensor(array: Array, tensor: TensorSpec, permutations: Permutations) -> Array:
-    """Return the aligned form of ``array``, which has ``tensor.shape``; ``array`` itself if no unit moves."""
-    for axis in range(len(tensor.axes)):
+def permute_tensor(
+    array: Array, tensor: TensorSpec, permutations: Permutations, first_axis: int = 0
+) -> Array:
+    """Return ``array`` with its axes from ``first_axis`` on aligned; ``array`` itself if no unit moves."""
+    for axis in range(first_axis, len(tensor.axes)):
         index = compute_axis_index(tensor, axis, permutations)
         if index is not None:
             array = array.take(index, axis)

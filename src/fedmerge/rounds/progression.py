@@ -3,7 +3,6 @@
 import asyncio
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple
 
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.merge.graph import InputReport
@@ -13,15 +12,10 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.catalog import build_commit
-from fedmerge.storage.records import StoredObject
+from fedmerge.storage.records import StoredFile
 
 _MAX_REJECTIONS_PER_TRANSACTION = 100
 _MIN_UNREPORTED_WEIGHT_FACTOR = 0.5
-
-
-class StoredFile(NamedTuple):
-    stored_object: StoredObject
-    digest: str
 
 
 async def open_round(transaction: Transaction, federation_name: str) -> None:

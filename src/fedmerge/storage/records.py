@@ -1,7 +1,7 @@
 """The documents that describe an object: an immutable sequence of chunks that is stored and deleted whole."""
 
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from pydantic import Field, NonNegativeInt, StringConstraints
 
@@ -49,3 +49,10 @@ class ChunkHeader(Schema):
     index: NonNegativeInt
     chunk: ChunkDescriptor
     sums_of_squares: tuple[Annotated[float, Field(ge=0)], ...] = ()
+
+
+class StoredFile(NamedTuple):
+    """``digest`` is the SHA-256 of the object's bytes."""
+
+    stored_object: StoredObject
+    digest: str

@@ -1,8 +1,10 @@
 """The storage service of one node: the only entry point for the API, the coordinator and the executor."""
 
+import asyncio
+import logging
 import random
 import uuid
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +12,8 @@ import numpy as np
 from aiohttp import web
 
 from fedmerge.concurrency import run_for_each
-from fedmerge.errors import ConflictError, UnavailableError
+from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
+from fedmerge.formats.byte_ranges import join_parts, locate_range
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.peers import PeerClient
@@ -19,7 +22,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore, Put
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.catalog import UNCOMMITTED_PREFIX, CatalogMirror, read_entry
-from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
+from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk, verify_payload
 from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.reader import ChunkReader
@@ -32,7 +35,13 @@ from fedmerge.storage.streams import ByteStream, StreamScheduler
 from fedmerge.storage.upload_plan import UploadPlan
 from fedmerge.storage.writer import ChunkWriter
 
+logger = logging.getLogger(__name__)
+
 _CHUNK_CONCURRENCY = 8
+_DELEGATED_CHUNK_CONCURRENCY = 32
+
+ChunkDelegate = Callable[[ChunkHeader, float], Awaitable[list[NodeRecord]]]
+"""Runs ``store_chunk`` for a header and a position on another node. Returns no holders to decline."""
 
 
 class ConfirmedUpload(NamedTuple):
@@ -146,29 +155,70 @@ class StorageService:
 
     async def store_bytes(self, data: bytes | memoryview) -> StoredObject:
         """Store ``data`` as a new object, spread over the nodes. It is deleted unless it is committed."""
+        return await self.store_parts([memoryview(data)])
+
+    async def store_parts(
+        self, parts: Sequence[memoryview], delegate: ChunkDelegate | None = None
+    ) -> StoredObject:
+        """Like ``store_bytes``, for a concatenation. This node writes the chunks that ``delegate`` omits."""
+        sizes = [len(part) for part in parts]
         object_id = uuid.uuid4().hex
         await self._metadata.commit([], [Put(UNCOMMITTED_PREFIX + object_id, b"1")])
-        offsets = range(0, len(data), MAX_CHUNK_BYTES)
+        offsets = range(0, sum(sizes), MAX_CHUNK_BYTES)
         # Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once.
         rotation = random.random()
         positions = [(rotation + index / len(offsets)) % 1 for index in range(len(offsets))]
         random.shuffle(positions)
         chunks: dict[int, ChunkDescriptor] = {}
         holders: list[list[NodeRecord]] = [[] for _ in offsets]
+        delegated_indices: list[int] = []
+        local_slots = asyncio.Semaphore(_CHUNK_CONCURRENCY)
+
+        def read_payload(index: int) -> memoryview:
+            overlaps = locate_range(sizes, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
+            return join_parts([parts[part_index][overlap] for part_index, overlap in overlaps])
+
+        def describe_payload(index: int) -> ChunkDescriptor:
+            payload = read_payload(index)
+            return describe_chunk(payload, (len(payload),))
 
         async def store_chunk(index: int) -> None:
             self._access.record_activity()
-            payload = memoryview(data)[offsets[index] : offsets[index] + MAX_CHUNK_BYTES]
-            chunks[index] = await self._access.run_in_thread(describe_chunk, payload, (len(payload),))
-            replica = Replica(ChunkHeader(object_id=object_id, index=index, chunk=chunks[index]), payload)
-            holders[index] = await self._writer.write_chunk(replica, positions[index])
+            chunks[index] = await self._access.run_in_thread(describe_payload, index)
+            header = ChunkHeader(object_id=object_id, index=index, chunk=chunks[index])
+            try:
+                holders[index] = await delegate(header, positions[index]) if delegate else []
+            except FedmergeError as error:
+                logger.info("Another node did not store chunk %d of %s: %s", index, object_id, error)
+            if holders[index]:
+                delegated_indices.append(index)
+            else:
+                async with local_slots:
+                    replica = Replica(header, await self._access.run_in_thread(read_payload, index))
+                    holders[index] = await self._writer.write_chunk(replica, positions[index])
 
-        await run_for_each(store_chunk, range(len(offsets)), _CHUNK_CONCURRENCY)
+        await run_for_each(store_chunk, range(len(offsets)), _DELEGATED_CHUNK_CONCURRENCY)
+        logger.info(
+            "Stored %s in %d chunks, %d of them by delegation",
+            object_id,
+            len(offsets),
+            len(delegated_indices),
+        )
         locations = Locations(object_id, tuple(chunks[index] for index in range(len(offsets))), holders)
         stored_object = locations.create_record()
         if any(stored_object.disk_ids[node.name] != node.disk_id for nodes in holders for node in nodes):
             raise UnavailableError("disk_replaced", f"A disk was replaced while {object_id} was written.")
         return stored_object
+
+    async def store_chunk(
+        self, header: ChunkHeader, parts: Sequence[memoryview], position: float
+    ) -> list[NodeRecord]:
+        """Write a chunk for another node's ``store_parts``, if the joined ``parts`` match ``header``."""
+        self._access.record_activity()
+        payload = await self._access.run_in_thread(join_parts, parts)
+        label = f"Chunk {header.index} of {header.object_id}"
+        await self._access.run_in_thread(verify_payload, payload, header.chunk, label)
+        return await self._writer.write_chunk(Replica(header, payload), position)
 
     async def get_object(self, object_id: str) -> StoredObject:
         return (await read_entry(self._metadata, object_id)).stored_object

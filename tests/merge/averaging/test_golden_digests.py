@@ -48,6 +48,21 @@ def test_models_and_objectives_match_the_committed_values():
     assert compute_digests() == GOLDEN_DIGESTS
 
 
+@pytest.mark.parametrize(
+    ("importance", "expected"),
+    [
+        ("diagonal", ["4ac877c3cf90fb76", 601330.6076863278]),
+        ("kronecker", ["75ac8fc1e5985365", 1173098.043897319]),
+    ],
+)
+def test_layers_of_several_row_blocks_match_the_values_of_the_first_release(importance, expected):
+    spec = create_mlp_spec((700, 2100, 600))
+    base, *members = create_members(spec, importance, member_count=5, rank=70)
+    base_model = {tensor.name: base[f"weight/{tensor.name}"] for tensor in spec.tensors}
+    result = merge_members(spec, members, range(100, 104), base_model)
+    assert [result.model_digest[:16], result.objective] == expected
+
+
 @pytest.mark.skipif(os.uname().machine != "x86_64", reason="The CPU name is that of an x86-64 processor.")
 def test_avx2_kernels_match_the_committed_values():
     script = (

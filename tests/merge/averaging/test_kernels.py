@@ -69,12 +69,10 @@ def test_worked_example(order, expected_mean, expected_objective):
     """Three scalar units with the raw Fisher as weights; the order is that of the second member's units."""
 
     def create_member(values, fisher, index):
-        values, fisher = (
-            create_permuted_matrix(np.array([row], float), None, index) for row in (values, fisher)
-        )
+        values, fisher = (create_permuted_matrix(np.array([row], float), index) for row in (values, fisher))
         return WeightedMatrix(values, np.ones(1), fisher, np.ones(1), 0.0)
 
-    moments = WeightedMoments(0, 1, 3)
+    moments = WeightedMoments(1, 3)
     moments.add_batch(
         [create_member([0, 4, 8], [3, 1, 3], None), create_member([10, 2, 6], [1, 1, 3], np.array(order))]
     )

@@ -22,7 +22,6 @@ from fedmerge.merge.kernels.matching import (
     accumulate_reference,
     allocate_costs,
     flatten_tensor,
-    gather_units,
     quantize_costs,
 )
 from fedmerge.merge.parallel import get_core_share, map_in_parallel
@@ -102,23 +101,19 @@ def match_group(
     return _invert(columns)
 
 
-def compute_margins(step: Step, anchor: InputReader, queries: Sequence[tuple[InputReader, Array]]) -> Array:
-    """Return min over j ≠ u of ‖w_u - r_j‖² - ‖w_u - r_u‖², for the units u of each query in turn.
+def compute_margins(step: Step, anchor: InputReader, units: Array, features: Sequence[Array] | None) -> Array:
+    """Return min over j ≠ u of ‖w_u - r_j‖² - ‖w_u - r_u‖², for each u in ``units`` and the anchor r.
 
-    r is the anchor. If the only query is the anchor with all its units, these are its squared separations.
+    ``features`` has the rows w_u, for each attachment. With None, w is the anchor and ``units`` are all of
+    its units, so the result is its squared separations.
     """
-    units = np.concatenate([query_units for _, query_units in queries])
     terms = []
-    for attachment in step.attachments:
+    for index, attachment in enumerate(step.attachments):
         name, stride, offsets = attachment.tensor.name, attachment.unit_stride, attachment.compute_offsets({})
         reference = (anchor.read_weights(name), stride, offsets)
         source = reference
-        if queries[0][0] is not anchor:
-            rows = [
-                gather_units(reader.read_weights(name), indices * stride, offsets)
-                for reader, indices in queries
-            ]
-            source = (flatten_tensor(np.concatenate(rows)), offsets.size, np.arange(offsets.size))
+        if features is not None:
+            source = (flatten_tensor(features[index]), offsets.size, np.arange(offsets.size))
         factors = (np.zeros(units.size, np.float32), np.zeros(offsets.size, np.float32))
         terms.append((*source, *reference, _NO_FISHER, 0.0, *factors))
     costs = _compute_costs(step, units.size, terms)[: units.size, : step.size]

@@ -1,15 +1,10 @@
-"""Decides, before any matching, which inputs keep the order of a group. Two rules pin them.
+"""Decides, before any matching, which inputs keep the order of a group.
 
-*Frozen tensors.* A tensor that is identical in every input must be published bit for bit, but matching could
+A tensor that is identical in every input must be published bit for bit, but matching could
 swap two nearly dead units to suit the next layer. So every input keeps the order of its groups. With
 ``align_equal_units``, units whose frozen slices are equal form a class, within which they may still move.
 
-*The separation certificate.* Let s_u be the distance from unit u of the anchor (the base, or else the first
-input) to the anchor's nearest other unit. If an input's unit u is closer than s_u / 2 to the anchor's unit
-u, then by the triangle inequality no other unit of the anchor is as close. The few units that fail this
-test are compared with every unit of the anchor. If each unit's nearest is its own, the identity is the only
-optimal Euclidean assignment. The separations cost one GEMM for all inputs together, and each input one
-streaming pass, so a shared start needs almost no matching.
+The same pass measures the distances that ``certificate.py`` needs.
 """
 
 import math
@@ -21,16 +16,9 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import Segment, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
-from fedmerge.merge.alignment.matching import InputReader, compute_margins
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differences
 from fedmerge.merge.parallel import map_in_parallel
-
-MIN_CERTIFICATE_FEATURE_COUNT = 32
-"""With fewer features per unit, one large Fisher value can overturn the Euclidean assignment."""
-
-MAX_UNCERTAIN_FRACTION = 0.5
-"""An input with a larger fraction of units beyond half their separation is matched without further checks."""
 
 _PREFIX_LENGTH = 1024  # Trained tensors differ within their first elements, so the rest is never compared.
 
@@ -69,45 +57,15 @@ def inspect_tensors(
     return result
 
 
-def find_movable_inputs(
-    plan: MergePlan, step: Step, inspection_keys: Sequence[str], context: TaskContext
-) -> Arrays:
-    """Return bool (inputs,) under the group's name, true where matching is needed; nothing if it never is.
-
-    If frozen tensors restrict the matching, the result also has the group's classes.
-    """
-    inspections = [context.get_result(key) for key in inspection_keys]
-    key, restrictions = get_classes_key(step.group), {}
-    if partitions := [inspection[key] for inspection in inspections if key in inspection]:
-        restrictions[key] = _intersect_classes(partitions)
-        is_trained = any(f"trained/{step.group}" in inspection for inspection in inspections)
-        if not is_trained or restrictions[key].max() == step.size - 1:
-            return {}
-    is_movable: Array = np.ones(len(plan.inputs), np.bool_)
-    if step.feature_count >= MIN_CERTIFICATE_FEATURE_COUNT:
-        distances = sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections)
-        is_movable = _check_certificates(plan, step, np.asarray(distances), context)
-        if not plan.has_base:
-            is_movable[0] = is_movable[1:].any()  # The anchor's own certificate says nothing.
-    return {step.group: is_movable, **restrictions} if is_movable.any() else {}
-
-
-def _check_certificates(plan: MergePlan, step: Step, distances: Array, context: TaskContext) -> Array:
-    """Return bool (inputs,): whether some unit may be as near to another unit of the anchor as to its own."""
-    anchor = InputReader(context, plan, get_anchor_index(plan))
-    is_uncertain = 4 * distances >= compute_margins(step, anchor, [(anchor, np.arange(step.size))])
-    counts = is_uncertain.sum(axis=1)
-    is_movable: Array = counts > MAX_UNCERTAIN_FRACTION * step.size
-    indices = np.flatnonzero((counts > 0) & ~is_movable)
-    # A batch has about as many units as the group, which bounds its memory and amortises packing the anchor.
-    batch_numbers = np.cumsum(counts[indices]) // step.size
-    for number in np.unique(batch_numbers):
-        batch = indices[batch_numbers == number]
-        queries = [
-            (InputReader(context, plan, int(index)), np.flatnonzero(is_uncertain[index])) for index in batch
-        ]
-        is_movable[np.repeat(batch, counts[batch])[compute_margins(step, anchor, queries) <= 0]] = True
-    return is_movable
+def find_restrictions(step: Step, inspections: Sequence[Arrays]) -> Arrays | None:
+    """Return the group's classes if frozen tensors restrict the matching, or None if they forbid it."""
+    key = get_classes_key(step.group)
+    partitions = [inspection[key] for inspection in inspections if key in inspection]
+    if not partitions:
+        return {}
+    classes = _intersect_classes(partitions)
+    is_trained = any(f"trained/{step.group}" in inspection for inspection in inspections)
+    return {key: classes} if is_trained and classes.max() < step.size - 1 else None
 
 
 def _list_segments(tensor: TensorSpec) -> list[tuple[int, Segment]]:

@@ -15,8 +15,13 @@ from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import tasks as functions
 from fedmerge.merge.alignment.attachments import Step, list_steps
-from fedmerge.merge.alignment.pinning import find_movable_inputs, get_anchor_index, inspect_tensors
-from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, Locations
+from fedmerge.merge.alignment.certificate import (
+    find_movable_inputs,
+    find_uncertain_units,
+    gather_uncertain_units,
+)
+from fedmerge.merge.alignment.pinning import get_anchor_index, inspect_tensors
+from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, MOVED_KEY, Locations
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
@@ -89,7 +94,9 @@ def build_alignment(plan: MergePlan, parameters: AveragingParameters) -> Alignme
                     f"sweep-{sweep}-{fold}", steps, range(fold, input_count, fold_count), others
                 )
         result_keys = schedule.add_final_results(result_keys)
-    return Alignment(tuple(schedule.tasks), result_keys)
+    keys = tuple(result_keys.values())
+    moved = Task(MOVED_KEY, partial(functions.find_moved_groups, keys), dependencies=keys)
+    return Alignment((*schedule.tasks, moved), result_keys)
 
 
 class _Schedule:
@@ -135,19 +142,48 @@ class _Schedule:
             self.tasks.append(task)
             for group in groups:
                 inspection_keys.setdefault(group, []).append(key)
-        keys = tuple(f"{MOVABLE_KEY}/{step.group}" for step in steps)
-        for key, step in zip(keys, steps, strict=True):
-            task = Task(
-                key,
-                partial(find_movable_inputs, plan, step, inspection_keys[step.group]),
-                # The anchor comes last, so that reading it prefetches no input: most are never read.
-                _list_weight_reads(inputs[::-1], (attachment.tensor for attachment in step.attachments)),
-                tuple(inspection_keys[step.group]),
-                step.cost_seconds,
-                memory_bytes=estimate_matching_bytes(step.size),
-            )
-            self.tasks.append(task)
+        keys = tuple(self._add_certificate(step, inputs, inspection_keys[step.group]) for step in steps)
         self.tasks.append(Task(MOVABLE_KEY, partial(functions.merge_results, keys), dependencies=keys))
+
+    def _add_certificate(self, step: Step, inputs: Sequence[int], inspection_keys: Sequence[str]) -> str:
+        """Return the key of the task that lists the group's movable inputs. ``inputs[0]`` is the anchor."""
+        plan, tensors = self._plan, [attachment.tensor for attachment in step.attachments]
+        uncertain = Task(
+            f"align/uncertain/{step.group}",
+            partial(find_uncertain_units, plan, step, inspection_keys),
+            _list_weight_reads(inputs[:1], tensors),
+            tuple(inspection_keys),
+            step.cost_seconds,
+            memory_bytes=estimate_matching_bytes(step.size),
+        )
+        indices_by_layer: dict[str, list[int]] = {}
+        for index, attachment in enumerate(step.attachments):
+            indices_by_layer.setdefault(attachment.layer.name, []).append(index)
+        gathers = [
+            Task(
+                f"align/gather/{step.group}/{name}",
+                partial(gather_uncertain_units, step, indices, uncertain.key),
+                _list_weight_reads(range(len(plan.inputs)), (tensors[index] for index in indices)),
+                (uncertain.key,),
+                condition_key=uncertain.key,
+                has_sparse_reads=True,
+            )
+            for name, indices in indices_by_layer.items()
+            if not self._is_small
+        ]
+        gather_keys = [task.key for task in gathers]
+        movable = replace(
+            uncertain,
+            key=f"{MOVABLE_KEY}/{step.group}",
+            function=partial(find_movable_inputs, plan, step, uncertain.key, gather_keys),
+            # The anchor comes last, so that reading it prefetches no input: most are never read.
+            reads=_list_weight_reads(inputs[::-1], tensors),
+            dependencies=(uncertain.key, *gather_keys),
+            condition_key=uncertain.key,
+            has_sparse_reads=True,
+        )
+        self.tasks += [uncertain, *gathers, movable]
+        return movable.key
 
     def add_stage(
         self, name: str, steps: Sequence[Step], inputs: Sequence[int], reference_inputs: Sequence[int] | None

@@ -14,13 +14,16 @@ from fedmerge.merge.alignment.matching import InputReader, compute_references, m
 from fedmerge.merge.alignment.pinning import get_classes_key
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
-from fedmerge.merge.permutation import create_identity
+from fedmerge.merge.permutation import create_identity, is_identity
 
 MOVABLE_KEY = "align/movable"
 """The task whose result says, by group, which inputs need matching. It is empty if none does."""
 
 DECISION_KEY = "align/decision"
 """The task whose result is empty unless realignment runs."""
+
+MOVED_KEY = "align/moved"
+"""The task whose result is empty if every final permutation is the identity."""
 
 MIN_MOVED_UNIT_FRACTION = 0.25
 MIN_MOVED_INPUT_FRACTION = 0.25
@@ -115,6 +118,11 @@ def decide_realignment(initial_keys: Sequence[str], context: TaskContext) -> Arr
     is_moved = moved_counts > MIN_MOVED_UNIT_FRACTION * sum(stack.shape[1] for stack in stacks)
     is_needed = is_moved.sum() >= MIN_MOVED_INPUT_FRACTION * is_moved.size
     return {"moved_counts": moved_counts} if is_needed else {}
+
+
+def find_moved_groups(final_keys: Sequence[str], context: TaskContext) -> Arrays:
+    stacks = merge_results(final_keys, context)
+    return {group: np.array(True) for group, stack in stacks.items() if not all(map(is_identity, stack))}
 
 
 def select_permutations(

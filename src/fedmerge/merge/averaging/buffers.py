@@ -11,15 +11,15 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import SpectralNorm, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.diagonal import average_finite_values
-from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
+from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
 from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
+from fedmerge.merge.parallel import list_row_blocks
 
 MIN_VOTE_COUNT = 3
 MAX_BUFFER_MAGNITUDE_RATIO = 100
 MAX_POWER_ITERATION_COUNT = 200
 _POWER_ITERATION_TOLERANCE = 1e-7
-_PREFIX_LENGTH = 1024
 
 
 def is_discrete(tensor: TensorSpec) -> bool:
@@ -64,15 +64,22 @@ def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:
 
     That tensor is then the base's, which every member knows, so a mean would show the others' total share.
     """
-    arrays = [inputs.context.read_tensor(index, WEIGHT_PREFIX + name) for index in inputs.indices]
-    prefixes = [array.flat[:_PREFIX_LENGTH].tobytes() for array in arrays]
+    prefixes = [inputs.read_prefix(index, name).tobytes() for index in inputs.indices]
     prefix, count = Counter(prefixes).most_common(1)[0]
-    if 2 * count <= len(arrays):
+    if 2 * count <= len(prefixes):
         return False
-    candidates = [array for array, own in zip(arrays, prefixes, strict=True) if own == prefix]
+    candidates = [index for index, own in enumerate(prefixes) if own == prefix]
+    blocks = list_row_blocks(*get_matrix_shape(inputs.get_tensor_spec(name)))
+
+    def is_equal(first: int, second: int) -> bool:
+        read_rows = inputs.read_stored_rows
+        return all(
+            np.array_equal(read_rows(first, name, rows), read_rows(second, name, rows)) for rows in blocks
+        )
+
     # With one dissenter, one of any two candidates is the majority's tensor.
-    count = max(sum(np.array_equal(array, other) for other in candidates) for array in candidates[:2])
-    return len(arrays) / 2 < count < len(arrays)
+    count = max(sum(is_equal(index, other) for other in candidates) for index in candidates[:2])
+    return len(prefixes) / 2 < count < len(prefixes)
 
 
 def compute_singular_vectors(inputs: AlignedInputs, norm: SpectralNorm, weight: Array) -> Arrays:

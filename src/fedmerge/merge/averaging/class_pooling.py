@@ -1,4 +1,4 @@
-"""Pools the class statistics of inputs of one age. It holds one input's class means at a time."""
+"""Pools the class statistics of inputs of one age. It reads their class means in blocks."""
 
 import math
 from collections.abc import Mapping
@@ -17,6 +17,7 @@ from fedmerge.merge.averaging.class_statistics import (
 from fedmerge.merge.averaging.factors import Factor
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_row_blocks
 
 COUNT_LEVELS = np.array([0.25, 0.5, 1, 2, 4, 8, 16, 32, 64])
 """A member can measure the weight of its own class mean, so that weight depends on counts only coarsely."""
@@ -48,11 +49,19 @@ def _read_counts(inputs: AlignedInputs, index: int, member: ClassStatistics) -> 
 def pool_class_means(inputs: AlignedInputs, layer: LayerSpec, factors: Mapping[int, float]) -> ClassMeans:
     """Average the inputs in ``factors``, with the weight of each mean its count times the input's factor."""
     counts, sums = _create_sums(inputs, layer)
+    members = []
     for index, factor in factors.items():
         member = read_class_statistics(inputs, layer, index)
         weights = factor * _read_counts(inputs, index, member)
         counts[member.classes] += weights
-        sums[member.classes] += weights[:, None].astype(np.float32) * member.means
+        members.append((member, weights.astype(np.float32)))
+
+    def add_means(block: slice) -> None:
+        for member, weights in members:
+            rows = member.find_rows(block)
+            sums[member.classes[rows]] += weights[rows, None] * member.read_means(rows)
+
+    map_row_blocks(add_means, sums.shape)
     return divide_sums(counts, sums)
 
 
@@ -62,9 +71,9 @@ def _create_sums(inputs: AlignedInputs, layer: LayerSpec) -> tuple[Array, Array]
 
 
 def divide_sums(counts: Array, sums: Array) -> ClassMeans:
-    """Return the means of the classes whose weight in ``counts`` (C,) is not negligible."""
+    """Return the means of the classes whose weight in ``counts`` (C,) is not negligible, in place."""
     classes = np.flatnonzero(counts > 1e-6)
-    means = sums[classes]
+    means = sums if classes.size == len(sums) else sums[classes]
     means /= counts[classes, None].astype(np.float32)
     return ClassMeans(classes, counts[classes], means)
 
@@ -84,7 +93,9 @@ def pool_covariance(
         rows = np.flatnonzero(np.isin(member.classes, pooled.classes))
         rows = rows[:: max(1, -(-rows.size // _MAX_SCATTER_ROW_COUNT))]
         weights = _read_counts(inputs, index, member)[rows]
-        offsets = member.means[rows] - pooled.means[np.searchsorted(pooled.classes, member.classes[rows])]
+        offsets = (
+            member.read_means(rows) - pooled.means[np.searchsorted(pooled.classes, member.classes[rows])]
+        )
         offsets *= np.sqrt(weights / (sum_floats(weights) or 1))[:, None].astype(np.float32)
         covariances.append(member.covariance.add_outer_products(offsets))
     shares = get_relative_shares(inputs, factors)

@@ -1,5 +1,6 @@
 """Reads an input's class statistics, which it stores for every class or only for those that it stocks."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from fedmerge.merge.averaging.factors import Factor, take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import MergePlan, TensorReference
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_column_index
 
 _DENSE_SAMPLE_COUNT = 2048
@@ -18,17 +20,25 @@ _DENSE_SAMPLE_COUNT = 2048
 
 
 class ClassStatistics(NamedTuple):
-    """The ascending ``classes`` (C',) with samples, their float64 ``frequencies``, their float32 ``means``
-    (C', D), and the within-class covariance."""
+    """The ascending ``classes`` (C',) with samples, their float64 ``frequencies``, and the within-class
+    covariance. ``read_means`` takes an index into ``classes``, and returns float32 means (selected, D)."""
 
     classes: Array
     frequencies: Array
-    means: Array
+    read_means: Callable[[slice | Array], Array]
     covariance: Factor
 
     def compute_energy(self) -> float:
         """Return the mean squared norm of the features."""
-        return dot_all(self.frequencies, dot_rows(self.means, self.means)) + self.covariance.compute_trace()
+        squared_norms = np.empty(self.classes.size)
+        for rows in list_row_blocks(self.classes.size, self.covariance.diagonal.size):
+            means = self.read_means(rows)
+            squared_norms[rows] = dot_rows(means, means)
+        return dot_all(self.frequencies, squared_norms) + self.covariance.compute_trace()
+
+    def find_rows(self, classes: slice) -> slice:
+        """Return the part of ``self.classes`` that lies in the range ``classes``."""
+        return slice(*np.searchsorted(self.classes, [classes.start, classes.stop]))
 
 
 def list_classifier_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
@@ -55,17 +65,23 @@ def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -
     keys = CLASS_STATISTIC_KEYS
     sparse_keys = (keys.counts, keys.means, keys.covariance_basis, keys.covariance_diagonal)
     is_sparse = _is_sparse(inputs, index)
-    counts, means, basis, diagonal = (
-        inputs.context.read_tensor(index, key) for key in (sparse_keys if is_sparse else CLASSIFIER_KEYS)
+    counts_key, means_key, *covariance_keys = sparse_keys if is_sparse else CLASSIFIER_KEYS
+    counts, basis, diagonal = (
+        inputs.context.read_tensor(index, key) for key in (counts_key, *covariance_keys)
     )
     classes = inputs.context.read_tensor(index, keys.classes) if is_sparse else np.arange(len(counts))
     rows = np.flatnonzero((counts > 0) & (classes >= 0))
     rows = rows[np.argsort(classes[rows], kind="stable")]
     columns = _get_columns(inputs, layer, index)
+
+    def read_means(selection: slice | Array) -> Array:
+        means = inputs.context.read_tensor(index, means_key, rows[selection])
+        return take_columns(means, columns).astype(np.float32, copy=False)
+
     return ClassStatistics(
         classes[rows],
         counts[rows].astype(np.float64) / sum_floats(counts),
-        take_columns(means[rows], columns).astype(np.float32, copy=False),
+        read_means,
         Factor(take_columns(basis, columns), take_columns(diagonal, columns).astype(np.float64)),
     )
 
@@ -80,6 +96,6 @@ def read_sample_count(inputs: AlignedInputs, index: int) -> float:
 def read_feature_mean(inputs: AlignedInputs, layer: LayerSpec, index: int, member: ClassStatistics) -> Array:
     """Return the float64 mean (D,) of the features behind ``member``, under the member's own class mix."""
     if not _is_sparse(inputs, index):
-        return sum_rows(member.frequencies[:, None] * member.means)
+        return sum_rows(member.frequencies[:, None] * member.read_means(slice(None)))
     mean = inputs.context.read_tensor(index, CLASS_STATISTIC_KEYS.feature_mean)
     return take_columns(mean, _get_columns(inputs, layer, index)).astype(np.float64)

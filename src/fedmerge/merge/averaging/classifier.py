@@ -16,13 +16,16 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import compute_discounts
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
-from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, map_in_parallel
+from fedmerge.merge.parallel import map_in_parallel, map_row_blocks
 
 
 def _pool_class_statistics(
     inputs: AlignedInputs, layer: LayerSpec, class_count: int
-) -> ClassStatistics | None:
-    """The pooled covariance includes the scatter of the members' class means around the pooled ones."""
+) -> tuple[Array, Array, Array, Factor] | None:
+    """Return the classes, their frequencies, their float64 means and the covariance.
+
+    The covariance includes the scatter of the members' class means around the pooled ones.
+    """
     indices = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)})
     read_member = partial(read_class_statistics, inputs, layer)
     assert layer.weight is not None
@@ -36,29 +39,28 @@ def _pool_class_statistics(
     )
     shares = [inputs.shares[index] * discount for index, discount in zip(members, discounts, strict=True)]
     class_shares = np.zeros(class_count)
-    means = np.zeros((class_count, next(iter(members.values())).means.shape[1]))
+    means = np.zeros((class_count, next(iter(members.values())).covariance.diagonal.size))
     for member, share in zip(members.values(), shares, strict=True):
         class_shares[member.classes] += share * member.frequencies
 
-    def add_class_means(start: int) -> None:
+    def add_class_means(block: slice) -> None:
         for member, share in zip(members.values(), shares, strict=True):
-            part = slice(*np.searchsorted(member.classes, [start, start + block_class_count]))
-            means[member.classes[part]] += share * member.frequencies[part, None] * member.means[part]
+            part = member.find_rows(block)
+            means[member.classes[part]] += share * member.frequencies[part, None] * member.read_means(part)
 
-    block_class_count = max(1, MIN_PARALLEL_ELEMENT_COUNT * 4 // max(1, means.shape[1]))
-    map_in_parallel(add_class_means, range(0, class_count, block_class_count), element_count)
+    map_row_blocks(add_class_means, means.shape)
     classes = np.flatnonzero(class_shares)
     means[classes] /= class_shares[classes, None]
 
     def add_scatter(index: int) -> Factor:
-        member = members.pop(index)  # Frees its means.
-        offsets = member.means - means[member.classes]
+        member = members[index]
+        offsets = member.read_means(slice(None)) - means[member.classes]
         offsets *= np.sqrt(member.frequencies)[:, None]
         return member.covariance.add_outer_products(offsets)
 
     covariances = map_in_parallel(add_scatter, [*members], element_count)
     frequencies = class_shares[classes] / sum_floats(class_shares)
-    return ClassStatistics(classes, frequencies, means[classes], Factor.average(covariances, shares))
+    return classes, frequencies, means[classes], Factor.average(covariances, shares)
 
 
 def compute_midpoint_biases(rows: Array, means: Array) -> Array:
@@ -66,7 +68,9 @@ def compute_midpoint_biases(rows: Array, means: Array) -> Array:
 
     By least squares over all pairs of classes, this puts each decision boundary midway between their means.
     """
-    biases = -0.5 * dot_rows(rows, means + sum_rows(means) / len(means))
+    center = sum_rows(means) / len(means)
+    products = map_row_blocks(lambda block: dot_rows(rows[block], means[block] + center), rows.shape)
+    biases: Array = -0.5 * np.concatenate(products)
     return biases - sum_floats(biases) / len(biases)
 
 
@@ -82,7 +86,7 @@ def compute_classifier_target(
     far off. A class without samples keeps its row of ``merged``.
     """
     statistics = _pool_class_statistics(inputs, layer, len(merged))
-    if statistics is None or statistics.classes.size < 2:
+    if statistics is None or statistics[0].size < 2:
         return None
     classes, frequencies, means, covariance = statistics
     input_count = means.shape[1]

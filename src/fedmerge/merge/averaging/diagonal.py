@@ -11,58 +11,45 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
-from fedmerge.merge.averaging.rebasing import list_rebased_inputs
-from fedmerge.merge.catalog import is_class_tensor, read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import list_parameter_names, read_fisher_scale
 from fedmerge.merge.kernels.averaging import (
-    PermutedMatrix,
     WeightedMatrix,
     WeightedMoments,
     create_permuted_matrix,
 )
 from fedmerge.merge.parallel import map_in_parallel
-from fedmerge.merge.permutation import permute_tensor
 
 BLOCK_ELEMENT_COUNT = 1 << 18
 """Elements averaged at a time. Their accumulators take 8 MiB, whatever the size of the tensor."""
-
-COPIED_BATCH_SIZE = 4
-"""Members read at a time if reading copies the tensor. The batch size does not affect the result."""
 
 UNIT_SCALE = np.ones(1)
 
 
 def average_tensor(
-    inputs: AlignedInputs, name: str, read_member: Callable[[int], WeightedMatrix], dtype: np.dtype[Any]
+    inputs: AlignedInputs,
+    name: str,
+    read_member: Callable[[int, slice], WeightedMatrix],
+    dtype: np.dtype[Any],
 ) -> tuple[Array, float]:
-    """Return the matrix θ = Σ h_k w_k / Σ h_k in ``dtype``, and Σ_k Σ h_k (θ - w_k)² for that rounded θ."""
+    """Return the matrix θ = Σ h_k w_k / Σ h_k in ``dtype``, and Σ_k Σ h_k (θ - w_k)² for that rounded θ.
+
+    ``read_member`` takes an input index and a block of rows.
+    """
     row_count, column_count = get_matrix_shape(inputs.get_tensor_spec(name))
     merged, objective = np.empty((row_count, column_count), dtype), 0.0
     block_row_count = max(1, BLOCK_ELEMENT_COUNT // max(column_count, 1))
 
-    def create_moments(start: int) -> WeightedMoments:
-        return WeightedMoments(start, min(block_row_count, row_count - start), column_count)
-
     def average_block(start: int) -> float:
-        block, moments = merged[start : start + block_row_count], accumulated.pop(start, None)
-        if moments is None:
-            moments = create_moments(start)
-            for batch in inputs.iterate_batches():
-                moments.add_batch([read_member(index) for index in batch])
+        rows = slice(start, min(start + block_row_count, row_count))
+        block = merged[rows]
+        moments = WeightedMoments(*block.shape)
+        for batch in inputs.iterate_batches():
+            moments.add_batch([read_member(index, rows) for index in batch])
         block[:] = moments.compute_mean()
         return moments.compute_objective(block)
 
     starts = range(0, row_count if column_count else 0, block_row_count)
-    accumulated: dict[int, WeightedMoments] = {}
-    if is_class_tensor(inputs.plan, name) or list_rebased_inputs(inputs.plan, inputs.parameters):
-        # Each read copies the whole tensor, so all blocks share it.
-        accumulated = {start: create_moments(start) for start in starts}
-        for first in inputs.indices[::COPIED_BATCH_SIZE]:
-            indices = inputs.indices[first : first + COPIED_BATCH_SIZE]
-            members = map_in_parallel(read_member, indices, merged.size)
-            add_batch = partial(WeightedMoments.add_batch, members=members)
-            map_in_parallel(add_batch, [*accumulated.values()], BLOCK_ELEMENT_COUNT)
     for term in map_in_parallel(average_block, starts, BLOCK_ELEMENT_COUNT):
         objective += term
     return merged, objective
@@ -75,12 +62,13 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
     """
     scales = [read_fisher_scale(inputs.context, inputs.plan, index, layer) for index in inputs.indices]
 
-    def read_member(name: str, index: int) -> WeightedMatrix:
-        values, fisher = inputs.read_matrix(index, name), inputs.read_matrix(index, name, FISHER_PREFIX)
-        share = inputs.shares[index]
-        if (row_weights := read_row_weights(inputs.context, inputs.plan, index, name)) is not None:
-            weights = _compute_masked_weights(inputs, index, name, scales[index], damping, row_weights)
+    def read_member(name: str, index: int, rows: slice) -> WeightedMatrix:
+        values, share = inputs.read_matrix(index, name, rows), inputs.shares[index]
+        if (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
+            unscaled = inputs.read_aligned_rows(index, name, rows, FISHER_PREFIX).astype(np.float64)
+            weights = create_permuted_matrix((scales[index] * unscaled + damping) * row_weights)
             return WeightedMatrix(values, UNIT_SCALE, weights, np.array([share]), 0.0)
+        fisher = inputs.read_matrix(index, name, rows, FISHER_PREFIX)
         return WeightedMatrix(values, UNIT_SCALE, fisher, np.array([share * scales[index]]), share * damping)
 
     tensors, objective = {}, 0.0
@@ -92,23 +80,11 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
     return tensors, objective
 
 
-def _compute_masked_weights(
-    inputs: AlignedInputs, index: int, name: str, scale: float, damping: float, row_weights: Array
-) -> PermutedMatrix:
-    """Return row_weights[c] · (scale · F[c] + damping), aligned, for a tensor with one row per class."""
-    tensor = inputs.get_tensor_spec(name)
-    fisher = permute_tensor(
-        inputs.context.read_tensor(index, FISHER_PREFIX + name), tensor, inputs.permutations[index]
-    )
-    weights = (scale * fisher.reshape(len(fisher), -1).astype(np.float64) + damping) * row_weights[:, None]
-    return create_permuted_matrix(weights.reshape(get_matrix_shape(tensor)), None, None)
-
-
 def compute_weighted_mean(inputs: AlignedInputs, name: str) -> Array:
     """Return Σ n_k w_k of a floating-point tensor, as a float64 matrix."""
 
-    def read_member(index: int) -> WeightedMatrix:
-        values = inputs.read_matrix(index, name)
+    def read_member(index: int, rows: slice) -> WeightedMatrix:
+        values = inputs.read_matrix(index, name, rows)
         return WeightedMatrix(values, UNIT_SCALE, values, np.zeros(1), inputs.shares[index])
 
     return average_tensor(inputs, name, read_member, np.dtype(np.float64))[0]

@@ -11,8 +11,13 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.importance import compute_inverse_mean, list_importance_reads
-from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
-from fedmerge.merge.kernels.float_gemm import DEPTH_BLOCK, multiply_matrices
+from fedmerge.merge.kernels.cholesky import UNBLOCKED_SIZE, invert_cholesky_factor
+from fedmerge.merge.kernels.float_gemm import (
+    DEPTH_BLOCK,
+    multiply_by_transpose,
+    multiply_matrices,
+    read_contiguous_rows,
+)
 from fedmerge.merge.kernels.floats import (
     dot_all,
     dot_rows,
@@ -21,7 +26,7 @@ from fedmerge.merge.kernels.floats import (
     sum_rows,
     sum_weighted_squares,
 )
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index
 
 
@@ -72,9 +77,7 @@ class Factor:
     def invert_cholesky_factor(self) -> Array:
         """Return the float32 (N, N) matrix R with Rᵀ R = self⁻¹. The diagonal must be positive."""
         dense = np.diag(self.diagonal.astype(np.float32))
-        for start in range(0, len(self.basis), DEPTH_BLOCK):  # A transposed block stays in the cache.
-            block = self.basis[start : start + DEPTH_BLOCK]
-            multiply_matrices(block.T, block, add_to=dense)
+        multiply_by_transpose(self.basis, add_to=dense)
         return invert_cholesky_factor(dense, float(self.diagonal.min()))
 
     def multiply_right(self, matrix: Array) -> Array:
@@ -101,13 +104,10 @@ class InverseFactor:
         self._reciprocal: Array | None = None
         if 2 * rank < size:
             self._reciprocal = (1 / factor.diagonal).astype(np.float32)
-            # The identity subtracts nearly equal matrices, so its core is factorised in float64.
-            scaled = factor.basis / factor.diagonal
-            core = multiply_matrices(scaled, factor.basis.T, add_to=np.eye(rank))
-            self._matrix = multiply_matrices(invert_cholesky_factor(core, 1.0), scaled).astype(np.float32)
+            self._matrix = _compute_woodbury_basis(factor)
         else:
             root = factor.invert_cholesky_factor()
-            self._matrix = multiply_matrices(root.T, root)
+            self._matrix = multiply_by_transpose(root, is_triangular=True)
 
     def multiply_right(self, matrix: Array) -> Array:
         """Return matrix · factor⁻¹."""
@@ -117,11 +117,53 @@ class InverseFactor:
         return multiply_matrices(-projection, self._matrix, add_to=matrix * self._reciprocal)
 
     def multiply_left(self, matrix: Array) -> Array:
-        """Return factor⁻¹ · matrix."""
+        """Return factor⁻¹ · matrix. The result may overwrite the C-contiguous ``matrix``."""
         if self._reciprocal is None:
             return multiply_matrices(self._matrix, matrix)
-        projection = multiply_matrices(self._matrix, matrix)
-        return multiply_matrices(self._matrix.T, -projection, add_to=matrix * self._reciprocal[:, None])
+        projection, reciprocal = -multiply_matrices(self._matrix, matrix), self._reciprocal
+
+        def multiply_rows(rows: slice) -> None:
+            matrix[rows] *= reciprocal[rows, None]
+            multiply_matrices(read_contiguous_rows(self._matrix.T, rows), projection, add_to=matrix[rows])
+
+        map_row_blocks(multiply_rows, matrix.shape)
+        return matrix
+
+
+def _compute_woodbury_basis(factor: Factor) -> Array:
+    """Return the float32 Z with factor⁻¹ = diag(1 / d) - Zᵀ Z, by blocks that skip the upper triangles.
+
+    The identity subtracts nearly equal matrices, so its core is factorised in float64.
+    """
+    basis, (rank, size) = factor.basis, factor.basis.shape
+    core, result = np.eye(rank), np.empty(basis.shape, np.float32)
+    bands = [slice(start, min(start + DEPTH_BLOCK, rank)) for start in range(0, rank, DEPTH_BLOCK)]
+    column_blocks = list_row_blocks(size, rank)
+
+    def compute_core_block(band_pair: tuple[slice, slice]) -> None:
+        rows, others = band_pair
+        block = core[rows, others].copy()
+        for columns in column_blocks:
+            scaled = basis[rows, columns] / factor.diagonal[columns]
+            multiply_matrices(scaled, basis[others, columns].astype(np.float64).T, add_to=block)
+        core[rows, others] = block
+
+    def compute_columns(columns: slice) -> None:
+        scaled = basis[:, columns] / factor.diagonal[columns]
+        for rows, root_band in zip(bands, root_bands, strict=True):
+            result[rows, columns] = multiply_matrices(root_band, scaled[: rows.stop])
+
+    # The factorisation reads above the diagonal only within its unblocked parts, which may cross a band.
+    pairs = [(rows, others) for rows in bands for others in bands if others.start <= rows.start]
+    pairs += [
+        (slice(rows.stop - UNBLOCKED_SIZE, rows.stop), slice(rows.stop, rows.stop + UNBLOCKED_SIZE))
+        for rows in bands[:-1]
+    ]
+    map_in_parallel(compute_core_block, pairs, DEPTH_BLOCK * size)
+    root = invert_cholesky_factor(core, 1.0)
+    root_bands = [root[rows, : rows.stop].copy() for rows in bands]
+    map_row_blocks(compute_columns, (size, rank))
+    return result
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """A layer, its bias and the BatchNorm that alone reads it, as one matrix [W', b'], and the way back."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ from fedmerge.merge.kernels.floats import (
     sum_rows,
     sum_weighted_squares,
 )
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
 
 
 def divide_or_default(numerator: Array, denominator: Array, default: Array | float) -> Array:
@@ -94,25 +94,36 @@ class FoldedLayer:
     def _assemble(self, weight: Array, scale: Array | None, bias: Array) -> Array:
         matrix = np.empty((self.row_count, self.input_count + self.has_bias), np.float32)
         weight = weight.reshape(self.row_count, self.input_count)
-        matrix[:, : self.input_count] = weight if scale is None else weight * scale[:, None]
-        matrix[:, self.input_count :] = bias[:, None]
+
+        def assemble_rows(rows: slice) -> None:
+            matrix[rows, : self.input_count] = (
+                weight[rows] if scale is None else weight[rows] * scale[rows, None]
+            )
+            matrix[rows, self.input_count :] = bias[rows, None]
+
+        map_row_blocks(assemble_rows, matrix.shape)
         return matrix
 
     def project_member(
         self, index: int, output_basis: Array, input_basis: Array, input_diagonal: Array
     ) -> MemberProjection:
         """Return the products of one input's [W', b'] with its factors. The matrix itself is never formed."""
-        weight = self.inputs.read_float32_matrix(index, self._weight_name)
         scale, bias = self._scales[index].astype(np.float32), self._biases[index].astype(np.float32)
-        right = multiply_matrices(weight, input_basis[:, : self.input_count].T.copy()) * scale[:, None]
-        left = multiply_matrices(output_basis * scale, weight)
+        transposed_basis = input_basis[:, : self.input_count].T.copy()
+        right, squares = np.empty((self.row_count, len(input_basis)), np.float32), np.empty(self.row_count)
+        left = np.zeros((len(output_basis), self.input_count), np.float32)
+        for rows, weight in self._iterate_weight_blocks(index):
+            right[rows] = multiply_matrices(weight, transposed_basis) * scale[rows, None]
+            multiply_matrices(output_basis[:, rows] * scale[rows], weight, add_to=left)
+            squares[rows] = sum_weighted_squares(weight, input_diagonal[: self.input_count])
         if self.has_bias:
             right += bias[:, None] * input_basis[:, -1]
             left = np.column_stack([left, multiply_vector(output_basis, bias).astype(np.float32)])
-        squares = np.square(self._scales[index]) * sum_weighted_squares(
-            weight, input_diagonal[: self.input_count]
-        )
-        return MemberProjection(right, left, squares)
+        return MemberProjection(right, left, np.square(self._scales[index]) * squares)
+
+    def _iterate_weight_blocks(self, index: int) -> Iterator[tuple[slice, Array]]:
+        for rows in list_row_blocks(self.row_count, self.input_count):
+            yield rows, self.inputs.read_float32_matrix(index, self._weight_name, rows)
 
     def fold_tensors(self, tensors: Arrays) -> Array:
         scale, bias = self._fold_vectors({name: tensors[name].astype(np.float64) for name in self._vectors})
@@ -124,12 +135,13 @@ class FoldedLayer:
         The second result is the weighted sum of the squared differences from it.
         """
 
-        def read_member(index: int) -> WeightedMatrix:
-            columns = create_permuted_matrix(
-                column_weights[index : index + 1, : self.input_count], None, None
+        columns = [create_permuted_matrix(weights[None, : self.input_count]) for weights in column_weights]
+
+        def read_member(index: int, rows: slice) -> WeightedMatrix:
+            values = self.inputs.read_matrix(index, self._weight_name, rows)
+            return WeightedMatrix(
+                values, self._scales[index, rows], columns[index], row_weights[index, rows], 0.0
             )
-            values = self.inputs.read_matrix(index, self._weight_name)
-            return WeightedMatrix(values, self._scales[index], columns, row_weights[index], 0.0)
 
         weight, objective = average_tensor(self.inputs, self._weight_name, read_member, np.dtype(np.float32))
         bias_weights = row_weights * column_weights[:, -1:]
@@ -155,8 +167,10 @@ class FoldedLayer:
         """Return the float64 squared norms (K, O) of the rows of the unfolded weights."""
 
         def compute_norms(index: int) -> Array:
-            weight = self.inputs.read_float32_matrix(index, self._weight_name)
-            return dot_rows(weight, weight)
+            norms = np.empty(self.row_count)
+            for rows, weight in self._iterate_weight_blocks(index):
+                norms[rows] = dot_rows(weight, weight)
+            return norms
 
         return np.array(
             map_in_parallel(compute_norms, self.inputs.indices, self.row_count * self.input_count)

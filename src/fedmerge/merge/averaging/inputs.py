@@ -11,10 +11,14 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.graph import MergePlan, TaskContext
+from fedmerge.merge.catalog import read_row_weights
+from fedmerge.merge.graph import MergePlan, Rows, TaskContext
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, PermutedMatrix, copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import Permutations, compute_axis_index, compute_column_index, permute_tensor
+
+_PREFIX_LENGTH = 1024
 
 
 def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
@@ -26,9 +30,13 @@ def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
 
 def round_to_tensor(values: Array, tensor: TensorSpec) -> Array:
     """Return ``values`` as they are published: in the float dtype and shape of ``tensor``, saturated."""
+    return round_to_dtype(values, tensor).reshape(tensor.shape)
+
+
+def round_to_dtype(values: Array, tensor: TensorSpec) -> Array:
     dtype = NUMPY_DTYPES[tensor.dtype]
-    limit = np.float64(ml_dtypes.finfo(dtype).max)  # type: ignore[no-untyped-call]
-    return np.asarray(np.clip(values, -limit, limit)).astype(dtype).reshape(tensor.shape)
+    limit = np.promote_types(dtype, np.float32).type(ml_dtypes.finfo(dtype).max)  # type: ignore[no-untyped-call]
+    return np.asarray(np.clip(values, -limit, limit)).astype(dtype, copy=False)
 
 
 @dataclass(frozen=True)
@@ -56,23 +64,58 @@ class AlignedInputs:
         array = self.context.read_tensor(index, WEIGHT_PREFIX + name)
         return permute_tensor(array, self.get_tensor_spec(name), self.permutations[index])
 
-    def read_matrix(self, index: int, name: str, prefix: str = WEIGHT_PREFIX) -> PermutedMatrix:
-        """Return one input's aligned tensor or Fisher in the form of ``get_matrix_shape``, without a copy."""
+    def read_stored_rows(self, index: int, name: str, rows: Rows, prefix: str = WEIGHT_PREFIX) -> Array:
+        """Return ``rows`` of an input's or a base's unaligned tensor, in the form of ``get_matrix_shape``."""
+        tensor = self.get_tensor_spec(name)
+        if len(tensor.shape) < 2:
+            return self.context.read_tensor(index, prefix + name).reshape(1, -1)
+        array = self.context.read_tensor(index, prefix + name, rows)
+        return array.reshape(len(array), get_matrix_shape(tensor)[1])
+
+    def _read_row_aligned(
+        self, index: int, name: str, rows: slice, prefix: str
+    ) -> tuple[Array, Array | None]:
+        """Return the stored rows that align to ``rows``, and the index that aligns their columns."""
         tensor, permutations = self.get_tensor_spec(name), self.permutations[index]
-        matrix = self.context.read_tensor(index, prefix + name).reshape(get_matrix_shape(tensor))
         first_index = compute_axis_index(tensor, 0, permutations)
         if len(tensor.shape) < 2:
-            return create_permuted_matrix(matrix, None, first_index)
-        return create_permuted_matrix(matrix, first_index, compute_column_index(tensor, permutations))
+            return self.read_stored_rows(index, name, rows, prefix), first_index
+        matrix = self.read_stored_rows(
+            index, name, rows if first_index is None else first_index[rows], prefix
+        )
+        return matrix, compute_column_index(tensor, permutations)
 
-    def read_float32_matrix(self, index: int, name: str) -> Array:
-        """Return one input's aligned tensor as a float32 matrix, without a copy if it is stored as one."""
-        shape, matrix = get_matrix_shape(self.get_tensor_spec(name)), self.read_matrix(index, name)
-        if matrix.item_size == 4 and matrix.row_index.size == matrix.column_destinations.size == 0:
+    def read_aligned_rows(self, index: int, name: str, rows: slice, prefix: str = WEIGHT_PREFIX) -> Array:
+        """Return ``rows`` of one input's aligned tensor or Fisher, in the form of ``get_matrix_shape``."""
+        matrix, column_index = self._read_row_aligned(index, name, rows, prefix)
+        return matrix if column_index is None else matrix.take(column_index, 1)
+
+    def read_matrix(self, index: int, name: str, rows: slice, prefix: str = WEIGHT_PREFIX) -> PermutedMatrix:
+        """Like ``read_aligned_rows``, for a kernel that reorders the columns while it reads them."""
+        return create_permuted_matrix(*self._read_row_aligned(index, name, rows, prefix))
+
+    def read_float32_matrix(self, index: int, name: str, rows: slice) -> Array:
+        """Return ``rows`` of one input's aligned tensor as float32, without a copy if they are stored so."""
+        matrix = self.read_matrix(index, name, rows)
+        shape = (rows.stop - rows.start, matrix.column_count)
+        if matrix.item_size == 4 and matrix.column_destinations.size == 0:
             return matrix.data.view(np.float32).reshape(shape)
         aligned = np.empty(shape, np.float32)
         copy_matrix(matrix, aligned)
         return aligned
+
+    def read_row_weights(self, index: int, name: str, rows: slice) -> Array | None:
+        """Return ``catalog.read_row_weights`` in a shape that broadcasts to ``rows`` of the matrix."""
+        weights = read_row_weights(self.context, self.plan, index, name)
+        if weights is None:
+            return None
+        return weights[None] if len(self.get_tensor_spec(name).shape) < 2 else weights[rows, None]
+
+    def read_prefix(self, index: int, name: str) -> Array:
+        """Return the first elements of an input's unaligned tensor, within which trained tensors differ."""
+        column_count = get_matrix_shape(self.get_tensor_spec(name))[1]
+        rows = slice(0, -(-_PREFIX_LENGTH // max(column_count, 1)))
+        return self.read_stored_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
 
     def stack_vectors(self, name: str | None, size: int) -> Array:
         """Return all inputs' aligned vectors as float64 (K, size), or zeros if ``name`` is None."""
@@ -88,5 +131,11 @@ class AlignedInputs:
 
     def is_frozen(self, name: str) -> bool:
         """Return whether all inputs hold the same aligned tensor."""
-        first = self.read_aligned(0, name)
-        return all(np.array_equal(self.read_aligned(index, name), first) for index in self.indices[1:])
+        shape = get_matrix_shape(self.get_tensor_spec(name))
+        for rows in list_row_blocks(*shape):
+            first = self.read_aligned_rows(0, name, rows)
+            if not all(
+                np.array_equal(self.read_aligned_rows(i, name, rows), first) for i in self.indices[1:]
+            ):
+                return False
+        return True

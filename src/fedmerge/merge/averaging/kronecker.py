@@ -1,7 +1,8 @@
 """The merge of one layer with Kronecker importance, including the corrections and their terms of J."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -12,16 +13,22 @@ from fedmerge.merge.averaging.classifier import compute_classifier_target
 from fedmerge.merge.averaging.corrections import ActivationTarget, compute_descent_direction
 from fedmerge.merge.averaging.diagonal import merge_buffer
 from fedmerge.merge.averaging.discriminant import compute_discriminant_target
-from fedmerge.merge.averaging.factors import Factor, InverseFactor, pool_moments, read_factors
+from fedmerge.merge.averaging.factors import (
+    Factor,
+    InverseFactor,
+    list_rank_slices,
+    pool_moments,
+    read_factors,
+)
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import discount_outliers
-from fedmerge.merge.averaging.solver import STACK_SIZE, KroneckerObjective
+from fedmerge.merge.averaging.solver import KroneckerObjective, subtract_matrices
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import compute_inverse_mean
 from fedmerge.merge.kernels.floats import dot_rows
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.parallel import map_in_parallel, map_row_blocks
 
 Correction = tuple[Array, Callable[[Array], float]]
 """The corrected folded matrix, and the whole J of the layer as a function of a folded matrix."""
@@ -45,14 +52,9 @@ class KroneckerLayer:
 
         self._input_scales = [compute_inverse_mean(trace, self._pooled.mean.size) for trace in traces]
         normalized_inputs = list(map(Factor.scale, second_moments, self._input_scales))
-        normalized_outputs = [gradient.normalize() for gradient in gradients]
         self._mean_input = Factor.average(normalized_inputs, inputs.shares)
-        self._mean_output = Factor.average(normalized_outputs, inputs.shares)
         input_factors = [factor.add_damping(self._parameters.input_damping) for factor in normalized_inputs]
-        output_factors = [
-            factor.add_damping(self._parameters.output_damping).scale(share)
-            for factor, share in zip(normalized_outputs, inputs.shares, strict=True)
-        ]
+        self._mean_output, output_factors = self._weight_output_factors(gradients)
         for index, factor in enumerate(output_factors):
             if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
                 output_factors[index] = Factor(factor.basis, factor.diagonal * weights)
@@ -60,27 +62,34 @@ class KroneckerLayer:
             np.array([factor.diagonal for factor in output_factors]),
             np.array([factor.diagonal for factor in input_factors]),
         )
-        projections = self._iterate_projections(output_factors)
         self._objective = KroneckerObjective(
-            output_factors, input_factors, center, elementwise_value, projections
+            output_factors,
+            input_factors,
+            self._mean_output.basis,
+            center,
+            elementwise_value,
+            partial(self._project_member, output_factors),
+            self._parameters.evaluate_incrementally,
         )
 
-    def _iterate_projections(self, output_factors: list[Factor]) -> Iterator[tuple[Array, Array]]:
-        """Yield W_k V_kᵀ and U_k W_k, and record each member's output statistics from the same products."""
+    def _weight_output_factors(self, gradients: Sequence[Factor]) -> tuple[Factor, list[Factor]]:
+        """Return the mean of the normalised factors, and its damped terms, which share its basis."""
+        shares, damping = self._inputs.shares, self._parameters.output_damping
+        normalized = map_in_parallel(Factor.normalize, gradients, gradients[0].basis.size)
+        mean = Factor.average(normalized, shares)
+        terms = zip(list_rank_slices(normalized), normalized, shares, strict=True)
+        return mean, [Factor(mean.basis[rows], (f.diagonal + damping) * share) for rows, f, share in terms]
 
-        def project_member(index: int) -> tuple[Array, Array]:
-            member = self._moments[index]
-            right, left, squares = self._folded.project_member(
-                index, output_factors[index].basis, member.second_moment.basis, member.covariance.diagonal
-            )
-            # The last row of a second moment's basis is the mean.
-            self._output_means[index] = right[:, -1]
-            self._output_variances[index] = dot_rows(right[:, :-1], right[:, :-1]) + squares
-            return (right * np.sqrt(self._input_scales[index])).astype(np.float32), left
-
-        indices, element_count = self._inputs.indices, self._folded.row_count * self._folded.input_count
-        for start in indices[::STACK_SIZE]:
-            yield from map_in_parallel(project_member, indices[start : start + STACK_SIZE], element_count)
+    def _project_member(self, output_factors: list[Factor], index: int) -> tuple[Array, Array]:
+        """Return W_k V_kᵀ and U_k W_k, and record the member's output statistics from the same products."""
+        member = self._moments[index]
+        right, left, squares = self._folded.project_member(
+            index, output_factors[index].basis, member.second_moment.basis, member.covariance.diagonal
+        )
+        # The last row of a second moment's basis is the mean.
+        self._output_means[index] = right[:, -1]
+        self._output_variances[index] = dot_rows(right[:, :-1], right[:, :-1]) + squares
+        return (right * np.sqrt(self._input_scales[index])).astype(np.float32), left
 
     def merge(self) -> tuple[Arrays, float]:
         """Return the published tensors and their term of J.
@@ -102,9 +111,11 @@ class KroneckerLayer:
         else:
             corrected, evaluate = self._correct_hidden_layer(plain, plain_value)
         matrices = [plain] if corrected is plain else [plain, corrected]
-        candidates = (self._folded.unfold(matrix, self._pooled.mean) for matrix in matrices)
-        scored = ((tensors, evaluate(self._folded.fold_tensors(tensors))) for tensors in candidates)
-        return min(scored, key=lambda candidate: candidate[1])
+        unfold = partial(self._folded.unfold, input_mean=self._pooled.mean)
+        # Unfolding the better candidate again is cheap, and saves the memory of both candidates' tensors.
+        values = [evaluate(self._folded.fold_tensors(unfold(matrix))) for matrix in matrices]
+        index = min(range(len(values)), key=values.__getitem__)
+        return unfold(matrices[index]), values[index]
 
     def _merge_around_frozen_weight(self) -> tuple[Arrays, float]:
         """The solution's rows would not be multiples of the frozen ones, so the vectors take their means."""
@@ -126,10 +137,16 @@ class KroneckerLayer:
             target = compute_classifier_target(self._inputs, self._layer, plain, self._pooled.mean)
         if target is None:
             return plain, objective.evaluate
+        corrected = np.empty_like(plain)
+        map_row_blocks(
+            lambda rows: np.divide(plain[rows] + weight * target[rows], 1 + weight, out=corrected[rows]),
+            plain.shape,
+        )
         return (
-            (plain + weight * target) / (1 + weight),
+            corrected,
             lambda matrix: (
-                objective.evaluate(matrix) + weight * objective.compute_squared_norm(matrix - target)
+                objective.evaluate(matrix)
+                + weight * objective.compute_squared_norm(subtract_matrices(matrix, target))
             ),
         )
 

@@ -33,6 +33,8 @@ class AveragingParameters:
     max_solver_step_count: int = 12
     max_large_layer_step_count: int = 8
     solver_tolerance: float = 0.001
+    evaluate_incrementally: bool = False
+    """J is expanded around the solver's result and summed by row blocks. Only its rounding differs."""
 
     activation_scale: bool = True
     gradient_step: float = 0.1

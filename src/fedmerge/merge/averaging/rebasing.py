@@ -11,10 +11,18 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.averaging.inputs import round_to_tensor
+from fedmerge.merge.averaging.inputs import round_to_dtype
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext, TensorReference
-from fedmerge.merge.permutation import Permutations, permute_tensor
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    Arrays,
+    MergePlan,
+    Rows,
+    TaskContext,
+    TensorReference,
+    select_rows,
+)
+from fedmerge.merge.permutation import Permutations, compute_axis_index, is_identity, permute_tensor
 
 
 def list_rebased_inputs(plan: MergePlan, parameters: AveragingParameters) -> dict[int, int]:
@@ -57,8 +65,8 @@ class RebasedContext:
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(task_key)
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
-        array = self.context.read_tensor(input_index, key)
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        array = self.context.read_tensor(input_index, key, rows)
         if input_index < 0 or not key.startswith(WEIGHT_PREFIX):
             return array
         tensor = self.plan.spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)]
@@ -68,10 +76,15 @@ class RebasedContext:
         inverses = {
             group: np.argsort(permutation, kind="stable").astype(np.int32)
             for group, permutation in self.permutations[input_index].items()
+            if not is_identity(permutation)
         }
         dtype = np.promote_types(array.dtype, np.float32)
+        row_index = compute_axis_index(tensor, 0, inverses)
+        base_rows = rows if row_index is None else select_rows(row_index, rows)
         base, old_base = (
-            permute_tensor(self.context.read_tensor(index, key), tensor, inverses).astype(dtype, copy=False)
+            permute_tensor(
+                self.context.read_tensor(index, key, base_rows), tensor, inverses, first_axis=1
+            ).astype(dtype, copy=False)
             for index in (BASE_INDEX, old_index)
         )
         change = array.astype(dtype, copy=False) - old_base
@@ -79,4 +92,4 @@ class RebasedContext:
             change = change / np.maximum(np.maximum(old_base, array), np.finfo(dtype).tiny) * base
         step = 1 / (1 + self.plan.inputs[input_index].age)
         rebased = np.where(change == 0, base, base + dtype.type(step) * change)
-        return rebased if rebased.dtype == array.dtype else round_to_tensor(rebased, tensor)
+        return rebased if rebased.dtype == array.dtype else round_to_dtype(rebased, tensor)

@@ -4,20 +4,26 @@ With G_k = U_kᵀ U_k + diag(g_k) and A_k = V_kᵀ V_k + diag(a_k), the Hessian 
 
     H X = Σ_k G_k X A_k = Σ_k [ diag(g_k) (X V_kᵀ) V_k + U_kᵀ (U_k X) A_k + X ⊙ g_k a_kᵀ ]
 
-Stacking the members' bases turns the first two sums into four large matrix products. Matrices are float32;
-inner products accumulate in float64.
+Stacking the members' bases turns the first two sums into four large matrix products. Only U X couples the
+rows of X, so all other work runs on blocks of rows, in parallel and with small temporary arrays. Matrices
+are float32; inner products accumulate in float64.
 """
 
-from collections.abc import Iterable, Sequence
-from itertools import islice
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.factors import Factor, InverseFactor, list_rank_slices
-from fedmerge.merge.kernels.float_gemm import multiply_blocks_by_factors, multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.kernels.float_gemm import (
+    multiply_blocks_by_factors,
+    multiply_matrices,
+    read_contiguous_rows,
+    scale_column_blocks,
+)
+from fedmerge.merge.kernels.floats import dot_all, sum_floats
+from fedmerge.merge.parallel import map_in_parallel, map_row_blocks
 
 WEIGHTING_BATCH_SIZE = 8
 STACK_SIZE = 64
@@ -25,32 +31,40 @@ STACK_SIZE = 64
 
 
 class FactorStack:
-    """The factors of up to ``STACK_SIZE`` members, and the two low-rank terms of their Hessian."""
+    """The factors of up to ``STACK_SIZE`` members, and the two low-rank terms of their Hessian.
 
-    def __init__(self, outputs: Sequence[Factor], inputs: Sequence[Factor]) -> None:
-        self.output_basis = np.concatenate([factor.basis for factor in outputs])
+    ``output_basis`` is the concatenation of the bases of ``outputs``.
+    """
+
+    def __init__(self, outputs: Sequence[Factor], inputs: Sequence[Factor], output_basis: Array) -> None:
+        self.output_basis = output_basis
         self.input_basis = np.concatenate([factor.basis for factor in inputs])
-        self.output_diagonals = np.array([factor.diagonal for factor in outputs], np.float32)
+        self.output_diagonals = np.array([factor.diagonal for factor in outputs], np.float32).T.copy()
         self.input_diagonals = np.array([factor.diagonal for factor in inputs], np.float32)
         self.output_slices, self.input_slices = list_rank_slices(outputs), list_rank_slices(inputs)
-        self._output_basis_transposed = np.ascontiguousarray(self.output_basis.T)
-        self._input_basis_transposed = np.ascontiguousarray(self.input_basis.T)
+        self._input_basis_transposed = read_contiguous_rows(self.input_basis.T, slice(None))
         self._output_offsets, self._input_offsets = (
             np.array([0, *(rows.stop for rows in slices)])
             for slices in (self.output_slices, self.input_slices)
         )
-        members = np.repeat(np.arange(len(inputs)), np.diff(self._input_offsets))
-        self._projection_weights = np.ascontiguousarray(self.output_diagonals[members].T)
 
-    def project(self, matrix: Array) -> tuple[Array, Array]:
-        """Return X Vᵀ and U X."""
-        return multiply_matrices(matrix, self._input_basis_transposed), multiply_matrices(
-            self.output_basis, matrix
-        )
+    def project_right(self, block: Array) -> Array:
+        """Return X Vᵀ for a ``block`` of the rows of X."""
+        return multiply_matrices(block, self._input_basis_transposed)
 
-    def apply_weights(self, right: Array, left: Array) -> tuple[Array, Array]:
-        """Return the blocks diag(g_k) X V_kᵀ and U_k X A_k, from the projections X Vᵀ and U X."""
-        weighted_right, weighted_left = np.empty_like(right), np.empty_like(left)
+    def project_left(self, matrix: Array) -> Array:
+        """Return U X."""
+        return multiply_matrices(self.output_basis, matrix)
+
+    def weight_right(self, right: Array, rows: slice) -> Array:
+        """Return ``rows`` of the blocks diag(g_k) X V_kᵀ, from the same rows of X Vᵀ."""
+        weighted = np.empty_like(right)
+        scale_column_blocks(right, self._input_offsets, self.output_diagonals[rows], weighted)
+        return weighted
+
+    def weight_left(self, left: Array) -> Array:
+        """Return the blocks U_k X A_k, from U X."""
+        weighted = np.empty_like(left)
 
         def weight_members(start: int) -> None:
             stop = start + WEIGHTING_BATCH_SIZE
@@ -60,22 +74,25 @@ class FactorStack:
                 self.input_basis,
                 self._input_offsets[start : stop + 1],
                 self.input_diagonals[start:stop],
-                weighted_left,
+                weighted,
             )
-            # Any partition of the rows of ``right`` would do; contiguous parts are the fastest.
-            part = slice(start * part_size, stop * part_size)
-            np.multiply(right[part], self._projection_weights[part], out=weighted_right[part])
 
-        member_count = len(self.output_slices)
-        part_size = -(-len(right) // member_count)
-        starts = range(0, member_count, WEIGHTING_BATCH_SIZE)
+        starts = range(0, len(self.output_slices), WEIGHTING_BATCH_SIZE)
         map_in_parallel(weight_members, starts, 4 * left.size // len(starts))
-        return weighted_right, weighted_left
+        return weighted
 
-    def add_expansion(self, right: Array, left: Array, output: Array) -> None:
-        """Add right · V + Uᵀ · left to ``output``."""
-        multiply_matrices(right, self.input_basis, add_to=output)
-        multiply_matrices(self._output_basis_transposed, left, add_to=output)
+    def add_expansion(self, right: Array, left: Array, rows: slice, output: Array) -> None:
+        """Add right · V + Uᵀ · left to ``rows`` of ``output``. ``right`` has only those rows."""
+        multiply_matrices(right, self.input_basis, add_to=output[rows])
+        multiply_matrices(read_contiguous_rows(self.output_basis.T, rows), left, add_to=output[rows])
+
+    def add_hessian_product(self, matrix: Array, output: Array) -> None:
+        left = self.weight_left(self.project_left(matrix))
+
+        def add_rows(rows: slice) -> None:
+            self.add_expansion(self.weight_right(self.project_right(matrix[rows]), rows), left, rows, output)
+
+        map_row_blocks(add_rows, matrix.shape)
 
 
 class KroneckerObjective:
@@ -89,55 +106,87 @@ class KroneckerObjective:
         self,
         outputs: Sequence[Factor],
         inputs: Sequence[Factor],
+        output_basis: Array,
         center: Array,
         elementwise_value: float,
-        projections: Iterable[tuple[Array, Array]],
+        project_member: Callable[[int], tuple[Array, Array]],
+        is_incremental: bool,
     ) -> None:
-        """``outputs`` are the damped n_k G_k and ``inputs`` the damped A_k.
+        """``outputs`` are the damped n_k G_k, with the concatenated bases ``output_basis``, and ``inputs``
+        the damped A_k.
 
         ``center`` is the members' mean with the weights g_k a_kᵀ, so the elementwise term adds nothing to B,
-        and ``elementwise_value`` to J(W₀). ``projections`` yields W_k V_kᵀ and U_k W_k for each member.
+        and ``elementwise_value`` to J(W₀). ``project_member(k)`` returns W_k V_kᵀ and U_k W_k.
+        ``is_incremental`` is ``AveragingParameters.evaluate_incrementally``.
         """
-        self._center, self._center_value = center, elementwise_value
-        self._stacks = [
-            FactorStack(outputs[start : start + STACK_SIZE], inputs[start : start + STACK_SIZE])
-            for start in range(0, len(outputs), STACK_SIZE)
-        ]
-        self._elementwise_weights = np.zeros_like(center)
-        self._right_side = np.zeros_like(center)
-        remaining = iter(projections)
-        for stack in self._stacks:
-            multiply_matrices(
-                stack.output_diagonals.T, stack.input_diagonals, add_to=self._elementwise_weights
-            )
-            right, left = stack.project(center)
-            members = zip(stack.input_slices, stack.output_slices, islice(remaining, STACK_SIZE), strict=True)
-            for columns, rows, (member_right, member_left) in members:
-                right[:, columns] = member_right - right[:, columns]
-                left[rows] = member_left - left[rows]
-            weighted_right, weighted_left = stack.apply_weights(right, left)
-            self._center_value += dot_all(weighted_right, right) + dot_all(weighted_left, left)
-            stack.add_expansion(weighted_right, weighted_left, self._right_side)
+        self._center, self._center_value, self._is_incremental = center, elementwise_value, is_incremental
+        self._right_side = np.zeros(center.shape, np.float32)
+        self._stacks: list[FactorStack] = []
+        slices = list_rank_slices(outputs)
+        for start in range(0, len(outputs), STACK_SIZE):
+            members = slice(start, start + STACK_SIZE)
+            basis = output_basis[slices[start].start : slices[members][-1].stop]
+            self._stacks.append(FactorStack(outputs[members], inputs[members], basis))
+            self._add_members(self._stacks[-1], start, project_member)
 
-    def apply_hessian(self, matrix: Array) -> Array:
-        product: Array = matrix * self._elementwise_weights
+    def _add_members(
+        self, stack: FactorStack, first_index: int, project_member: Callable[[int], tuple[Array, Array]]
+    ) -> None:
+        right, left = stack.project_right(self._center), stack.project_left(self._center)
+
+        def subtract_from_member(index: int) -> None:
+            member_right, member_left = project_member(first_index + index)
+            own_right, own_left = right[:, stack.input_slices[index]], left[stack.output_slices[index]]
+            np.subtract(member_right, own_right, out=own_right)
+            np.subtract(member_left, own_left, out=own_left)
+
+        map_in_parallel(subtract_from_member, range(len(stack.input_slices)), self._center.size)
+        weighted_left = stack.weight_left(left)
+
+        def add_rows(rows: slice) -> float:
+            weighted_right = stack.weight_right(right[rows], rows)
+            stack.add_expansion(weighted_right, weighted_left, rows, self._right_side)
+            return dot_all(weighted_right, right[rows])
+
+        self._center_value += self._sum_over_rows(add_rows) + dot_all(weighted_left, left)
+
+    def _sum_over_rows(self, compute_term: Callable[[slice], float]) -> float:
+        if self._is_incremental:
+            return sum_floats(np.array(map_row_blocks(compute_term, self._center.shape)))
+        return compute_term(slice(0, len(self._center)))
+
+    def _weight_elements(self, matrix: Array, rows: slice, output: Array | None = None) -> Array:
+        """Return ``rows`` of X ⊙ Σ_k g_k a_kᵀ. Computing the weights costs 1% of H X, and saves a matrix."""
+        weights = np.zeros_like(matrix[rows])
         for stack in self._stacks:
-            stack.add_expansion(*stack.apply_weights(*stack.project(matrix)), product)
-        return product
+            multiply_matrices(stack.output_diagonals[rows], stack.input_diagonals, add_to=weights)
+        return np.multiply(matrix[rows], weights, out=weights if output is None else output[rows])
+
+    def apply_hessian(self, matrix: Array, output: Array) -> None:
+        """Write H · ``matrix`` to ``output``."""
+        map_row_blocks(partial(self._weight_elements, matrix, output=output), matrix.shape)
+        for stack in self._stacks:
+            stack.add_hessian_product(matrix, output)
 
     def compute_squared_norm(self, matrix: Array) -> float:
         """Return ⟨X, H X⟩, at half the cost of H X."""
-        total = dot_all(matrix * self._elementwise_weights, matrix)
+
+        def compute_right_term(stack: FactorStack, rows: slice) -> float:
+            right = stack.project_right(matrix[rows])
+            return dot_all(stack.weight_right(right, rows), right)
+
+        total = self._sum_over_rows(lambda rows: dot_all(self._weight_elements(matrix, rows), matrix[rows]))
         for stack in self._stacks:
-            right, left = stack.project(matrix)
-            weighted_right, weighted_left = stack.apply_weights(right, left)
-            total += dot_all(weighted_right, right) + dot_all(weighted_left, left)
+            left = stack.project_left(matrix)
+            left_term = dot_all(stack.weight_left(left), left)
+            total += self._sum_over_rows(partial(compute_right_term, stack)) + left_term
         return total
 
     def evaluate(self, matrix: Array) -> float:
         """Return J(``matrix``)."""
-        offset = matrix - self._center
-        value = self._center_value - 2 * dot_all(offset, self._right_side) + self.compute_squared_norm(offset)
+        offset, value = subtract_matrices(matrix, self._center), self._center_value
+        if offset.any():
+            value = value - 2 * dot_all(offset, self._right_side) + self.compute_squared_norm(offset)
         return max(value, 0.0)
 
     def minimize(
@@ -151,27 +200,51 @@ class KroneckerObjective:
         """Return W and J(W), by conjugate gradients from the center with the preconditioner R ↦ Ḡ⁻¹ R Ā⁻¹.
 
         The iteration stops after a step that lowers J by less than the fraction ``tolerance``. Columns from
-        ``free_column_count`` on keep their values.
+        ``free_column_count`` on keep their values. An incremental objective makes W its center.
         """
-        solution, residual, value = self._center.copy(), self._right_side.copy(), self._center_value
-        direction, previous_norm = np.zeros_like(solution), np.inf
+        solution, residual, value = self._center, self._right_side, self._center_value
+        if not self._is_incremental:
+            solution, residual = solution.copy(), residual.copy()
+        direction, previous_norm = np.zeros(solution.shape, np.float32), np.inf
+        product = np.empty_like(solution)  # The preconditioned residual, and then H · direction.
+
+        def precondition_rows(rows: slice) -> None:
+            product[rows] = residual[rows]
+            product[rows, free_column_count:] = 0
+            product[rows] = input_inverse.multiply_right(product[rows])
+
+        def update_direction(ratio: np.float32, rows: slice) -> None:
+            direction[rows] *= ratio
+            direction[rows] += product[rows]
+
+        def apply_step(step: np.float32, rows: slice) -> None:
+            residual[rows] -= np.multiply(product[rows], step, out=product[rows])
+            solution[rows] += np.multiply(direction[rows], step, out=product[rows])
+
         for _ in range(max_step_count):
-            residual[:, free_column_count:] = 0
-            preconditioned = output_inverse.multiply_left(input_inverse.multiply_right(residual))
-            preconditioned[:, free_column_count:] = 0
-            norm = dot_all(residual, preconditioned)
+            map_row_blocks(precondition_rows, solution.shape)
+            product = output_inverse.multiply_left(product)
+            product[:, free_column_count:] = 0
+            norm = dot_all(residual, product)
             if not norm > 0:
                 break
-            direction *= np.float32(norm / previous_norm)
-            direction += preconditioned
-            product = self.apply_hessian(direction)
+            map_row_blocks(partial(update_direction, np.float32(norm / previous_norm)), solution.shape)
+            self.apply_hessian(direction, product)
             curvature = dot_all(direction, product)
             if not curvature > 0:
                 break
             step = norm / curvature
-            solution += np.multiply(direction, np.float32(step), out=preconditioned)
-            residual -= np.multiply(product, np.float32(step), out=product)
+            map_row_blocks(partial(apply_step, np.float32(step)), solution.shape)
             value, previous_norm = value - step * norm, norm
             if step * norm < tolerance * value:
                 break
+        if self._is_incremental:
+            self._center_value = value
         return solution, max(value, 0.0)
+
+
+def subtract_matrices(left: Array, right: Array) -> Array:
+    """Return ``left`` - ``right`` for float32 matrices, computed on the idle cores."""
+    difference = np.empty_like(left)
+    map_row_blocks(lambda rows: np.subtract(left[rows], right[rows], out=difference[rows]), left.shape)
+    return difference

@@ -14,12 +14,11 @@ from fedmerge.merge.averaging.class_statistics import (
     read_class_statistics,
     read_sample_count,
 )
-from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.catalog import read_row_weights
+from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows, sum_squares_and_distance
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
 from fedmerge.merge.permutation import is_identity
 
 MAX_TESTED_CLASS_COUNT = 512
@@ -37,7 +36,6 @@ CLEAR_LOGIT_MARGIN = 1.0
 MAX_SHARED_PREDICTION_COUNT = 2
 """Another label order maps classes one to one, whereas unfamiliar images collapse onto a few classes."""
 
-_BLOCK_ELEMENT_COUNT = 1 << 16  # Both sums over a block read it from the cache.
 _MAX_SQUARE_SUM = 1e76
 
 
@@ -72,40 +70,36 @@ def _measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
 
 
 def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
-    plan = inputs.plan
-    bases = {
-        index: inputs.context.read_tensor(index, WEIGHT_PREFIX + name).astype(np.float32, copy=False).ravel()
-        for index in list_base_indices(plan)
-    }
-    base_sums = {index: _compare_vectors(base, bases.get(BASE_INDEX)) for index, base in bases.items()}
+    plan, tensor = inputs.plan, inputs.get_tensor_spec(name)
 
-    def sum_input_squares(index: int) -> tuple[float, ...]:
-        values, base_index = inputs.read_float32_matrix(index, name).ravel(), plan.get_base_index(index)
-        if base_index is None:
-            return _compare_vectors(values, None)[0], 0.0, 0.0, 0.0
-        if (row_weights := read_row_weights(inputs.context, plan, index, name)) is not None:
+    def read_base(index: int, rows: slice) -> Array:
+        with np.errstate(over="ignore"):
+            return inputs.read_stored_rows(index, name, rows).astype(np.float32, copy=False)
+
+    def compare_rows(index: int, base_index: int | None, rows: slice) -> tuple[float, float]:
+        values = read_base(index, rows) if index < 0 else inputs.read_float32_matrix(index, name, rows)
+        base = values if base_index is None else read_base(base_index, rows)
+        if index >= 0 and (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
             # The base's rows stand in for absent classes, but alignment has permuted them with the input's.
-            is_held = np.repeat(row_weights == 1, values.size // row_weights.size)
-            values = np.where(is_held, values, bases[base_index])
-        norm, distance = _compare_vectors(values, bases[base_index])
-        return norm, base_sums[base_index][0], distance, base_sums[base_index][1]
+            values = np.where(row_weights == 1, values, base)
+        return sum_squares_and_distance(values, base)
 
-    return np.array(
-        map_in_parallel(sum_input_squares, inputs.indices, inputs.get_tensor_spec(name).element_count)
-    )
+    def compare_with_base(index: int) -> Array:
+        """Return ‖w‖² and ‖w - b‖², saturated. The base b of a base is the plan's; without one, b = w."""
+        base_index = plan.get_base_index(index) if index >= 0 else BASE_INDEX if plan.has_base else None
+        sums = np.zeros(2)
+        for rows in list_row_blocks(*get_matrix_shape(tensor)):
+            sums += compare_rows(index, base_index, rows)
+        return np.where(sums < _MAX_SQUARE_SUM, sums, _MAX_SQUARE_SUM)
 
-
-def _compare_vectors(values: Array, reference: Array | None) -> tuple[float, float]:
-    """Return ‖values‖² and ‖values - reference‖², saturated, for float32 vectors."""
-    norm = distance = 0.0
-    with np.errstate(over="ignore", invalid="ignore"):
-        for start in range(0, values.size, _BLOCK_ELEMENT_COUNT):
-            block = values[start : start + _BLOCK_ELEMENT_COUNT]
-            norm += dot_all(block, block)
-            if reference is not None:
-                difference = block - reference[start : start + _BLOCK_ELEMENT_COUNT]
-                distance += dot_all(difference, difference)
-    return float(np.fmin(norm, _MAX_SQUARE_SUM)), float(np.fmin(distance, _MAX_SQUARE_SUM))
+    indices = [*inputs.indices, *list_base_indices(plan)]
+    sums = dict(zip(indices, map_in_parallel(compare_with_base, indices, tensor.element_count), strict=True))
+    result = np.zeros((len(plan.inputs), 4))
+    for index, row in enumerate(result):
+        row[NORM] = sums[index][0]
+        if (base_index := plan.get_base_index(index)) is not None:
+            row[DISTANCE], (row[BASE_NORM], row[BASE_DISTANCE]) = sums[index][1], sums[base_index]
+    return result
 
 
 def measure_running_statistics(inputs: AlignedInputs, layer: LayerSpec) -> Array:
@@ -132,9 +126,10 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
     assert layer.weight is not None
     plan, class_count = inputs.plan, inputs.get_tensor_spec(layer.weight).shape[0]
     stride = -(-class_count // MAX_TESTED_CLASS_COUNT)
+    tested_classes = np.arange(0, class_count, stride)
 
     def read_rows(base_index: int, name: str) -> Array:
-        return inputs.context.read_tensor(base_index, WEIGHT_PREFIX + name)[::stride].astype(np.float32)
+        return inputs.context.read_tensor(base_index, WEIGHT_PREFIX + name, tested_classes).astype(np.float32)
 
     classifiers = {
         index: (read_rows(index, layer.weight).T.copy(), read_rows(index, layer.bias) if layer.bias else 0)
@@ -150,7 +145,7 @@ def classify_class_means(inputs: AlignedInputs, layer: LayerSpec) -> Array:
         is_tested = (statistics.classes % stride == 0) & (sample_counts >= MIN_TESTED_SAMPLE_COUNT)
         if is_tested.any():
             weight, bias = classifiers[base_index]
-            logits = multiply_matrices(statistics.means[is_tested].astype(np.float32), weight) + bias
+            logits = multiply_matrices(statistics.read_means(is_tested), weight) + bias
             labels = statistics.classes[is_tested] // stride
             outcomes[index, labels] = _grade_logits(logits, labels)
 

@@ -25,7 +25,7 @@ from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Rows, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_parameter_names
 from fedmerge.merge.influence.measurements import (
     classify_class_means,
@@ -106,10 +106,10 @@ class SubsetContext:
     indices: Sequence[int]
     weight_factors: Sequence[float]
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if input_index < 0:
-            return self.context.read_tensor(input_index, key)
-        array = self.context.read_tensor(self.indices[input_index], key)
+            return self.context.read_tensor(input_index, key, rows)
+        array = self.context.read_tensor(self.indices[input_index], key, rows)
         if self.weight_factors[input_index] > MAX_UNTRUSTED_WEIGHT_FACTOR:
             return array
         factor_name = key.rpartition("/")[2] if key.startswith(KRONECKER_PREFIX) else None

@@ -17,7 +17,7 @@ NO_INDEX = np.empty(0, np.int32)
 
 
 class PermutedMatrix(NamedTuple):
-    """The matrix whose element (i, column_destinations[j]) is element (row_index[i], j) of the stored one.
+    """The matrix whose element (i, column_destinations[j]) is element (i, j) of the stored one.
 
     ``data`` holds the stored bytes, so that one compiled kernel serves every dtype. An empty index is the
     identity. Columns are scattered, because a gather would read memory in random order.
@@ -26,7 +26,6 @@ class PermutedMatrix(NamedTuple):
     data: Array
     item_size: int
     column_count: int
-    row_index: Array
     column_destinations: Array
 
 
@@ -43,18 +42,13 @@ class WeightedMatrix(NamedTuple):
     constant: float
 
 
-def create_permuted_matrix(
-    matrix: Array, row_index: Array | None, column_index: Array | None
-) -> PermutedMatrix:
+def create_permuted_matrix(matrix: Array, column_index: Array | None = None) -> PermutedMatrix:
     floats = prepare_floats(matrix)
-    rows = NO_INDEX if row_index is None else row_index.astype(np.int32, copy=False)
     destinations = NO_INDEX
     if column_index is not None:
         destinations = np.empty(column_index.size, np.int32)
         destinations[column_index] = np.arange(column_index.size, dtype=np.int32)
-    return PermutedMatrix(
-        floats.reshape(-1).view(np.uint8), floats.itemsize, matrix.shape[1], rows, destinations
-    )
+    return PermutedMatrix(floats.reshape(-1).view(np.uint8), floats.itemsize, matrix.shape[1], destinations)
 
 
 @compile_kernel
@@ -71,7 +65,7 @@ def _scatter(source: Array, destinations: Array, target: Array) -> None:
 def _load_row(matrix: PermutedMatrix, row: int, target: Array) -> None:
     """Write one row of ``matrix`` to ``target``. A matrix of one row repeats it."""
     row_bytes = matrix.column_count * matrix.item_size
-    offset = (matrix.row_index[row] if matrix.row_index.size else row) * row_bytes % matrix.data.size
+    offset = row * row_bytes % matrix.data.size
     source = matrix.data[offset : offset + row_bytes]
     if matrix.item_size == 2:
         _scatter(source.view(np.uint16), matrix.column_destinations, target)
@@ -101,7 +95,7 @@ def add_difference(matrix: PermutedMatrix, base: PermutedMatrix, weight: float, 
 
 @compile_kernel
 def _accumulate_batch(
-    members: tuple[WeightedMatrix, ...], member_count: int, first_row: int, is_first: bool, moments: Array
+    members: tuple[WeightedMatrix, ...], member_count: int, is_first: bool, moments: Array
 ) -> None:
     _, row_count, column_count = moments.shape
     values, fisher = np.empty(column_count), np.empty(column_count)
@@ -113,10 +107,10 @@ def _accumulate_batch(
             for row in range(start, min(start + step, row_count)):
                 pivot, weight_sum = moments[0, row], moments[1, row]
                 first_moment, second_moment = moments[2, row], moments[3, row]
-                _load_row(member.values, first_row + row, values)
-                _load_row(member.fisher, first_row + row, fisher)
-                scale = member.value_scale[(first_row + row) % member.value_scale.size]
-                fisher_scale = member.fisher_scale[(first_row + row) % member.fisher_scale.size]
+                _load_row(member.values, row, values)
+                _load_row(member.fisher, row, fisher)
+                scale = member.value_scale[row % member.value_scale.size]
+                fisher_scale = member.fisher_scale[row % member.fisher_scale.size]
                 constant = member.constant
                 if is_first and member_index == 0:
                     for column in range(column_count):
@@ -153,15 +147,14 @@ class WeightedMoments:
     h·w², they do not cancel when the members are close to each other and far from 0.
     """
 
-    def __init__(self, first_row: int, row_count: int, column_count: int) -> None:
-        self._first_row = first_row
+    def __init__(self, row_count: int, column_count: int) -> None:
         self._moments = np.zeros((4, row_count, column_count))
         self._is_empty = True
 
     def add_batch(self, members: Sequence[WeightedMatrix]) -> None:
         """Add 1 to ``BATCH_SIZE`` members. The tuple is padded, because Numba compiles each length."""
         padded = (*members, *[members[0]] * (BATCH_SIZE - len(members)))
-        _accumulate_batch(padded, len(members), self._first_row, self._is_empty, self._moments)
+        _accumulate_batch(padded, len(members), self._is_empty, self._moments)
         self._is_empty = False
 
     def compute_mean(self) -> Array:

@@ -19,14 +19,16 @@ from numba.extending import intrinsic
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.kernels import compile_kernel
 from fedmerge.merge.kernels.floats import prepare_floats
-from fedmerge.merge.parallel import get_core_share, map_in_parallel
+from fedmerge.merge.parallel import ROW_BLOCK_ALIGNMENT, get_core_share, map_in_parallel
 
 MIN_PART_PRODUCT_COUNT = 1 << 26  # About a millisecond.
-DEPTH_BLOCK = 256
+DEPTH_BLOCK = ROW_BLOCK_ALIGNMENT
+_MAX_PART_ROW_COUNT = 512  # It bounds the copy of a left operand that is strided or of another dtype.
 PANEL_BYTES = 512 * 1024
 """The size of the packed part of the right operand, which stays in the L2 cache."""
 
 CACHE_LINE_BYTES = 64
+_TRANSPOSE_TILE_SIZE = 8
 
 # The accumulators of a tile fill 16 of 32 registers with AVX-512, and 12 of 16 with AVX2.
 _HAS_AVX512 = "+avx512f" in cpu_target.target_context.codegen().magic_tuple()[2]
@@ -210,6 +212,27 @@ def _multiply(left: Array, right: Array, is_transposed: bool, output: Array, acc
             )
 
 
+@compile_kernel
+def _transpose_columns(source: Array, start: int, target: Array) -> None:
+    """Write the columns of ``source`` from ``start`` on to the rows of ``target``, in cache-line tiles."""
+    for first_row in range(0, len(source), _TRANSPOSE_TILE_SIZE):
+        rows = source[first_row : first_row + _TRANSPOSE_TILE_SIZE]
+        for column in range(len(target)):
+            line = target[column, first_row : first_row + _TRANSPOSE_TILE_SIZE]
+            for index in range(len(rows)):
+                line[index] = rows[index, np.uintp(start + column)]
+
+
+def read_contiguous_rows(matrix: Array, rows: slice) -> Array:
+    """Return ``matrix[rows]`` as a C-contiguous array. It is fast if ``matrix`` is a transposed view."""
+    block = matrix[rows]
+    if matrix.dtype != np.float32 or block.flags.c_contiguous or not matrix.flags.f_contiguous:
+        return np.ascontiguousarray(block)
+    target = np.empty(block.shape, np.float32)
+    _transpose_columns(prepare_floats(matrix.T), rows.indices(len(matrix))[0], target)
+    return target
+
+
 def multiply_matrices(left: Array, right: Array, add_to: Array | None = None) -> Array:
     """Return ``left`` (M, K) · ``right`` (K, N), or add it in place to the C-contiguous ``add_to`` (M, N).
 
@@ -224,24 +247,51 @@ def multiply_matrices(left: Array, right: Array, add_to: Array | None = None) ->
     if left.shape[1] != right.shape[0] or (output.shape, output.dtype) != (shape, dtype):
         raise ValueError(f"Cannot multiply {left.shape} by {right.shape} into {output.dtype} {output.shape}.")
     is_transposed = not right.flags.c_contiguous and right.flags.f_contiguous
-    left, right = (
-        prepare_floats(m.astype(dtype, copy=False)) for m in (left, right.T if is_transposed else right)
-    )
+    right = prepare_floats((right.T if is_transposed else right).astype(dtype, copy=False))
+
+    def multiply_part(start: int) -> None:
+        rows = slice(start, start + part_size)
+        part = prepare_floats(read_contiguous_rows(left, rows).astype(dtype, copy=False))
+        _multiply(part, right, is_transposed, output[rows], add_to is not None)
+
     # Each element has a fixed summation order, so any split of the rows gives the same bits.
     part_count = max(1, min(get_core_share(), output.size * left.shape[1] // MIN_PART_PRODUCT_COUNT))
-    if part_count == 1:
-        _multiply(left, right, is_transposed, output, add_to is not None)
-        return output
+    if not (left.flags.c_contiguous and left.dtype == dtype):
+        part_count *= max(1, -(-shape[0] // (part_count * _MAX_PART_ROW_COUNT)))
     part_size = TILE_ROWS * max(1, -(-shape[0] // (part_count * TILE_ROWS)))
-    parts = [
-        (left[row : row + part_size], output[row : row + part_size]) for row in range(0, shape[0], part_size)
-    ]
-    map_in_parallel(
-        lambda part: _multiply(part[0], right, is_transposed, part[1], add_to is not None),
-        parts,
-        MIN_PART_PRODUCT_COUNT,
-    )
+    map_in_parallel(multiply_part, range(0, shape[0], part_size), MIN_PART_PRODUCT_COUNT)
     return output
+
+
+def multiply_by_transpose(matrix: Array, add_to: Array | None = None, is_triangular: bool = False) -> Array:
+    """Return the bits of ``multiply_matrices(matrix.T, matrix, add_to)``, at about half of its cost.
+
+    ``add_to`` must be symmetric. ``is_triangular`` declares that ``matrix`` is 0 above its diagonal.
+    """
+    size = matrix.shape[1]
+    output = np.zeros((size, size), matrix.dtype) if add_to is None else add_to
+
+    def multiply_band(start: int) -> None:
+        band, stop = slice(start, start + DEPTH_BLOCK), min(start + DEPTH_BLOCK, size)
+        rows = matrix[start if is_triangular else 0 :]
+        left = prepare_floats(read_contiguous_rows(rows.T, band))
+        block = output[band, :stop].copy()
+        _multiply(left, prepare_floats(rows), is_transposed=False, output=block, accumulate=True)
+        output[band, :stop], output[:start, band] = block, block[:, :start].T
+
+    map_in_parallel(multiply_band, range(0, size, DEPTH_BLOCK)[::-1], DEPTH_BLOCK * len(matrix))
+    return output
+
+
+@compile_kernel
+def scale_column_blocks(matrix: Array, column_offsets: Array, scales: Array, output: Array) -> None:
+    """Write columns ``column_offsets[k:k + 2]`` of row i, times ``scales[i, k]``, to ``output``."""
+    for row in range(len(matrix)):
+        for block in range(scales.shape[1]):
+            start, stop, scale = column_offsets[block], column_offsets[block + 1], scales[row, block]
+            source, target = matrix[row, start:stop], output[row, start:stop]
+            for column in range(source.size):
+                target[column] = source[column] * scale
 
 
 @compile_kernel

@@ -16,6 +16,8 @@ from fedmerge.merge.kernels import compile_kernel
 LANE_COUNT = 32
 """Element ``i`` of a sum goes to accumulator ``i % LANE_COUNT``, whatever the CPU's vector width."""
 
+_CACHED_COUNT = 32 * LANE_COUNT
+
 
 def prepare_floats(array: Array) -> Array:
     """Return ``array`` as a read-only C-contiguous array whose elements ``load_float`` accepts.
@@ -124,6 +126,32 @@ def _sum_weighted_squares(matrix: Array, weights: Array, totals: Array) -> None:
         for column in range(weights.size - weights.size % LANE_COUNT, weights.size):
             total += weights[column] * values[column] * values[column]
         totals[row] = total
+
+
+@compile_kernel
+def _sum_squares_and_distance(values: Array, reference: Array) -> tuple[float, float]:
+    norm = distance = 0.0
+    padded_values, differences = np.empty(_CACHED_COUNT, np.float32), np.empty(_CACHED_COUNT, np.float32)
+    for start in range(0, values.size, _CACHED_COUNT):
+        block, reference_block = (
+            values[start : start + _CACHED_COUNT],
+            reference[start : start + _CACHED_COUNT],
+        )
+        for index in range(block.size):
+            padded_values[index] = block[index]
+            differences[index] = block[index] - reference_block[index]
+        padded_values[block.size :] = 0
+        differences[block.size :] = 0
+        norm += _sum_products(padded_values, padded_values)
+        distance += _sum_products(differences, differences)
+    return norm, distance
+
+
+def sum_squares_and_distance(values: Array, reference: Array) -> tuple[float, float]:
+    """Return ‖values‖² and ‖values - reference‖² in one pass, for float32 arrays of one size."""
+    return _sum_squares_and_distance(
+        prepare_floats(values).reshape(-1), prepare_floats(reference).reshape(-1)
+    )
 
 
 def dot_rows(left: Array, right: Array) -> Array:

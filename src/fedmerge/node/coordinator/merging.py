@@ -4,11 +4,10 @@ import asyncio
 
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
-from fedmerge.merge.api import MergeResult
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
-from fedmerge.node.executor import JobInput, MergeJob
+from fedmerge.node.executor import JobInput, MergeJob, MergeOutput
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.storage.records import StoredObject
@@ -29,8 +28,13 @@ async def read_object(
 
 
 async def merge_on_cluster(
-    node: NodeContext, federation_name: str, request: MergeRequest, activities: Activities, activity_id: str
-) -> MergeResult:
+    node: NodeContext,
+    federation_name: str,
+    request: MergeRequest,
+    activities: Activities,
+    activity_id: str,
+    store_files: bool = False,
+) -> MergeOutput:
     async def load_input(item: RequestInput) -> JobInput:
         descriptor, stored_object = await asyncio.gather(
             node.read_descriptor(federation_name, str(item.upload_id)),
@@ -49,4 +53,4 @@ async def merge_on_cluster(
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     job = MergeJob(request, specs, tuple(inputs), models)
     async with record_attempt(node, federation_name, activity_id, request, specs[request.spec_digest]):
-        return await node.executor.run_merge(job, report_progress)
+        return await node.executor.run_merge(job, report_progress, store_files)

@@ -1,7 +1,6 @@
 """Advances the rounds of one federation: open, screen, seal, merge, publish."""
 
 import asyncio
-import hashlib
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -10,18 +9,18 @@ from functools import partial
 from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.merge_request import MergeRequest
-from fedmerge.formats.tensor_file import serialize_tensors
 from fedmerge.merge.api import MergeResult
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.exclusions import find_excluded_digests
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
+from fedmerge.node.executor.outputs import store_file
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.progression import StoredFile
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.storage.health import has_lost_chunk
+from fedmerge.storage.records import StoredFile
 
 logger = logging.getLogger(__name__)
 
@@ -124,10 +123,12 @@ class RoundDriver:
                     request = request or await merge_requests.read_request(
                         self._repository, self._name, str(federation.round.request_digest)
                     )
-                    result = result or await merge_on_cluster(
-                        self._node, self._name, request, self._activities, seal_id
-                    )
-                    return await self._store_and_publish(request, result, seal_id)
+                    files = None
+                    if result is None:
+                        result, files = await merge_on_cluster(
+                            self._node, self._name, request, self._activities, seal_id, store_files=True
+                        )
+                    return await self._store_and_publish(request, result, files, seal_id)
                 except Exception as error:
                     logger.warning(
                         "Round %d of %s cannot be published yet: %s",
@@ -168,7 +169,9 @@ class RoundDriver:
                 )
                 await self._run_transaction(progression.exclude_digests, seal_id=seal_id, digests=digests)
 
-    async def _store_and_publish(self, request: MergeRequest, result: MergeResult, seal_id: str) -> None:
+    async def _store_and_publish(
+        self, request: MergeRequest, result: MergeResult, files: list[StoredFile] | None, seal_id: str
+    ) -> None:
         if any(report.rejection_code for report in result.input_reports.values()):
             await self._run_transaction(
                 progression.reject_reported_inputs,
@@ -177,21 +180,14 @@ class RoundDriver:
                 reports=result.input_reports,
             )
             return
-        outputs = filter(None, (result.tensors, result.mean_step))
-        contents = await asyncio.gather(
-            *(asyncio.to_thread(b"".join, serialize_tensors(arrays)) for arrays in outputs)
-        )
-
-        async def store_file(content: bytes) -> StoredFile:
-            stored_object, digest = await asyncio.gather(
-                self._node.storage.store_bytes(content), asyncio.to_thread(hashlib.sha256, content)
-            )
-            return StoredFile(stored_object, digest.hexdigest())
 
         async def store_files(is_retry: bool) -> tuple[StoredFile, StoredFile | None]:
+            """The merge has usually stored them. A retry needs new replicas on the active nodes."""
             if is_retry:
                 await self._node.membership.refresh()
-            model, *mean_steps = await asyncio.gather(*map(store_file, contents))
+            outputs = filter(None, (result.tensors, result.mean_step))
+            writes = (store_file(self._node.storage, arrays) for arrays in outputs)
+            model, *mean_steps = await asyncio.gather(*writes) if is_retry or files is None else files
             return model, mean_steps[0] if mean_steps else None
 
         await self._repository.run_transaction(

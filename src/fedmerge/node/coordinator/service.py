@@ -55,7 +55,7 @@ async def _run_replay(
                 manifest = await read_merged_version(node.repository, name, version)
                 federation = await node.repository.read_federation(name)
                 request = await read_version_request(node.repository, federation, manifest.version)
-                result = await merge_on_cluster(node, name, request, activities, replay_id)
+                result, _ = await merge_on_cluster(node, name, request, activities, replay_id)
                 digest = await asyncio.to_thread(result.verify_replay, manifest)
                 outcome = {"state": "finished", "model_digest": digest}
                 break

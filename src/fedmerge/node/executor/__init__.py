@@ -5,7 +5,7 @@ that channel and completions come back. Small results travel with them; large on
 until a peer fetches them. Nothing here is durable: a lost result is computed again.
 """
 
-from fedmerge.node.executor.coordinator import ClusterExecutor
+from fedmerge.node.executor.coordinator import ClusterExecutor, MergeOutput
 from fedmerge.node.executor.job import JobInput, MergeJob
 
-__all__ = ["ClusterExecutor", "JobInput", "MergeJob"]
+__all__ = ["ClusterExecutor", "JobInput", "MergeJob", "MergeOutput"]

@@ -13,6 +13,7 @@ from fedmerge.node.executor.messages import Message
 
 CHANNEL_PATH = "/internal/merges/{run_id}"
 RESULT_PATH = "/internal/merges/{run_id}/result"
+STORE_PATH = "/internal/merges/{run_id}/store"
 KEEPALIVE_INTERVAL_SECONDS = 0.25
 _LENGTH_BYTES = 4
 _WRITE_BYTES = 2**20

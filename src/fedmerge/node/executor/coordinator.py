@@ -7,11 +7,11 @@ import logging
 import threading
 import time
 import uuid
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from aiohttp import web
 from pydantic import ValidationError
@@ -26,18 +26,20 @@ from fedmerge.merge import compilation
 from fedmerge.merge.api import MergeResult, create_merge_result
 from fedmerge.merge.graph import Arrays, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
-from fedmerge.node.executor import channel, messages
+from fedmerge.node.executor import channel, messages, outputs
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import ResultUnavailableError, Worker, prepare_job
+from fedmerge.storage.records import StoredFile
 from fedmerge.storage.service import StorageService
 
 logger = logging.getLogger(__name__)
 
 _FINAL_KEY = "collect"
 _JOIN_TIMEOUT_SECONDS = 3.0  # How much later than the coordinator's own worker another may be ready.
+_STORE_TIMEOUT_SECONDS = 8.0  # The coordinator then writes the chunk itself.
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,13 @@ class _TimerFired:
 
 
 _Event = messages.Message | _ChannelClosed | _TimerFired
+
+
+class MergeOutput(NamedTuple):
+    """``files`` are the stored model and, if there is one, the mean step; None if they are not stored."""
+
+    result: MergeResult
+    files: list[StoredFile] | None
 
 
 class ClusterExecutor:
@@ -82,7 +91,9 @@ class ClusterExecutor:
         """End this node's share of all runs, which would otherwise delay the server's shutdown."""
         self._worker.close_channels()
 
-    async def run_merge(self, job: MergeJob, on_progress: ProgressCallback | None = None) -> MergeResult:
+    async def run_merge(
+        self, job: MergeJob, on_progress: ProgressCallback | None = None, store_files: bool = False
+    ) -> MergeOutput:
         """Merge on all live nodes. Raise ``UnavailableError`` if the job cannot finish now."""
         model_offsets = {
             version: parse_tensor_offsets(await self._storage.open_chunk(model, 0))
@@ -97,9 +108,29 @@ class ClusterExecutor:
             catalog, graph = await asyncio.to_thread(prepare_job, document)
             tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
             results = await run.execute_tasks(tasks, self._locate_chunks(catalog))
+            result, files = await asyncio.to_thread(create_merge_result, graph, results), None
+            if store_files and not any(report.rejection_code for report in result.input_reports.values()):
+                files = await self._store_files(run, graph, results, result)
         finally:
             await run.close()
-        return await asyncio.to_thread(create_merge_result, graph, results)
+        return MergeOutput(result, files)
+
+    async def _store_files(
+        self, run: "_CoordinatedRun", graph: TaskGraph, results: dict[str, Arrays], result: MergeResult
+    ) -> list[StoredFile] | None:
+        def store_file(arrays: Arrays, keys: Mapping[str, str]) -> Awaitable[StoredFile]:
+            delegate = outputs.create_delegate(arrays, run.locate_results(keys), run.store_chunk)
+            return outputs.store_file(self._storage, arrays, delegate)
+
+        writes = [store_file(result.tensors, graph.output_keys)]
+        if result.mean_step:
+            step_keys = {name: key for key in graph.mean_step_keys for name in results[key]}
+            writes.append(store_file(result.mean_step, step_keys))
+        try:
+            return await asyncio.gather(*writes)
+        except FedmergeError as error:  # The result is still good, and the caller retries only the storing.
+            logger.warning("The merged files are not stored yet: %s", error)
+            return None
 
     def _locate_chunks(self, catalog: InputCatalog) -> dict[Any, list[str]]:
         holders = {}
@@ -131,6 +162,7 @@ def _describe_tasks(catalog: InputCatalog, graph: TaskGraph) -> dict[str, TaskIn
             task.cost_seconds,
             priorities[key],
             task.condition_key,
+            task.has_sparse_reads,
         )
         for key, task in graph.tasks.items()
     }
@@ -178,21 +210,45 @@ class _CoordinatedRun:
         self._receivers: dict[str, asyncio.Task[None]] = {}
         self._events: asyncio.Queue[tuple[str, _Event, Arrays]] = asyncio.Queue()
         self._results: dict[str, Arrays] = {}
+        self._producers: dict[str, str] = {}
+        self._nodes: dict[str, NodeRecord] = {}
+        self._collections: dict[str, asyncio.Task[str | None]] = {}
         self._timeline = Timeline()
         self._timer = asyncio.create_task(self._send_keepalives())
 
     def connect_worker(self, node: NodeRecord, job_message: bytes) -> None:
+        self._nodes[node.name] = node
         self._connections[node.name] = _Connection(job_message)
         self._receivers[node.name] = asyncio.create_task(self._receive_messages(node))
 
     async def close(self) -> None:
-        await cancel_tasks([self._timer, *self._receivers.values()])
+        await cancel_tasks([self._timer, *self._receivers.values(), *self._collections.values()])
+
+    def locate_results(self, keys: Mapping[str, str]) -> dict[str, outputs.ResultSource]:
+        """Return the source of each array, given the task key of each."""
+        return {
+            name: outputs.ResultSource(key, self._scheduler.get_holder(key) or self._producers[key])
+            for name, key in keys.items()
+        }
+
+    async def store_chunk(self, name: str, command: messages.StoreChunk) -> list[NodeRecord]:
+        """Return the chunk's holders, or none if a worker with a part of it has left the run."""
+        if not all(item.holder in self._connections for item in command.ranges):
+            return []
+        body = await self._peers.request_bytes(
+            self._nodes[name],
+            "POST",
+            channel.STORE_PATH.format(run_id=self._run_id),
+            data=command.model_dump_json(),
+            timeout_seconds=_STORE_TIMEOUT_SECONDS,
+        )
+        return messages.ChunkStored.decode_stored(body).holders
 
     async def execute_tasks(
         self, tasks: dict[str, TaskInfo], chunk_holders: dict[Any, list[str]]
     ) -> dict[str, Arrays]:
         """Return the results of the final task's dependencies."""
-        self._tasks = tasks
+        self._tasks, self._final_keys = tasks, frozenset(tasks[_FINAL_KEY].dependencies)
         self._scheduler = Scheduler(tasks, _FINAL_KEY, await self._wait_for_workers(), chunk_holders)
         while True:
             while not self._scheduler.is_final_task_ready:
@@ -230,11 +286,14 @@ class _CoordinatedRun:
         match event:
             case messages.TaskCompleted(key, size, seconds):
                 self._timeline.record_task(name, key, seconds)
+                self._producers[key] = name
                 if arrays:
                     self._results[key] = arrays
                     self._connections[name].inline_keys.add(key)
                 for holder_name, released_key in self._scheduler.complete_task(name, key, size, seconds):
                     self._connections[holder_name].send_message(messages.ReleaseResult(released_key))
+                if key in self._final_keys and self._scheduler.get_holder(key) == name:
+                    self._start_collection(key, name)
             case messages.TaskFailed(key, holder, reason):
                 if self._scheduler.fail_task(name, key):
                     # A fetch failure removes the holder, unless that is the coordinator's own worker.
@@ -259,20 +318,27 @@ class _CoordinatedRun:
                     connection.send_message(messages.TaskResult(dependency), self._results.get(dependency))
             connection.send_message(messages.RunTask(key, holders))
 
-    async def _collect_results(self) -> bool:
-        """Fetch the large final results. Return False if a holder failed, after removing it."""
+    def _start_collection(self, key: str, holder: str) -> None:
+        """Fetch a large final result while other tasks still run. The task returns its error's message."""
 
-        async def collect_result(key: str, holder: str) -> None:
+        async def collect_result() -> str | None:
             try:
-                self._results[key] = await self._worker.fetch_result(self._run_id, holder, key)
+                if key not in self._results:
+                    self._results[key] = await self._worker.fetch_result(self._run_id, holder, key)
             except ResultUnavailableError as error:
-                failures[holder] = error.message
+                return error.message
+            return None
 
+        if superseded := self._collections.get(key):
+            superseded.cancel()
+        self._collections[key] = asyncio.create_task(collect_result())
+
+    async def _collect_results(self) -> bool:
+        """Wait for the large final results. Return False if a holder failed, after removing it."""
         failures: dict[str, str] = {}
-        async with asyncio.TaskGroup() as group:
-            for key in self._tasks[_FINAL_KEY].dependencies:
-                if key not in self._results and (holder := self._scheduler.get_holder(key)):
-                    group.create_task(collect_result(key, holder))
+        for key in self._tasks[_FINAL_KEY].dependencies:
+            if (holder := self._scheduler.get_holder(key)) and (reason := await self._collections[key]):
+                failures[holder] = reason
         for holder, reason in failures.items():
             self._remove_worker(holder, reason)
         return not failures

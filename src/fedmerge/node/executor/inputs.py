@@ -7,17 +7,17 @@ import tempfile
 import threading
 from collections import OrderedDict
 from concurrent.futures import Future
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
-from fedmerge.merge.graph import Arrays, Task
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.graph import Arrays, Rows, Task
 from fedmerge.node.executor.checksums import SegmentChecksums
-from fedmerge.node.executor.job import ChunkReference, InputCatalog
+from fedmerge.node.executor.extents import read_rows
+from fedmerge.node.executor.job import ChunkReference, Extent, InputCatalog
 from fedmerge.storage.chunk_store import verify_payload
 from fedmerge.storage.records import ChunkDescriptor
 from fedmerge.storage.service import StorageService
@@ -125,21 +125,20 @@ class TensorReader:
         self._prefetched_count = 0
         self._mapped_extents: dict[tuple[SegmentChecksums, int, int], memoryview] = {}
 
-    def read_tensor(self, input_index: int, key: str) -> Array:
-        entry, extents = self._catalog.locations[input_index][key]
-        parts = []
-        for chunk_index, offset, size in extents:
-            chunk = ChunkReference(input_index, chunk_index)
-            future = self._open_chunks.request_chunk(chunk)
-            self._prefetch_after(self._positions[chunk])
-            payload, checksums = future.result()
-            if checksums is not None:
-                self._mapped_extents[checksums, offset, size] = payload
-            parts.append(payload[offset : offset + size])
-        data = parts[0] if len(parts) == 1 else b"".join(parts)
-        array: Array = np.require(np.ndarray(entry.shape, NUMPY_DTYPES[entry.dtype], data), requirements="A")
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        location = self._catalog.locations[input_index][key]
+        array = read_rows(location, rows, partial(self._read_extent, input_index))
         array.flags.writeable = False
         return array
+
+    def _read_extent(self, input_index: int, extent: Extent) -> memoryview:
+        chunk = ChunkReference(input_index, extent.chunk_index)
+        future = self._open_chunks.request_chunk(chunk)
+        self._prefetch_after(self._positions[chunk])
+        payload, checksums = future.result()
+        if checksums is not None:
+            self._mapped_extents[checksums, extent.offset, extent.size] = payload
+        return payload[extent.offset : extent.offset + extent.size]
 
     def detach_result(self, result: Arrays) -> Arrays:
         """Copy the arrays that may be views of an input, because they outlive ``verify_reads``."""

@@ -5,6 +5,10 @@ from typing import Annotated, Literal
 
 from pydantic import Field
 
+from fedmerge.formats.schema import Schema
+from fedmerge.membership.records import NodeRecord
+from fedmerge.storage.records import ChunkHeader
+
 
 @dataclass(frozen=True)
 class StartJob:
@@ -75,6 +79,29 @@ class JobRefused:
     code: str
     message: str
     type: Literal["refused"] = "refused"
+
+
+@dataclass(frozen=True)
+class ResultRange:
+    """The bytes [start, stop) of array ``name`` in the result of task ``key``, which ``holder`` has."""
+
+    key: str
+    holder: str
+    name: str
+    start: int
+    stop: int
+
+
+class StoreChunk(Schema):
+    """A request of its own, to store the concatenated ``ranges`` as a chunk of an output file."""
+
+    header: ChunkHeader
+    position: float
+    ranges: tuple[ResultRange, ...]
+
+
+class ChunkStored(Schema):
+    holders: list[NodeRecord]
 
 
 Command = StartJob | RunTask | TaskResult | ReleaseResult | Keepalive

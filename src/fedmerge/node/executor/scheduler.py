@@ -38,6 +38,7 @@ class TaskInfo:
     """``priority`` is the length of the longest path from the task to the end of the graph.
 
     If the dependency ``condition_key`` has an empty result, so has the task, and it is not dispatched.
+    With ``has_sparse_reads``, running the task does not bring its ``chunks`` to the worker.
     """
 
     dependencies: tuple[str, ...]
@@ -45,6 +46,7 @@ class TaskInfo:
     cost_seconds: float
     priority: float
     condition_key: str | None = None
+    has_sparse_reads: bool = False
 
 
 @dataclass
@@ -189,10 +191,9 @@ class Scheduler:
                 if dependent not in self._missing_counts:
                     continue
                 self._missing_counts[dependent] -= 1
-                if (
-                    not self._missing_counts[dependent]
-                    and self._tasks[dependent].condition_key in self._empty_keys
-                ):
+                if dependent in self._empty_keys:  # It is in ``finished_keys``.
+                    continue
+                if self._tasks[dependent].condition_key in self._empty_keys:
                     self._empty_keys.add(dependent)
                     finished_keys.append(dependent)
                 else:
@@ -271,11 +272,21 @@ class Scheduler:
             self._workers[name].backlog_seconds -= self._tasks[key].cost_seconds / len(names)
 
     def _choose_runner(self, name: str, key: str) -> str:
-        """Give a long task that ``name`` found in its queue to the least loaded worker that has it queued."""
-        if self._tasks[key].cost_seconds < _LONG_TASK_SECONDS or name not in self._ready[key]:
+        """Give a long task that ``name`` found in its queue to the worker that would finish it first."""
+        cost_seconds = self._tasks[key].cost_seconds
+        if cost_seconds < _LONG_TASK_SECONDS or name not in self._ready[key]:
             return name
-        names = [candidate for candidate in self._ready[key] if self._workers[candidate].has_capacity]
-        return min(names, key=lambda candidate: self._workers[candidate].load_seconds)
+        transfer_seconds = self._estimate_transfer_seconds(key)
+
+        def estimate_end_seconds(candidate: str) -> float:
+            worker, queuers = self._workers[candidate], self._ready[key]
+            queued_seconds = cost_seconds / len(queuers) if candidate in queuers else 0
+            added_seconds = (cost_seconds - queued_seconds) / worker.thread_count
+            return worker.load_seconds + added_seconds + transfer_seconds[candidate]
+
+        return min(
+            (item for item, worker in self._workers.items() if worker.has_capacity), key=estimate_end_seconds
+        )
 
     def _peek_queue(self, worker: _Worker) -> str | None:
         while worker.queue and worker.queue[0][1] not in self._ready:
@@ -314,7 +325,7 @@ class Scheduler:
         worker.running.add(key)
         worker.running_seconds += max(_MIN_TASK_SECONDS, task.cost_seconds)
         self._start_times[key][name] = now
-        for chunk in task.chunks:
+        for chunk in () if task.has_sparse_reads else task.chunks:
             self._chunk_holders[chunk.identity].add(name)  # The worker caches what it fetches.
         for dependency in task.dependencies:
             if dependency in self._holders:

@@ -15,10 +15,11 @@ from aiohttp import ClientError, StreamReader, web
 
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import build_task_graph
-from fedmerge.merge.graph import Arrays, Task, TaskGraph
+from fedmerge.merge.graph import Arrays, Rows, Task, TaskGraph
 from fedmerge.merge.parallel import TaskPool
 from fedmerge.node.capacity import TASK_MEMORY_FRACTION
 from fedmerge.node.executor import channel, messages
@@ -48,7 +49,7 @@ def prepare_job(job: JobDocument) -> tuple[InputCatalog, TaskGraph]:
 
 @dataclass(frozen=True)
 class _Context:
-    read_tensor: Callable[[int, str], Array]
+    read_tensor: Callable[..., Array]
     get_result: Callable[[str], Arrays]
 
 
@@ -75,6 +76,7 @@ class Worker:
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(channel.CHANNEL_PATH, self._handle_channel)
         internal_app.router.add_get(channel.RESULT_PATH, self._handle_result)
+        internal_app.router.add_post(channel.STORE_PATH, self._handle_store)
 
     def close_channels(self) -> None:
         for stream in self._command_streams:
@@ -108,6 +110,20 @@ class Worker:
             for part in channel.encode_message(messages.TaskResult(key), arrays):
                 await response.write(part)
         return response
+
+    async def _handle_store(self, request: web.Request) -> web.Response:
+        command, run_id = (
+            messages.StoreChunk.decode_stored(await request.text()),
+            request.match_info["run_id"],
+        )
+        sources = {item.key: item.holder for item in command.ranges}
+        fetches = (self.fetch_result(run_id, holder, key) for key, holder in sources.items())
+        results = dict(zip(sources, await asyncio.gather(*fetches), strict=True))
+        parts = [
+            get_array_bytes(results[item.key][item.name])[item.start : item.stop] for item in command.ranges
+        ]
+        holders = await self._storage.store_chunk(command.header, parts, command.position)
+        return web.json_response(text=messages.ChunkStored(holders=holders).model_dump_json())
 
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
         """A run's results live exactly as long as this request."""
@@ -229,9 +245,9 @@ class _Run:
     def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
         reader = TensorReader(self._open_chunks, task)
 
-        def read_tensor(input_index: int, key: str) -> Array:
+        def read_tensor(input_index: int, key: str, rows: Rows = None) -> Array:
             self._check_open()
-            return reader.read_tensor(input_index, key)
+            return reader.read_tensor(input_index, key, rows)
 
         def get_result(key: str) -> Arrays:
             if (result := self.results.get(key)) is not None:

@@ -1,0 +1,58 @@
+"""Stores a merge's files from the workers that hold their tensors, so that no node sends all replicas."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple
+
+from fedmerge.formats.byte_ranges import locate_range
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.tensor_file import compute_model_digest, list_file_order, serialize_tensors
+from fedmerge.membership.records import NodeRecord
+from fedmerge.merge.graph import Arrays
+from fedmerge.node.executor.messages import ResultRange, StoreChunk
+from fedmerge.storage.records import ChunkHeader, StoredFile
+from fedmerge.storage.service import ChunkDelegate, StorageService
+
+_MAX_RESULT_COUNT = 64  # Per delegated chunk. Each result costs the worker a request.
+
+
+class ResultSource(NamedTuple):
+    """The task whose result has a tensor, and the node that computed it."""
+
+    key: str
+    holder: str
+
+
+async def store_file(
+    storage: StorageService, arrays: Arrays, delegate: ChunkDelegate | None = None
+) -> StoredFile:
+    parts = await asyncio.to_thread(list, serialize_tensors(arrays))
+    stored_object, digest = await asyncio.gather(
+        storage.store_parts(parts, delegate), asyncio.to_thread(compute_model_digest, arrays)
+    )
+    return StoredFile(stored_object, digest)
+
+
+def create_delegate(
+    arrays: Arrays,
+    sources: Mapping[str, ResultSource],
+    send_request: Callable[[str, StoreChunk], Awaitable[list[NodeRecord]]],
+) -> ChunkDelegate:
+    """Return a delegate that gives each chunk of the file to the holder of its largest range."""
+    names = list_file_order(arrays)
+    header_size, sizes = len(next(serialize_tensors(arrays))), [arrays[name].nbytes for name in names]
+
+    async def write_chunk(header: ChunkHeader, position: float) -> list[NodeRecord]:
+        start = header.index * MAX_CHUNK_BYTES - header_size
+        if start < 0:  # Only the coordinator has the file's header.
+            return []
+        ranges = tuple(
+            ResultRange(*sources[names[index]], names[index], overlap.start, overlap.stop)
+            for index, overlap in locate_range(sizes, start, start + header.chunk.size)
+        )
+        if len({item.key for item in ranges}) > _MAX_RESULT_COUNT:
+            return []
+        holder = max(ranges, key=lambda item: item.stop - item.start).holder
+        return await send_request(holder, StoreChunk(header=header, position=position, ranges=ranges))
+
+    return write_chunk
