@@ -11,6 +11,7 @@ from fedmerge.formats.update_schema import CLASS_COUNTS_KEY, CLASS_STATISTIC_KEY
 from fedmerge.merge.averaging.factors import Factor, take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import MergePlan, TensorReference
+from fedmerge.merge.kernels.averaging import copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_column_index
@@ -75,8 +76,10 @@ def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -
     columns = _get_columns(inputs, layer, index)
 
     def read_means(selection: slice | Array) -> Array:
-        means = inputs.context.read_tensor(index, means_key, rows[selection])
-        return take_columns(means, columns).astype(np.float32, copy=False)
+        stored = inputs.context.read_tensor(index, means_key, rows[selection])
+        means = np.empty(stored.shape, np.float32)
+        copy_matrix(create_permuted_matrix(stored, columns), means)
+        return means
 
     return ClassStatistics(
         classes[rows],

@@ -1,10 +1,12 @@
 """The pooled classifier of algorithm 2: a linear discriminant with shrunk class means.
 
-All estimation happens in whitened coordinates, in which the within-class covariance is the identity.
+All estimation happens in whitened coordinates, in which the within-class covariance is the identity. A matrix
+with a row per class can have hundreds of megabytes, so such matrices are changed in place, by blocks of rows.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -25,10 +27,10 @@ from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.outliers import compute_discounts
 from fedmerge.merge.averaging.stale_classes import compute_stale_biases, update_class_means
-from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_cholesky_factor
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.cholesky import invert_cholesky_factor, invert_damped_factor
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices, read_contiguous_rows
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.parallel import map_in_parallel, map_row_blocks
 from fedmerge.merge.shares import compute_size_weights
 
 _MAX_DENSE_SIZE = 4096
@@ -57,38 +59,50 @@ def compute_discriminant_target(
     covariance = covariance.add_damping(
         inputs.parameters.classifier_damping / covariance.compute_inverse_mean()
     )
-    stale = [pool_class_means(inputs, layer, factors) for factors in groups[1:]]
-    whitening = _compute_whitening(covariance, [newest, *stale], feature_mean)
-    (classes, counts, means), errors = _add_stale_means(newest, stale, whitening, len(merged))
+    stale: Iterable[ClassMeans] = (pool_class_means(inputs, layer, factors) for factors in groups[1:])
+    if covariance.diagonal.size <= _MAX_DENSE_SIZE:
+        whitening = covariance.invert_cholesky_factor()
+    else:
+        stale = list(stale)
+        whitening = _compute_whitening(covariance, [newest, *stale], feature_mean)
+    classes, counts, means = newest
+    errors = np.zeros(classes.size)
+    if groups[1:]:
+        (classes, counts, means), errors = _add_stale_means(newest, stale, whitening, len(merged))
+    del newest, stale
     if classes.size < 2:
         return None
 
     center = sum_rows(means) / len(means)
-    offsets = means - center.astype(np.float32)
-    whitened = multiply_matrices(offsets, whitening.T)
-    shrunk = _shrink_means(whitened, round_counts(counts), inputs.parameters.class_mean_noise)
-    rows = multiply_matrices(shrunk, whitening)
-    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
+    means -= center.astype(np.float32)
+    shrunk = multiply_matrices(means, whitening.T)
+    _shrink_means(shrunk, round_counts(counts), inputs.parameters.class_mean_noise)
     center += (
         sum_rows(get_relative_shares(inputs, groups[0])[:, None] * input_means[[*groups[0]]]) - feature_mean
     )
     biases = compute_stale_biases(shrunk, errors, inputs.parameters.stale_margin_ratio)
     biases -= 0.5 * dot_rows(shrunk, shrunk)
+    labels, samples = draw_whitened_samples(shrunk, errors)
+    rows = multiply_matrices(shrunk, whitening)
+    del shrunk
+    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
     biases -= multiply_vector(rows, center)
     biases -= sum_floats(biases) / len(biases)
     if merged.shape[1] > rows.shape[1]:
         rows = np.column_stack([rows, biases.astype(np.float32)])
     else:
         _absorb_biases(rows, biases, covariance, center)
-    labels, samples = draw_whitened_samples(shrunk, errors)
     origin = center.astype(np.float32)
     samples = multiply_matrices(samples, covariance.multiply_right(whitening)) + origin
-    blend = _blend_classifiers(inputs, merged[classes], rows, offsets + origin, samples, labels)
-    if blend is None:
+    means += origin
+    weight = _blend_classifiers(inputs, merged[classes], rows, means, samples, labels)
+    if weight is None:
         return None
+    if classes.size == len(merged):
+        return rows, weight
     target = merged.copy()
-    target[classes] = blend[0]
-    return target, blend[1]
+    target[classes] = rows
+    return target, weight
 
 
 def _group_inputs_by_age(inputs: AlignedInputs, layer: LayerSpec) -> list[dict[int, float]]:
@@ -120,7 +134,7 @@ def _compute_whitening(covariance: Factor, groups: Sequence[ClassMeans], origin:
     which is all that a discriminant needs, and no (D, D) matrix is formed.
     """
     size = covariance.diagonal.size
-    if size <= max(_MAX_DENSE_SIZE, sum(len(group.means) for group in groups)):
+    if size <= sum(len(group.means) for group in groups):
         return covariance.invert_cholesky_factor()
     offsets = np.concatenate([group.means for group in groups]) - origin.astype(np.float32)
     solved = InverseFactor(covariance).multiply_right(offsets).astype(np.float64)
@@ -131,23 +145,29 @@ def _compute_whitening(covariance: Factor, groups: Sequence[ClassMeans], origin:
 
 
 def _add_stale_means(
-    newest: ClassMeans, stale: Sequence[ClassMeans], whitening: Array, class_count: int
+    newest: ClassMeans, stale: Iterable[ClassMeans], whitening: Array, class_count: int
 ) -> tuple[ClassMeans, Array]:
     """Return the means of all ages in the newest features, and the squared whitened error that ages add."""
-    if not stale:
-        return newest, np.zeros(newest.classes.size)
     counts, errors = np.zeros((2, class_count))
     sums = np.zeros((class_count, newest.means.shape[1]), np.float32)
-    for group, error in ((newest, 0.0), *(update_class_means(group, newest, whitening) for group in stale)):
+
+    def add_group(group: ClassMeans, error: float) -> None:
+        def add_rows(rows: slice) -> None:
+            sums[group.classes[rows]] += group.counts[rows, None].astype(np.float32) * group.means[rows]
+
+        map_row_blocks(add_rows, group.means.shape)
         counts[group.classes] += group.counts
-        sums[group.classes] += group.counts[:, None].astype(np.float32) * group.means
         errors[group.classes] += error * np.square(group.counts)
+
+    add_group(newest, 0.0)
+    for group in stale:
+        add_group(*update_class_means(group, newest, whitening))
     pooled = divide_sums(counts, sums)
     return pooled, errors[pooled.classes] / np.square(pooled.counts)
 
 
-def _shrink_means(means: Array, counts: Array, excess_noise: float) -> Array:
-    """Return m B (B + λ I)⁻¹ for each centred, whitened mean m, with λ about 1 / its count.
+def _shrink_means(means: Array, counts: Array, excess_noise: float) -> None:
+    """Replace each centred, whitened mean m by m B (B + λ I)⁻¹, with λ about 1 / its count.
 
     B is the covariance between classes. This is the posterior mean under the prior N(0, B): it removes the
     part of a mean's sampling noise that lies in directions in which classes do not differ. Unless there are
@@ -155,12 +175,25 @@ def _shrink_means(means: Array, counts: Array, excess_noise: float) -> Array:
     """
     noise_variances = (1 + excess_noise * min(means.shape[1] / len(means), _MAX_FEATURES_PER_CLASS)) / counts
     sample = means[:: -(-len(means) // _MAX_PRIOR_CLASS_COUNT)]
-    between = multiply_matrices(sample.T, sample) / np.float32(len(sample))
-    shrunk = means.copy()
-    for variance in np.unique(noise_variances).tolist():
-        selected = noise_variances == variance
-        shrunk[selected] -= np.float32(variance) * divide_by_damped(means[selected], between, variance)
-    return shrunk
+    between = multiply_by_transpose(np.ascontiguousarray(sample)) / np.float32(len(sample))
+    variances = np.unique(noise_variances).tolist()
+
+    def shrink_rows(
+        indices: Array, variance: float, root: Array, transposed_root: Array, rows: slice
+    ) -> None:
+        block = means[indices[rows]]
+        block -= np.float32(variance) * multiply_matrices(multiply_matrices(block, transposed_root), root)
+        means[indices[rows]] = block
+
+    roots = map_in_parallel(partial(invert_damped_factor, between), variances, between.size)
+    for variance, root in zip(variances, roots, strict=True):
+        indices, transposed_root = (
+            np.flatnonzero(noise_variances == variance),
+            read_contiguous_rows(root.T, slice(None)),
+        )
+        map_row_blocks(
+            partial(shrink_rows, indices, variance, root, transposed_root), (indices.size, len(root))
+        )
 
 
 def _absorb_biases(rows: Array, biases: Array, covariance: Factor, center: Array) -> None:
@@ -173,27 +206,39 @@ def _absorb_biases(rows: Array, biases: Array, covariance: Factor, center: Array
 
 def _blend_classifiers(
     inputs: AlignedInputs, merged: Array, rows: Array, means: Array, samples: Array, labels: Array
-) -> tuple[Array, float] | None:
-    """Return the target's rows for the classes of ``means``, and its weight.
+) -> float | None:
+    """Turn ``rows`` into those of the target, and return its weight. ``merged`` is overwritten.
 
     With a base, the target's biases also move those of ``merged`` midway between the means, in the blend.
     Without one, the means are those of different networks' features, and the weight is a small constant.
     """
     input_count, parameters = means.shape[1], inputs.parameters
     mean_row = (sum_rows(merged) / len(merged)).astype(np.float32)
-    centered = merged - mean_row
+    centered = np.subtract(merged, mean_row, out=merged)
     weights = centered[:, :input_count]
-    squared_norm = dot_all(rows[:, :input_count], rows[:, :input_count])
+    squared_norm = _compute_squared_norm(rows[:, :input_count])
     if not squared_norm > 0:
         return None
-    scale = np.sqrt(dot_all(weights, weights) / squared_norm)
+    scale = np.sqrt(_compute_squared_norm(weights) / squared_norm)
     rows *= np.float32(scale)
     if not inputs.plan.has_base:
-        return mean_row + rows, parameters.classifier_weight
+        rows += mean_row
+        return parameters.classifier_weight
     bias_changes = np.zeros(len(rows))
     if merged.shape[1] > input_count:
         bias_changes = compute_midpoint_biases(weights, means) - centered[:, -1]
         centered[:, -1] += bias_changes
     weight = choose_weight(centered, rows, samples, labels, compute_tolerance(inputs, weights.size))
     rows[:, -1] += bias_changes / weight
-    return mean_row + rows, weight
+    rows += mean_row
+    return weight
+
+
+def _compute_squared_norm(matrix: Array) -> float:
+    """``matrix`` may be strided; only a block of it is copied at a time."""
+
+    def sum_squares(rows: slice) -> float:
+        block = np.ascontiguousarray(matrix[rows])
+        return dot_all(block, block)
+
+    return sum_floats(np.array(map_row_blocks(sum_squares, matrix.shape)))

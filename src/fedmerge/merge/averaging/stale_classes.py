@@ -5,8 +5,9 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.class_pooling import ClassMeans
 from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.float_gemm import multiply_matrices, read_contiguous_rows
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_row_blocks
 
 _MAX_SHARED_CLASS_COUNT = 2048
 _BLOCK_CLASS_COUNT = 256
@@ -19,7 +20,7 @@ def update_class_means(stale: ClassMeans, newest: ClassMeans, whitening: Array) 
 
     The classes that both hold show how the features have moved. A ridge regression on them, in its kernel
     form, predicts that movement as an affine function of the stale mean. Its leave-one-out error, less the
-    sampling noise, lowers the returned counts.
+    sampling noise, lowers the returned counts. ``stale.means`` is overwritten.
     """
     _, stale_rows, newest_rows = np.intersect1d(stale.classes, newest.classes, True, return_indices=True)
     if not stale_rows.size:
@@ -31,9 +32,15 @@ def update_class_means(stale: ClassMeans, newest: ClassMeans, whitening: Array) 
     weights = np.minimum(weights, _MAX_SHARED_WEIGHT)
 
     center = (sum_rows(stale.means) / len(stale.means)).astype(np.float32)
-    features = multiply_matrices(stale.means - center, whitening.T)
-    intercept = np.float32(np.sqrt(dot_all(features, features) / len(features) + len(whitening)))
-    features = np.column_stack([features, np.full(len(features), intercept)])
+    features = np.empty((len(stale.means), len(whitening) + 1), np.float32)
+    transposed_whitening = read_contiguous_rows(whitening.T, slice(None))
+
+    def whiten_rows(rows: slice) -> float:
+        features[rows, :-1] = whitened = multiply_matrices(stale.means[rows] - center, transposed_whitening)
+        return dot_all(whitened, whitened)
+
+    squared_norm = sum_floats(np.array(map_row_blocks(whiten_rows, stale.means.shape)))
+    features[:, -1] = np.sqrt(squared_norm / len(features) + len(whitening))
     shared_features = features[stale_rows].astype(np.float64)
     kernel = multiply_matrices(shared_features, shared_features.T)
     ridges = len(whitening) / weights
@@ -45,9 +52,16 @@ def update_class_means(stale: ClassMeans, newest: ClassMeans, whitening: Array) 
     residuals = multiply_matrices(coefficients / sum_rows(np.square(root))[:, None], whitening.T)
     excess = dot_rows(residuals, residuals) - noise_variances
     error = max(dot_all(weights, excess) / sum_floats(weights), 0.0)
-    similarities = multiply_matrices(features, features[stale_rows].T)
-    means = multiply_matrices(similarities, coefficients.astype(np.float32), add_to=stale.means.copy())
-    return ClassMeans(stale.classes, 1 / (1 / stale.counts + error / len(whitening)), means), error
+    basis, coefficients = (
+        read_contiguous_rows(features[stale_rows].T, slice(None)),
+        coefficients.astype(np.float32),
+    )
+
+    def move_rows(rows: slice) -> None:
+        multiply_matrices(multiply_matrices(features[rows], basis), coefficients, add_to=stale.means[rows])
+
+    map_row_blocks(move_rows, stale.means.shape)
+    return stale._replace(counts=1 / (1 / stale.counts + error / len(whitening))), error
 
 
 def compute_stale_biases(means: Array, errors: Array, margin_ratio: float) -> Array:

@@ -48,9 +48,14 @@ def invert_cholesky_factor(matrix: Array, minimum_eigenvalue: float) -> Array:
     return inverse
 
 
-def divide_by_damped(rows: Array, matrix: Array, damping: float) -> Array:
-    """Return ``rows`` (M, N) · (``matrix`` + damping · I)⁻¹, for a positive semidefinite ``matrix``."""
+def invert_damped_factor(matrix: Array, damping: float) -> Array:
+    """Return R with Rᵀ R = (``matrix`` + damping · I)⁻¹, for a positive semidefinite ``matrix``."""
     damped = matrix.copy()
     damped[np.diag_indices(len(damped))] += damping
-    factor = invert_cholesky_factor(damped, damping)
+    return invert_cholesky_factor(damped, damping)
+
+
+def divide_by_damped(rows: Array, matrix: Array, damping: float) -> Array:
+    """Return ``rows`` (M, N) · (``matrix`` + damping · I)⁻¹, for a positive semidefinite ``matrix``."""
+    factor = invert_damped_factor(matrix, damping)
     return multiply_matrices(multiply_matrices(rows, factor.T), factor)
