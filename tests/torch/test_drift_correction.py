@@ -194,3 +194,13 @@ def test_loss_ignores_negative_labels_and_accepts_probabilities(margin):
         recipe.compute_loss(logits[labels >= 0], targets, log_prior, margin=margin), expected
     )
     assert recipe.compute_loss(logits, torch.full((6,), -100), log_prior) == 0
+
+
+def test_loss_of_one_logit_accepts_soft_binary_labels():
+    model, labels = nn.Linear(5, 1), torch.tensor([0.1, 0.9, 1.0, -100.0])
+    trainer = RoundTrainer(
+        model, [], lambda: np.array([2, 2]), recipe=recipe.Recipe(label_smoothing=0, margin=0)
+    )
+    trainer.start_round(StartingPoint(fedmerge.torch.derive_spec(model, INPUTS)))
+    expected = nn.functional.binary_cross_entropy_with_logits(model(INPUTS[:3])[:, 0], labels[:3])
+    torch.testing.assert_close(trainer.compute_loss(model(INPUTS[:4]), labels), expected)

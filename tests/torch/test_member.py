@@ -145,6 +145,17 @@ def test_lost_or_damaged_state_costs_only_the_correction(alliance, caplog):
     assert len(alliance.run_round().manifest.inputs) == 4
 
 
+def test_member_continues_without_a_mean_step_that_no_node_serves(alliance, monkeypatch, caplog):
+    def fail_download(*_):
+        raise fedmerge.UnavailableError("chunk_unavailable", "No live node has chunk 0.")
+
+    alliance.run_round()
+    monkeypatch.setattr("fedmerge.client.base.download_mean_step", fail_download)
+    assert not alliance.measure_correction(0).any()
+    assert "Continuing without the mean step of version 1" in caplog.text
+    assert alliance.run_round().number == 2
+
+
 def test_next_process_sends_an_update_whose_upload_failed(alliance, monkeypatch):
     def fail_upload(*_, **__):
         raise fedmerge.UnavailableError("cluster_unavailable", "No node answered.")
@@ -198,6 +209,8 @@ def test_members_with_own_label_orders_learn_a_class_that_was_added_later(create
     member.load_version(member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS))
     assert member.row_names == tuple(names)
     assert model(CENTERS).argmax(dim=1).tolist() == [0, 1, 2, 3, 4]
+    member.load_version(5, personalize=True)
+    assert model(CENTERS[list(classes)]).argmax(dim=1).tolist() == list(classes)
 
 
 def test_federation_without_an_initial_model_starts_from_the_members_weights(create_federation):
@@ -212,7 +225,7 @@ def test_federation_without_an_initial_model_starts_from_the_members_weights(cre
     assert member.start_round().number == 1
 
 
-def test_personalized_version_fits_the_members_data_and_changes_only_the_classifier(alliance):
+def test_personalized_version_fits_the_members_data(alliance):
     def measure_accuracy(model):
         batches = create_batches(4, sample_count=400)
         return np.mean([(model(inputs).argmax(dim=1) == labels).float().mean() for inputs, labels in batches])
@@ -222,7 +235,6 @@ def test_personalized_version_fits_the_members_data_and_changes_only_the_classif
     assert measure_accuracy(model) < 0.7
     member.load_version(0, personalize=True)
     assert measure_accuracy(model) > 0.85
-    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(0))
 
 
 RANK_SCRIPT = """

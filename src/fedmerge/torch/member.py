@@ -28,7 +28,7 @@ from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.label_counts import count_labels
 from fedmerge.torch.member_state import MemberState
 from fedmerge.torch.model_state import ModelSource, isolate_model, unwrap_model
-from fedmerge.torch.personalization import fit_classifier
+from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.ranks import RankGroup
 from fedmerge.torch.trainer import RoundTrainer, StartingPoint
 
@@ -202,7 +202,7 @@ class Member:
         arrays = ModelArrays.load(self.client.download_model(version))
         if personalize:
             mapping = self._trainer.load_model(spec, arrays)
-            arrays = fit_classifier(
+            arrays = personalize_model(
                 self._model,
                 spec,
                 self._loader,

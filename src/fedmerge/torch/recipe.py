@@ -100,8 +100,10 @@ def compute_loss(
         )
     log_prior = log_prior.to(logits.device)
     logits = logits.float() + log_prior
+    if labels.is_floating_point() and logits.shape == (labels.numel(), 2):  # The probability of class 1.
+        labels = torch.stack([1 - labels.flatten(), labels.flatten()], dim=1)
     if labels.shape == logits.shape and logits.shape[1] > 1:
-        targets, weights = labels.float(), torch.ones_like(logits[:, 0])
+        targets, weights = labels.float(), (labels >= 0).all(dim=1).float()
         log_probabilities = torch.log_softmax(logits - margin * targets, dim=1)
         losses = -(log_probabilities * targets).sum(dim=1)
     else:
