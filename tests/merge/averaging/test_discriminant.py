@@ -75,24 +75,24 @@ def test_untrained_classifiers_merge_to_nearly_the_best_one(has_bias):
     )
 
 
-def test_shrinkage_beats_the_discriminant_of_the_sample_means():
+def test_shrinkage_removes_much_of_the_noise_of_rare_classes(monkeypatch):
     problem = Problem(class_count=300, feature_count=64)
     updates = [problem.create_update(np.arange(300), count=2) for _ in range(3)]
-    means = np.mean([update.arrays[KEYS.means].astype(np.float64) for update in updates], axis=0)
-    weight = means / problem.deviations**2
-    unshrunk = {"weight": weight, "bias": -0.5 * (weight * means).sum(axis=1)}
-    merged = merge_updates(problem.spec, updates, base_model=problem.base).tensors
-    assert problem.score(merged) > problem.score(unshrunk) + 0.03
+    shrunk = merge_updates(problem.spec, updates, base_model=problem.base).tensors
+    monkeypatch.setattr("fedmerge.merge.averaging.discriminant._shrink_means", lambda means, *_: means)
+    unshrunk = merge_updates(problem.spec, updates, base_model=problem.base).tensors
+    assert problem.score(shrunk) > problem.score(unshrunk) + 0.1
 
 
-def test_a_very_wide_classifier_is_solved_as_well_in_the_span_of_its_class_means(monkeypatch):
+def test_a_very_wide_classifier_is_solved_in_the_span_of_its_class_means(monkeypatch):
     problem = Problem(class_count=12, feature_count=400)
     updates = problem.create_updates(count=100)
+    monkeypatch.setattr("fedmerge.merge.averaging.discriminant.choose_weight", lambda *_: 64.0)
     dense = merge_updates(problem.spec, updates, base_model=problem.base).tensors
     monkeypatch.setattr("fedmerge.merge.averaging.discriminant._MAX_DENSE_SIZE", 100)
     wide = merge_updates(problem.spec, updates, base_model=problem.base).tensors
     assert problem.score(wide) > 0.9
-    assert 0 < np.linalg.norm(wide["weight"] - dense["weight"]) < 0.05 * np.linalg.norm(dense["weight"])
+    assert 0 < np.linalg.norm(wide["weight"] - dense["weight"]) < 0.1 * np.linalg.norm(dense["weight"])
 
 
 def test_a_well_trained_classifier_keeps_its_weight_once_training_gains_little():

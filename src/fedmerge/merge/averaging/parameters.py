@@ -45,8 +45,8 @@ class AveragingParameters:
     use_shrunk_discriminant: bool = False
     """The classifier's target comes from ``discriminant.py`` instead of ``classifier.py``."""
     class_mean_noise: float = 2.5
-    classifier_tolerance: float = 0.12
-    stale_margin_ratio: float = 0.55
+    classifier_tolerance: float = 0.05
+    stale_margin_ratio: float = 0.2
 
     adapt_to_training: bool = False
     """``adaptation.py`` derives the corrections' strengths and the momentum from the inputs."""
