@@ -13,6 +13,6 @@ Result = TypeVar("Result")
 
 def compile_kernel(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
     """Compile on first use, with a disk cache, IEEE 754 division and no reassociation."""
-    kernel = njit(nogil=True, error_model="numpy")(function)
+    kernel = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True)(function)
     kernel._cache = create_cache(function)
     return cast(Callable[Parameters, Result], kernel)

@@ -190,7 +190,7 @@ def _multiply_panel(
 
 
 @compile_kernel
-def _multiply(left: Array, right: Array, is_transposed: bool, output: Array, accumulate: bool) -> None:
+def _multiply(left: Array, right: Array, is_transposed: Any, output: Array, accumulate: Any) -> None:
     """A narrow output gets a deep panel, so that the rows of ``left`` are read in long runs."""
     column_count, total_depth = output.shape[1], left.shape[1]
     tile_width = TILE_BYTES // output.itemsize
@@ -310,5 +310,6 @@ def multiply_blocks_by_factors(
             for column in range(rows.shape[1]):
                 result[row, column] = rows[row, column] * diagonals[block, column]
         core = np.empty((len(rows), len(factor)), np.float32)
-        _multiply(rows, factor, is_transposed=True, output=core, accumulate=False)
-        _multiply(core, factor, is_transposed=False, output=result, accumulate=True)
+        # Numba would compile the callee once for each literal argument.
+        _multiply(rows, factor, is_transposed=np.True_, output=core, accumulate=np.False_)
+        _multiply(core, factor, is_transposed=np.False_, output=result, accumulate=np.True_)
