@@ -262,6 +262,7 @@ def test_task_size_does_not_change_the_permutations(importance, monkeypatch):
     updates = [create_update(spec, create_model(spec, generator), importance, 9, generator) for _ in range(6)]
     expected, coarse_keys = run_alignment(spec, updates)
     monkeypatch.setattr(schedule, "_TASK_SECONDS", 1e-9)
+    monkeypatch.setattr(schedule, "MAX_BATCH_SIZE", 1)
     monkeypatch.setattr(schedule, "_REALIGNMENT_TASK_SECONDS", 1e-3)
     found, fine_keys = run_alignment(spec, updates, thread_count=4)
     assert len(fine_keys) > 3 * len(coarse_keys)

@@ -13,6 +13,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.builder import build_guarded_graph
 from fedmerge.merge.catalog import apply_catalog
+from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
 from fedmerge.merge.memory import MemoryEstimate, estimate_guarded_merge
 
@@ -75,4 +76,5 @@ def get_algorithm(version: int) -> Algorithm:
 def build_task_graph(plan: MergePlan, parameters: AveragingParameters | None = None) -> TaskGraph:
     """Return the graph of ``plan``. Benchmarks replace the algorithm's ``parameters``, for ablations."""
     algorithm = get_algorithm(plan.algorithm_version)
-    return apply_catalog(plan, algorithm.build_graph(plan, parameters or algorithm.parameters))
+    graph = apply_catalog(plan, algorithm.build_graph(plan, parameters or algorithm.parameters))
+    return fuse_tiny_tasks(plan.spec, graph)

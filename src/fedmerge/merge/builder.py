@@ -70,6 +70,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
     candidate_tasks, publish_tasks, mean_step_tasks = [], [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
+    tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
     for component in components:
         tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
         is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
@@ -101,7 +102,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
         objectives = Task(f"objectives/{component.name}", partial(_read_objectives, keys), dependencies=keys)
         candidate_tasks += [*candidates, objectives]
         objective_keys.append(objectives.key)
-        aliases = {t.name: t.tied_to for t in plan.spec.tensors if t.tied_to in component.tensor_names}
+        aliases = {t.name: t.tied_to for t in tied_tensors if t.tied_to in component.tensor_names}
         sources = {name: aliases.get(name) or name for name in (*component.tensor_names, *aliases)}
         publish = Task(
             f"publish/{component.name}",

@@ -9,6 +9,8 @@ import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import groupby
+from typing import TypeVar
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, TensorSpec
@@ -23,6 +25,7 @@ from fedmerge.merge.alignment.certificate import (
 from fedmerge.merge.alignment.pinning import get_anchor_index, inspect_tensors
 from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, MOVED_KEY, Locations
 from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.fusion import MAX_BATCH_SIZE, MAX_TINY_ELEMENT_COUNT
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.memory import estimate_matching_bytes
@@ -41,6 +44,7 @@ _REALIGNMENT_TASK_SECONDS = 0.4
 _STREAMING_SECONDS_PER_ELEMENT = 1.5e-9
 _STREAMING_SECONDS_PER_TENSOR = 3e-5
 
+_Item = TypeVar("_Item")
 _LayerTensors = list[tuple[LayerSpec, TensorSpec]]
 
 
@@ -119,7 +123,8 @@ class _Schedule:
             layers.setdefault("" if self._is_small else layer.name, []).append((layer, tensor))
             importance_keys = [read.key for read in list_importance_reads(plan, 0, layer)]
             self._read_keys[tensor.name] = [WEIGHT_PREFIX + tensor.name, *importance_keys]
-        self._layers = list(layers.values())
+        runs = _pack_tiny_items(list(layers.values()), lambda items: (tensor for _, tensor in items))
+        self._layers = [[item for items in run for item in items] for run in runs]
 
     def add_pinning(self, steps: Sequence[Step], align_equal_units: bool) -> None:
         plan = self._plan
@@ -197,7 +202,8 @@ class _Schedule:
                 self._add_reference_task(key, tensors, reference_inputs)
                 reference_keys |= {tensor.name: key for _, tensor in tensors}
         task_seconds = _REALIGNMENT_TASK_SECONDS if self._is_realigning else _TASK_SECONDS
-        for index, task_steps in enumerate([steps] if self._is_small else [[step] for step in steps]):
+        runs = _pack_tiny_items(steps, lambda step: (item.tensor for item in step.attachments))
+        for index, task_steps in enumerate([steps] if self._is_small else runs):
             input_seconds = sum(step.cost_seconds for step in task_steps)
             task_count = min(math.ceil(len(inputs) * input_seconds / task_seconds), len(inputs))
             for shard in range(task_count):
@@ -260,7 +266,7 @@ class _Schedule:
     ) -> None:
         tensors = _list_step_tensors(steps)
         locations = self._get_locations(inputs, [group for step in steps for group in step.groups])
-        movable_key = MOVABLE_KEY if self._is_small else f"{MOVABLE_KEY}/{steps[0].group}"
+        movable_key = MOVABLE_KEY if self._is_small or len(steps) > 1 else f"{MOVABLE_KEY}/{steps[0].group}"
         reads, dependencies = self._list_input_reads(inputs, tensors), [movable_key]
         if reference_keys is None:
             reads += _list_weight_reads([BASE_INDEX], (tensor for _, tensor in tensors))
@@ -294,6 +300,21 @@ class _Schedule:
     ) -> tuple[str, ...]:
         keys = [*others, *(key for item in locations.values() for key, _ in item.values())]
         return tuple(dict.fromkeys([DECISION_KEY, *keys] if self._is_realigning else keys))
+
+
+def _pack_tiny_items(
+    items: Sequence[_Item], list_tensors: Callable[[_Item], Iterable[TensorSpec]]
+) -> list[Sequence[_Item]]:
+    """Split ``items`` into consecutive runs. An item with a large tensor is a run by itself."""
+
+    def is_tiny(item: _Item) -> bool:
+        return all(tensor.element_count <= MAX_TINY_ELEMENT_COUNT for tensor in list_tensors(item))
+
+    runs: list[Sequence[_Item]] = []
+    for are_tiny, group in groupby(items, is_tiny):
+        run, size = list(group), MAX_BATCH_SIZE if are_tiny else 1
+        runs += [run[start : start + size] for start in range(0, len(run), size)]
+    return runs
 
 
 def _list_step_tensors(steps: Iterable[Step]) -> _LayerTensors:
