@@ -38,7 +38,11 @@ async def run_for_each(
         await cancel_tasks(workers)
 
 
-async def repeat_step(step: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+async def repeat_step(
+    step: Callable[[], Awaitable[None]],
+    interval_seconds: float,
+    sleep: Callable[[float], Awaitable[None]] = asyncio.sleep,
+) -> None:
     """Run ``step`` until cancelled. Each step reads the state again, so a failed one needs no recovery."""
     while True:
         try:
@@ -48,7 +52,7 @@ async def repeat_step(step: Callable[[], Awaitable[None]], interval_seconds: flo
         except Exception:
             logger.exception("Step %s failed", step.__qualname__)
             await asyncio.sleep(_FAILURE_RETRY_SECONDS)
-        await asyncio.sleep(interval_seconds)
+        await sleep(interval_seconds)
 
 
 class TaskSet:

@@ -105,6 +105,7 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         self._transaction_type = transaction_type
         self.store = store
         self.events = EventBus()
+        self.on_commit: Callable[[], None] = lambda: None  # Also called if the outcome is unknown.
         self.get_time = get_time
         self._commit_permits = asyncio.Semaphore(_MAX_CONCURRENT_COMMIT_COUNT)
         self._get_view = lru_cache(_CACHED_PREFIX_COUNT)(partial(_PrefixView, store))
@@ -135,6 +136,8 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
                 if attempt_index > 0:
                     raise
                 continue
+            finally:
+                self.on_commit()
             if revision is not None:
                 for event in transaction.events:
                     self.events.emit_event(event)

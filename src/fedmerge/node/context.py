@@ -13,6 +13,7 @@ from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.store import MetadataStore
+from fedmerge.node.activity import ClusterActivity
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.executor import ClusterExecutor
@@ -41,7 +42,6 @@ class NodeContext:
         self.peers = peers
         self.clock = ClusterClock()
         self.repository = Repository(store, self.clock.get_time)
-        self.watcher = FederationWatcher(self.repository)
         self.counters = NodeCounters()
         self.signer = Signer(config.tls.identity_file.read_bytes())
         # A renewed file takes effect at the next start, so the expiry is read only now.
@@ -50,6 +50,9 @@ class NodeContext:
             update={"algorithm_version": NEWEST_ALGORITHM_VERSION}
         )
         self.membership = Membership(store, peers, record, config.data_directory, self.certificate_expires_at)
+        self.activity = ClusterActivity(self.membership, peers)
+        self.repository.on_commit = self.activity.report_commit
+        self.watcher = FederationWatcher(self.repository, self.activity)
         self.storage = StorageService(
             config.name, config.data_directory / "chunks", store, self.membership, peers
         )

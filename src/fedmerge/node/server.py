@@ -39,7 +39,7 @@ async def run_node(config: NodeConfig) -> None:
         shutil.rmtree(node.spool_directory, ignore_errors=True)
         node.spool_directory.mkdir()
 
-        services = (node.membership, node.storage, node.executor)
+        services = (node.membership, node.activity, node.storage, node.executor)
         internal_app = web.Application(middlewares=[encode_peer_errors])
         for service in services:
             service.add_routes(internal_app)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from fedmerge.errors import UnavailableError
+from fedmerge.node.activity import ClusterActivity
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Repository
 
@@ -15,7 +16,8 @@ Condition = Callable[[Federation], bool]
 
 
 class FederationWatcher:
-    def __init__(self, repository: Repository) -> None:
+    def __init__(self, repository: Repository, activity: ClusterActivity) -> None:
+        self._activity = activity
         self._repository = repository
         self._waiters: defaultdict[str, dict[asyncio.Future[None], Condition]] = defaultdict(dict)
         self._pollers: dict[str, asyncio.Task[None]] = {}
@@ -54,7 +56,7 @@ class FederationWatcher:
 
     async def _poll_federation(self, name: str) -> None:
         while self._waiters[name]:
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await self._activity.wait_for_poll(POLL_INTERVAL_SECONDS)
             try:
                 federation = await self._repository.find_federation(name)
             except UnavailableError as error:

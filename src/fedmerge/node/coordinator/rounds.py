@@ -6,10 +6,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-from fedmerge.concurrency import TaskSet, repeat_step
+from fedmerge.concurrency import TaskSet
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.merge.api import MergeResult
+from fedmerge.node.activity import IDLE_INTERVAL_SECONDS
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.exclusions import find_excluded_digests
@@ -41,7 +42,7 @@ class RoundDriver:
 
     async def run_rounds(self) -> None:
         async with self._publications:
-            await repeat_step(self._advance_round, POLL_INTERVAL_SECONDS)
+            await self._node.activity.repeat_poll(self._advance_round, POLL_INTERVAL_SECONDS)
 
     async def _advance_round(self) -> None:
         federation, last_acceptance = await asyncio.gather(
@@ -51,6 +52,13 @@ class RoundDriver:
         if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
             return
         current, now = federation.round, self._repository.get_time()
+        due_times = (
+            current.deadline,
+            lifecycle.get_earliest_open_time(federation),
+            lifecycle.get_earliest_publication_time(federation),
+        )
+        if any(now < due_time <= now + 2 * IDLE_INTERVAL_SECONDS for due_time in filter(None, due_times)):
+            self._node.activity.mark_active()
         # A seal or a publication lowers the required report count. A withdrawal cancels the sealed round.
         review_state = (federation.latest_version, current.seal_id)
         if review_state != self._reviewed_state:

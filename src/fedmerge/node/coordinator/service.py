@@ -3,7 +3,7 @@
 import asyncio
 from functools import partial
 
-from fedmerge.concurrency import TaskSet, repeat_step
+from fedmerge.concurrency import TaskSet, repeat_step, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities
@@ -16,12 +16,14 @@ from fedmerge.rounds.merge_requests import read_version_request
 
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0
+_CLEANUP_CONCURRENCY = 16
 _REPLAY_ATTEMPT_COUNT = 5
 _REPLAY_RETRY_SECONDS = 2.0
 
 
 async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
     repository = node.repository
+    node.activity.mark_active()
 
     async def start_tasks() -> None:
         names, running = await asyncio.gather(
@@ -31,17 +33,18 @@ async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
         replay_tasks.reconcile_tasks(running, lambda key: _run_replay(node, activities, key, *running[key]))
 
     async def clean_up_storage() -> None:
-        for name in await repository.list_federation_names():
-            await cleanup.clean_up_federation(repository, name)
+        names = await repository.list_federation_names()
+        # Concurrent reads share one request to the store.
+        await run_for_each(partial(cleanup.clean_up_federation, repository), names, _CLEANUP_CONCURRENCY)
         await cleanup.delete_expired_models(repository)
 
     async def advance_deletions() -> None:
         await purging.advance_deletions(repository, node.membership)
 
     async with TaskSet() as drivers, TaskSet() as replay_tasks, asyncio.TaskGroup() as group:
-        group.create_task(repeat_step(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
+        group.create_task(node.activity.repeat_poll(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
-        group.create_task(repeat_step(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
+        group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
 
 
