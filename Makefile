@@ -3,7 +3,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 INSTALL := .venv/bin/pip install --quiet --constraint requirements.lock
 PYTEST := OMP_NUM_THREADS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
-.PHONY: demo test test-etcd-3.5 lint lock
+.PHONY: demo test test-etcd-3.5 test-flower lint lock
 
 demo: .venv/installed
 	.venv/bin/fedmerge demo
@@ -19,6 +19,9 @@ test-etcd-3.5: .venv/installed-dev
 	scripts/install-etcd .venv/etcd-3.5 trixie
 	.venv/etcd-3.5/etcd --version | grep '^etcd Version: 3\.5\.'
 	PATH="$(CURDIR)/.venv/etcd-3.5:$$PATH" $(PYTEST) tests/cluster tests/metadata tests/stored_data
+
+test-flower: .venv/flower/installed
+	OMP_NUM_THREADS=1 .venv/flower/bin/python -m pytest --numprocesses 2 --dist worksteal tests/flower
 
 lint: .venv/installed-dev
 	.venv/bin/ruff check .
@@ -42,3 +45,10 @@ lock:
 .venv/installed-dev: pyproject.toml requirements.lock | .venv/bin/pip
 	$(INSTALL) --editable '.[dev]'
 	touch $@ .venv/installed
+
+# Flower pins older packages than requirements.lock. This environment holds them, and takes the rest from .venv.
+.venv/flower/installed: .venv/installed-dev
+	.venv/bin/python -m venv --clear --without-pip .venv/flower
+	echo $(CURDIR)/.venv/lib/python*/site-packages > "$$(echo .venv/flower/lib/python*/site-packages)/development.pth"
+	.venv/flower/bin/python -m pip install --quiet --editable '.[flower]' flwr==1.47.0
+	touch $@

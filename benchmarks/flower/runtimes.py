@@ -81,17 +81,17 @@ class FlowerProcesses:
             process.wait()
 
 
-def start_superlink(processes: FlowerProcesses, profiles: Sequence[MemberProfile]) -> psutil.Popen:
-    port, *node_ports = find_free_ports(1 + len(profiles))
+def start_deployment(processes: FlowerProcesses, node_configs: Sequence[str]) -> psutil.Popen:
+    """Start a SuperLink, which the ``cli`` home calls ``loopback``, and its SuperNodes. Return the first."""
+    port, *node_ports = find_free_ports(1 + len(node_configs))
     common = ("--insecure", "--host", HOST, "--port")
     server = processes.start_program(
         "server", "flower-superlink", *common, port, "--disable-runtime-dependency-installation"
     )
     processes.wait_until(lambda: is_listening(port))
-    for profile, node_port in zip(profiles, node_ports, strict=True):
-        node_config = f'name="{profile.name}" sample-count={profile.sample_count}'
+    for node_config, node_port in zip(node_configs, node_ports, strict=True):
         arguments = (*common, node_port, "--superlink", f"{HOST}:{port}", "--node-config", node_config)
-        processes.start_program(profile.name, "flower-supernode", *arguments)
+        processes.start_program(f"node-{node_port}", "flower-supernode", *arguments)
     # Replaces the default configuration, which names a hosted service.
     config_path = processes.directory / "homes/cli/config.toml"
     config_path.parent.mkdir(parents=True, exist_ok=True)
@@ -99,6 +99,12 @@ def start_superlink(processes: FlowerProcesses, profiles: Sequence[MemberProfile
         '[superlink]\ndefault = "loopback"\n'
         f'[superlink.loopback]\naddress = "{HOST}:{port}"\ninsecure = true\n'
     )
+    return server
+
+
+def start_superlink(processes: FlowerProcesses, profiles: Sequence[MemberProfile]) -> psutil.Popen:
+    node_configs = [f'name="{profile.name}" sample-count={profile.sample_count}' for profile in profiles]
+    server = start_deployment(processes, node_configs)
     run_config = f'directory="{processes.directory}" member-count={len(profiles)}'
     processes.start_program("cli", "flwr", "run", APP_DIRECTORY, "loopback", "--run-config", run_config)
     return server
