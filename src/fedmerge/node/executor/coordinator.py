@@ -7,9 +7,10 @@ import logging
 import threading
 import time
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,14 +25,14 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.merge import compilation
 from fedmerge.merge.api import MergeResult, create_merge_result
-from fedmerge.merge.graph import Arrays, TaskGraph
+from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
 from fedmerge.node.executor import channel, messages, outputs
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
 from fedmerge.node.executor.timeline import Timeline
-from fedmerge.node.executor.worker import ResultUnavailableError, Worker, prepare_job
+from fedmerge.node.executor.worker import ResultUnavailableError, Worker
 from fedmerge.storage.records import StoredFile
 from fedmerge.storage.service import StorageService
 
@@ -105,13 +106,14 @@ class ClusterExecutor:
         try:
             for node in self._membership.list_live_nodes():
                 run.connect_worker(node, job_message)
-            catalog, graph = await asyncio.to_thread(prepare_job, document)
+            catalog, graph = await self._worker.prepare_job(run.run_id, lambda: document)
             tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
             results = await run.execute_tasks(tasks, self._locate_chunks(catalog))
             result, files = await asyncio.to_thread(create_merge_result, graph, results), None
             if store_files and not any(report.rejection_code for report in result.input_reports.values()):
                 files = await self._store_files(run, graph, results, result)
         finally:
+            self._worker.release_job(run.run_id)
             await run.close()
         return MergeOutput(result, files)
 
@@ -153,12 +155,30 @@ def _load_kernels() -> None:
     gc.freeze()  # Later collections skip the compiler's objects, and stall the event loop less.
 
 
+@dataclass
+class _TaskChunks:
+    """A task's chunks, listed on first use: from a shared start, nine tasks in ten are skipped."""
+
+    catalog: InputCatalog
+    task: Task
+
+    @cached_property
+    def _chunks(self) -> list[Chunk]:
+        return [
+            Chunk(item, self.catalog.get_chunk_size(item))
+            for item in list_task_chunks(self.catalog, self.task)
+        ]
+
+    def __iter__(self) -> Iterator[Chunk]:
+        return iter(self._chunks)
+
+
 def _describe_tasks(catalog: InputCatalog, graph: TaskGraph) -> dict[str, TaskInfo]:
     priorities = compute_priorities(graph)
     tasks = {
         key: TaskInfo(
             tuple(dict.fromkeys(task.dependencies)),
-            tuple(Chunk(chunk, catalog.get_chunk_size(chunk)) for chunk in list_task_chunks(catalog, task)),
+            _TaskChunks(catalog, task),
             task.cost_seconds,
             priorities[key],
             task.condition_key,
@@ -201,7 +221,7 @@ class _CoordinatedRun:
     def __init__(
         self, node_name: str, peers: PeerClient, worker: Worker, on_progress: ProgressCallback | None
     ) -> None:
-        self._run_id = uuid.uuid4().hex
+        self.run_id = uuid.uuid4().hex
         self._node_name = node_name
         self._peers = peers
         self._worker = worker
@@ -238,7 +258,7 @@ class _CoordinatedRun:
         body = await self._peers.request_bytes(
             self._nodes[name],
             "POST",
-            channel.STORE_PATH.format(run_id=self._run_id),
+            channel.STORE_PATH.format(run_id=self.run_id),
             data=command.model_dump_json(),
             timeout_seconds=_STORE_TIMEOUT_SECONDS,
         )
@@ -324,7 +344,7 @@ class _CoordinatedRun:
         async def collect_result() -> str | None:
             try:
                 if key not in self._results:
-                    self._results[key] = await self._worker.fetch_result(self._run_id, holder, key)
+                    self._results[key] = await self._worker.fetch_result(self.run_id, holder, key)
             except ResultUnavailableError as error:
                 return error.message
             return None
@@ -357,7 +377,7 @@ class _CoordinatedRun:
 
     async def _receive_messages(self, node: NodeRecord) -> None:
         path, body = (
-            channel.CHANNEL_PATH.format(run_id=self._run_id),
+            channel.CHANNEL_PATH.format(run_id=self.run_id),
             self._connections[node.name].iterate_body(),
         )
         try:

@@ -42,7 +42,7 @@ class TaskInfo:
     """
 
     dependencies: tuple[str, ...]
-    chunks: tuple[Chunk, ...]
+    chunks: Iterable[Chunk]
     cost_seconds: float
     priority: float
     condition_key: str | None = None

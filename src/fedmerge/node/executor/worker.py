@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from aiohttp import ClientError, StreamReader, web
@@ -42,11 +43,6 @@ class ResultUnavailableError(UnavailableError):
         self.holder = holder
 
 
-def prepare_job(job: JobDocument) -> tuple[InputCatalog, TaskGraph]:
-    catalog = InputCatalog(job)
-    return catalog, build_task_graph(catalog.plan)
-
-
 @dataclass(frozen=True)
 class _Context:
     read_tensor: Callable[..., Array]
@@ -71,6 +67,7 @@ class Worker:
             int(get_memory_limit() * TASK_MEMORY_FRACTION), None, shared_fraction=1
         )
         self._runs: dict[str, _Run] = {}
+        self._preparations: dict[str, asyncio.Task[tuple[InputCatalog, TaskGraph]]] = {}
         self._command_streams: set[StreamReader] = set()
 
     def add_routes(self, internal_app: web.Application) -> None:
@@ -81,6 +78,22 @@ class Worker:
     def close_channels(self) -> None:
         for stream in self._command_streams:
             stream.set_exception(EOFError("The node is stopping."))
+
+    async def prepare_job(
+        self, run_id: str, get_document: Callable[[], JobDocument]
+    ) -> tuple[InputCatalog, TaskGraph]:
+        """Build the run's graph once for this worker and, on its own node, the coordinator."""
+
+        def build_graph() -> tuple[InputCatalog, TaskGraph]:
+            catalog = InputCatalog(get_document())
+            return catalog, build_task_graph(catalog.plan)
+
+        if run_id not in self._preparations:
+            self._preparations[run_id] = asyncio.create_task(asyncio.to_thread(build_graph))
+        return await asyncio.shield(self._preparations[run_id])
+
+    def release_job(self, run_id: str) -> None:
+        self._preparations.pop(run_id, None)
 
     async def fetch_result(self, run_id: str, holder: str, key: str) -> Arrays:
         try:
@@ -132,8 +145,12 @@ class Worker:
         with suppress(EOFError, ConnectionError, ClientError, TimeoutError):
             command, _ = await _read_command(request.content)
             assert isinstance(command, messages.StartJob)
-            text = command.document
-            catalog, graph = await asyncio.to_thread(lambda: prepare_job(JobDocument.decode_stored(text)))
+            try:
+                catalog, graph = await self.prepare_job(
+                    run_id, partial(JobDocument.decode_stored, command.document)
+                )
+            finally:
+                self.release_job(run_id)
             await response.prepare(request)
             run = self._runs[run_id] = _Run(
                 self,
