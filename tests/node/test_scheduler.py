@@ -133,3 +133,17 @@ def test_sparse_reads_do_not_attract_later_tasks_to_a_worker_without_their_input
     holders = {"own": ["a"], "other": ["b"]}
     _, executions, _ = simulate_run(tasks, dict.fromkeys("ab", 4), holders, random.Random(0))
     assert sorted(executions) == [("a", "0"), ("b", "1"), ("b", "2")]
+
+
+def test_long_tasks_are_spread_evenly_and_return_to_the_worker_that_opened_their_input():
+    tasks, holders = {}, {}
+    for index in range(6):
+        chunks = (Chunk(index, 2**30), Chunk("base", 2**24))
+        tasks[str(index)] = TaskInfo((), chunks, 0.4, 1)
+        tasks[str(index + 6)] = TaskInfo(tuple(map(str, range(6))), chunks, 0.3, 0)
+        holders |= {index: ["a", "b"], "base": ["a"]}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    _, executions, _ = simulate_run(tasks, dict.fromkeys("ab", 8), holders, random.Random(0))
+    runners = {int(key): name for name, key in executions}
+    assert sorted(runners[index] for index in range(6)) == list("aaabbb")
+    assert all(runners[index] == runners[index + 6] for index in range(6))

@@ -104,12 +104,21 @@ def map_in_parallel(
     return pool._map_items(function, items)
 
 
-def list_row_blocks(row_count: int, column_count: int) -> list[slice]:
-    """Partition the rows of a matrix into blocks of about 2 MiB. The result depends only on the shape."""
-    step = ROW_BLOCK_ALIGNMENT * max(
-        1, _ROW_BLOCK_ELEMENT_COUNT // (ROW_BLOCK_ALIGNMENT * max(column_count, 1))
-    )
+def list_row_blocks(row_count: int, column_count: int, size_multiple: int = 1) -> list[slice]:
+    """Partition a matrix's rows into blocks of about ``size_multiple`` times 2 MiB, by its shape alone."""
+    element_count = size_multiple * _ROW_BLOCK_ELEMENT_COUNT
+    step = ROW_BLOCK_ALIGNMENT * max(1, element_count // (ROW_BLOCK_ALIGNMENT * max(column_count, 1)))
     return [slice(start, min(start + step, row_count)) for start in range(0, row_count, step)]
+
+
+def list_streaming_blocks(row_count: int, column_count: int) -> list[slice]:
+    """Return the blocks in which one thread passes over one input's matrix.
+
+    Threads that often release the GIL wait for each other, so a matrix that fits a chunk is one block. In a
+    larger one, blocks are smaller, because one that crosses the end of a chunk is copied.
+    """
+    blocks = list_row_blocks(row_count, column_count, size_multiple=8)
+    return blocks if len(blocks) < 2 else list_row_blocks(row_count, column_count, size_multiple=3)
 
 
 def map_row_blocks(function: Callable[[slice], _Result], shape: Sequence[int]) -> list[_Result]:

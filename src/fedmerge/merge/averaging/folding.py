@@ -21,7 +21,7 @@ from fedmerge.merge.kernels.floats import (
     sum_rows,
     sum_weighted_squares,
 )
-from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
+from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel, map_row_blocks
 
 
 def divide_or_default(numerator: Array, denominator: Array, default: Array | float) -> Array:
@@ -122,7 +122,7 @@ class FoldedLayer:
         return MemberProjection(right, left, np.square(self._scales[index]) * squares)
 
     def _iterate_weight_blocks(self, index: int) -> Iterator[tuple[slice, Array]]:
-        for rows in list_row_blocks(self.row_count, self.input_count):
+        for rows in list_streaming_blocks(self.row_count, self.input_count):
             yield rows, self.inputs.read_float32_matrix(index, self._weight_name, rows)
 
     def fold_tensors(self, tensors: Arrays) -> Array:

@@ -16,7 +16,13 @@ from fedmerge.merge.graph import MergePlan, Rows, TaskContext
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, PermutedMatrix, copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.parallel import list_row_blocks
-from fedmerge.merge.permutation import Permutations, compute_axis_index, compute_column_index, permute_tensor
+from fedmerge.merge.permutation import (
+    Permutations,
+    compute_axis_index,
+    compute_column_index,
+    is_identity,
+    permute_tensor,
+)
 
 _PREFIX_LENGTH = 1024
 
@@ -48,6 +54,13 @@ class AlignedInputs:
     parameters: AveragingParameters
     shares: Sequence[float]
     permutations: Sequence[Permutations]
+
+    def __post_init__(self) -> None:
+        """Drop identities, so that no read of a block has to recognise them again."""
+        moving = [
+            {g: order for g, order in item.items() if not is_identity(order)} for item in self.permutations
+        ]
+        object.__setattr__(self, "permutations", moving)
 
     @property
     def indices(self) -> range:

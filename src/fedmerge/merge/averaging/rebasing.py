@@ -5,6 +5,7 @@ Merged as it is, such an input would pull every weight back toward its old base.
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from fedmerge.merge.graph import (
     TensorReference,
     select_rows,
 )
+from fedmerge.merge.kernels.averaging import rebase_values
 from fedmerge.merge.permutation import Permutations, compute_axis_index, is_identity, permute_tensor
 
 
@@ -62,6 +64,17 @@ class RebasedContext:
     plan: MergePlan
     permutations: Sequence[Permutations]
 
+    @cached_property
+    def _inverse_permutations(self) -> list[Permutations]:
+        return [
+            {
+                group: np.argsort(permutation, kind="stable").astype(np.int32)
+                for group, permutation in by_group.items()
+                if not is_identity(permutation)
+            }
+            for by_group in self.permutations
+        ]
+
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(task_key)
 
@@ -73,11 +86,7 @@ class RebasedContext:
         old_index = self.plan.get_base_index(input_index)
         if old_index is None or old_index == BASE_INDEX or not _is_trained(tensor):
             return array
-        inverses = {
-            group: np.argsort(permutation, kind="stable").astype(np.int32)
-            for group, permutation in self.permutations[input_index].items()
-            if not is_identity(permutation)
-        }
+        inverses = self._inverse_permutations[input_index]
         dtype = np.promote_types(array.dtype, np.float32)
         row_index = compute_axis_index(tensor, 0, inverses)
         base_rows = rows if row_index is None else select_rows(row_index, rows)
@@ -87,9 +96,9 @@ class RebasedContext:
             ).astype(dtype, copy=False)
             for index in (BASE_INDEX, old_index)
         )
-        change = array.astype(dtype, copy=False) - old_base
+        values, step = array.astype(dtype, copy=False), 1 / (1 + self.plan.inputs[input_index].age)
         if tensor.role == "running_var":
-            change = change / np.maximum(np.maximum(old_base, array), np.finfo(dtype).tiny) * base
-        step = 1 / (1 + self.plan.inputs[input_index].age)
-        rebased = np.where(change == 0, base, base + dtype.type(step) * change)
+            scale = np.maximum(np.maximum(old_base, values), np.finfo(dtype).tiny)
+            values, old_base = (values - old_base) / scale * base, np.zeros_like(base)
+        rebased = rebase_values(values, base, old_base, step)
         return rebased if rebased.dtype == array.dtype else round_to_dtype(rebased, tensor)

@@ -18,7 +18,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows, sum_squares_and_distance
-from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
+from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 from fedmerge.merge.permutation import is_identity
 
 MAX_TESTED_CLASS_COUNT = 512
@@ -88,7 +88,7 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
         """Return ‖w‖² and ‖w - b‖², saturated. The base b of a base is the plan's; without one, b = w."""
         base_index = plan.get_base_index(index) if index >= 0 else BASE_INDEX if plan.has_base else None
         sums = np.zeros(2)
-        for rows in list_row_blocks(*get_matrix_shape(tensor)):
+        for rows in list_streaming_blocks(*get_matrix_shape(tensor)):
             sums += compare_rows(index, base_index, rows)
         return np.where(sums < _MAX_SQUARE_SUM, sums, _MAX_SQUARE_SUM)
 

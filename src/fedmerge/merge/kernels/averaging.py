@@ -94,6 +94,21 @@ def add_difference(matrix: PermutedMatrix, base: PermutedMatrix, weight: float, 
 
 
 @compile_kernel
+def _rebase(values: Array, base: Array, old_base: Array, step: np.float32, output: Array) -> None:
+    for index in range(output.size):
+        change = values[index] - old_base[index]
+        output[index] = base[index] if change == 0 else base[index] + step * change
+
+
+def rebase_values(values: Array, base: Array, old_base: Array, step: float) -> Array:
+    """Return base + step (values - old_base), for arrays of one shape and one dtype, float32 or float64."""
+    output = np.empty(values.shape, values.dtype)
+    flat_values, flat_base, flat_old_base = (prepare_floats(a).reshape(-1) for a in (values, base, old_base))
+    _rebase(flat_values, flat_base, flat_old_base, values.dtype.type(step), output.reshape(-1))
+    return output
+
+
+@compile_kernel
 def _accumulate_batch(
     members: tuple[WeightedMatrix, ...], member_count: int, is_first: bool, moments: Array
 ) -> None:

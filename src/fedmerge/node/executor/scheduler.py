@@ -15,6 +15,7 @@ MAX_INLINE_BYTES = 512 * 2**10
 
 _NETWORK_BYTES_PER_SECOND = 150e6
 _REQUEST_OVERHEAD_BYTES = 300e3  # A fetch occupies two event loops for about as long as this many bytes.
+_VERIFICATION_FRACTION = 0.07  # The time to verify a local chunk, relative to fetching it.
 # Tasks beyond a worker's thread count keep its cores busy during round trips and fetches.
 _EXTRA_SLOT_COUNT = 1
 _QUEUE_SECONDS_PER_THREAD = 0.01
@@ -56,10 +57,12 @@ class _Worker:
     running: set[str] = field(default_factory=set)
     running_seconds: float = 0.0
     backlog_seconds: float = 0.0
+    transfer_seconds: dict[str, float] = field(default_factory=dict)  # Per running long task.
 
     @property
     def load_seconds(self) -> float:
-        return (self.running_seconds + self.backlog_seconds) / self.thread_count
+        compute_seconds = (self.running_seconds + self.backlog_seconds) / self.thread_count
+        return compute_seconds + sum(self.transfer_seconds.values())
 
     @property
     def is_idle(self) -> bool:
@@ -90,6 +93,7 @@ class Scheduler:
         self._final_key = final_key
         self._workers = {name: _Worker(count) for name, count in thread_counts.items()}
         self._chunk_holders = {identity: set(holders) for identity, holders in chunk_holders.items()}
+        self._chunk_openers: defaultdict[Hashable, set[str]] = defaultdict(set)
         self._dependents: defaultdict[str, list[str]] = defaultdict(list)
         for key, task in tasks.items():
             for dependency in task.dependencies:
@@ -284,9 +288,10 @@ class Scheduler:
             added_seconds = (cost_seconds - queued_seconds) / worker.thread_count
             return worker.load_seconds + added_seconds + transfer_seconds[candidate]
 
-        return min(
-            (item for item, worker in self._workers.items() if worker.has_capacity), key=estimate_end_seconds
-        )
+        names = (item for item, worker in self._workers.items() if worker.has_capacity)
+        runner = min(names, key=estimate_end_seconds)
+        self._workers[runner].transfer_seconds[key] = transfer_seconds[runner]
+        return runner
 
     def _peek_queue(self, worker: _Worker) -> str | None:
         while worker.queue and worker.queue[0][1] not in self._ready:
@@ -310,7 +315,10 @@ class Scheduler:
         for chunk in task.chunks:
             total_bytes += chunk.size + _REQUEST_OVERHEAD_BYTES
             for name in self._chunk_holders[chunk.identity]:
-                local_bytes[name] += chunk.size + _REQUEST_OVERHEAD_BYTES
+                is_open = name in self._chunk_openers[chunk.identity]
+                local_bytes[name] += (
+                    chunk.size * (1 if is_open else 1 - _VERIFICATION_FRACTION) + _REQUEST_OVERHEAD_BYTES
+                )
         for dependency in task.dependencies:
             if dependency in self._holders:
                 # One fetch serves all of a worker's tasks that read the result.
@@ -327,6 +335,7 @@ class Scheduler:
         self._start_times[key][name] = now
         for chunk in () if task.has_sparse_reads else task.chunks:
             self._chunk_holders[chunk.identity].add(name)  # The worker caches what it fetches.
+            self._chunk_openers[chunk.identity].add(name)
         for dependency in task.dependencies:
             if dependency in self._holders:
                 self._copies[dependency].add(name)
@@ -334,6 +343,7 @@ class Scheduler:
     def _stop_task(self, name: str, key: str) -> None:
         worker = self._workers[name]
         worker.running.remove(key)
+        worker.transfer_seconds.pop(key, None)
         worker.running_seconds -= max(_MIN_TASK_SECONDS, self._tasks[key].cost_seconds)
         del self._start_times[key][name]
         if not self._start_times[key]:
