@@ -23,15 +23,22 @@ class Algorithm:
     """``accepts_carried_inputs`` permits ``InputSummary.is_carried``, and ``accepts_old_bases`` permits an
     ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults.
 
-    ``estimate_memory`` takes the spec, the importance kind and the number of inputs.
+    ``memory_estimator`` takes the arguments of ``estimate_memory``, and then ``parameters``.
     """
 
     version: int
     build_graph: Callable[[MergePlan, AveragingParameters], TaskGraph]
     parameters: AveragingParameters
-    estimate_memory: Callable[[ModelSpec, ImportanceKind, int], MemoryEstimate] = estimate_guarded_merge
+    memory_estimator: Callable[[ModelSpec, ImportanceKind, int, AveragingParameters], MemoryEstimate] = (
+        estimate_guarded_merge
+    )
     accepts_carried_inputs: bool = False
     accepts_old_bases: bool = False
+
+    def estimate_memory(
+        self, spec: ModelSpec, importance: ImportanceKind, input_count: int
+    ) -> MemoryEstimate:
+        return self.memory_estimator(spec, importance, input_count, self.parameters)
 
 
 ALGORITHMS = {

@@ -84,7 +84,7 @@ def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> Tas
             shared_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
             memory_bytes=estimate_component_bytes(
-                plan.spec, plan.settings.importance, len(plan.inputs), component
+                plan.spec, plan.settings.importance, len(plan.inputs), component, parameters
             ),
         )
         candidates = [unaligned]

@@ -20,7 +20,12 @@ from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.api import merge_updates
 from fedmerge.merge.kernels.assignment import solve_assignment
-from fedmerge.merge.kernels.averaging import add_difference, copy_matrix, create_permuted_matrix
+from fedmerge.merge.kernels.averaging import (
+    add_difference,
+    copy_matrix,
+    create_permuted_matrix,
+    rebase_values,
+)
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.matching import quantize_costs
 from fedmerge.system import get_core_count, get_memory_limit
@@ -61,6 +66,8 @@ def _compile_matrix_copies(dtype: DtypeName) -> None:
     matrix = create_permuted_matrix(np.zeros((1, 1), np.float32))
     copy_matrix(matrix, np.zeros((1, 1), np.float32))
     add_difference(matrix, matrix, 1.0, np.zeros((1, 1), np.float32))
+    vector = np.zeros(1, np.float32)
+    rebase_values(vector, vector, vector, 1.0)
 
 
 # The longest first. A merge of one update skips the alignment, which the calling process compiles meanwhile.

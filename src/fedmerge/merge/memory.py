@@ -12,15 +12,24 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.averaging.components import Component, list_components
 from fedmerge.merge.averaging.parameters import AveragingParameters
 
-# Two candidates, and on the coordinator the collected result and its file.
+# Two candidates, and on the coordinator the collected result and the chunks that it stores.
 _MODEL_COPY_COUNT = 4
 _COST_BYTES_PER_UNIT_PAIR = 4.2
-_DIAGONAL_BYTES_PER_ELEMENT = 8
-_KRONECKER_BYTES_PER_ELEMENT = 52
-# For each input and each row or column of a weight, with the SDK's factors of rank 32.
-_FACTOR_BYTES_PER_UNIT = 1400
-# For each input and each element of the classifier, if a member has samples of half of the classes.
-_CLASS_STATISTICS_BYTES_PER_ELEMENT = 4
+_DIAGONAL_BYTES_PER_ELEMENT = 14  # With the mean step.
+
+
+class _KroneckerBytes(NamedTuple):
+    """Bytes per element of a layer. The others are also per input, with the SDK's factors of rank 32."""
+
+    per_element: int
+    per_row: int
+    per_column: int
+    per_classifier_element: int
+
+
+# Algorithm 1 holds whole projections, and each input's means of about half of the classes.
+_WHOLE_MATRIX_BYTES = _KroneckerBytes(52, 1400, 1400, 4)
+_ROW_BLOCK_BYTES = _KroneckerBytes(44, 500, 1900, 0)
 
 
 class MemoryEstimate(NamedTuple):
@@ -37,23 +46,34 @@ def estimate_matching_bytes(unit_count: int) -> int:
 
 
 def estimate_component_bytes(
-    spec: ModelSpec, importance: ImportanceKind, input_count: int, component: Component
+    spec: ModelSpec,
+    importance: ImportanceKind,
+    input_count: int,
+    component: Component,
+    parameters: AveragingParameters,
 ) -> int:
     element_count = sum(spec.tensors_by_name[name].element_count for name in component.tensor_names)
+    is_blocked = parameters.evaluate_incrementally and parameters.use_shrunk_discriminant
+    costs = _ROW_BLOCK_BYTES if is_blocked else _WHOLE_MATRIX_BYTES
     for layer in component.layers:
         if importance == "kronecker" and layer.supports_kronecker and layer.weight is not None:
             shape = spec.tensors_by_name[layer.weight].shape
-            input_bytes = _FACTOR_BYTES_PER_UNIT * (shape[0] + math.prod(shape[1:]))
+            input_bytes = costs.per_row * shape[0] + costs.per_column * math.prod(shape[1:])
             if layer.name == spec.classifier:
-                input_bytes += _CLASS_STATISTICS_BYTES_PER_ELEMENT * element_count
-            return _KRONECKER_BYTES_PER_ELEMENT * element_count + input_count * input_bytes
+                input_bytes += costs.per_classifier_element * element_count
+            return costs.per_element * element_count + input_count * input_bytes
     return _DIAGONAL_BYTES_PER_ELEMENT * element_count
 
 
-def estimate_guarded_merge(spec: ModelSpec, importance: ImportanceKind, input_count: int) -> MemoryEstimate:
+def estimate_guarded_merge(
+    spec: ModelSpec, importance: ImportanceKind, input_count: int, parameters: AveragingParameters
+) -> MemoryEstimate:
     tasks = [
-        (estimate_component_bytes(spec, importance, input_count, component), f"averaging {component.name!r}")
-        for component in list_components(spec, AveragingParameters())
+        (
+            estimate_component_bytes(spec, importance, input_count, component, parameters),
+            f"averaging {component.name!r}",
+        )
+        for component in list_components(spec, parameters)
     ]
     tasks += [
         (estimate_matching_bytes(group.size), f"aligning the {group.size:,} units of group {group.name!r}")
