@@ -26,7 +26,10 @@ from fedmerge.torch.samplers import (
 BatchUnpacker = Callable[[Any], tuple[Any, Any]]
 
 _LABEL_KEYS = ("labels", "label", "targets", "target", "y")
-_UNPACK_HINT = "Pass unpack_batch, a function that returns (inputs, labels) for a batch."
+LOSS_FUNCTION_HINT = "For any model but a single-label classifier, pass loss_function."
+_UNPACK_HINT = (
+    f"Pass unpack_batch, a function that returns (inputs, labels) for a batch. {LOSS_FUNCTION_HINT}"
+)
 
 
 def convert_inputs(inputs: Any) -> Any:

@@ -8,6 +8,7 @@ import torch
 from torch import Tensor
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.torch.batches import LOSS_FUNCTION_HINT
 from fedmerge.torch.tracing import Trace, find_producer
 
 # Soft labels may be rounded, or smoothed without normalisation. A multi-label row sums to 0, 2 or more.
@@ -21,7 +22,7 @@ _NORM_ADJUSTMENTS = ("add", "clamp", "clamp_min", "expand", "expand_as")
 
 
 def _create_task_error(evidence: str) -> InvalidInputError:
-    return InvalidInputError("unsupported_task", f"{evidence} Only single-label classifiers are supported.")
+    return InvalidInputError("unsupported_task", f"{evidence} {LOSS_FUNCTION_HINT}")
 
 
 def refuse_embedding_output(trace: Trace) -> None:
@@ -93,5 +94,5 @@ def _validate_scalar_targets(labels: Tensor, logits: Tensor) -> None:
         raise InvalidInputError(
             "invalid_labels",
             f"A label is {labels.max():.0f}; expected class indices from 0 to {logits.shape[1] - 1}, one for "
-            "each output of the model. Embedding models are not supported.",
+            "each output of the model. An embedding model needs loss_function.",
         )

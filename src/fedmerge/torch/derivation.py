@@ -2,13 +2,17 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any
 
 from torch import nn
 
 from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.spec import FrozenGroup, ModelSpec, PermutationGroup
+from fedmerge.torch.batches import LOSS_FUNCTION_HINT
+from fedmerge.torch.inference import ModelFunction, prepare_arguments
 from fedmerge.torch.layers import describe_layers
+from fedmerge.torch.losses import LossFunction, call_loss_function, collect_outputs, refuse_classifier_options
 from fedmerge.torch.model_state import get_state_tensors, isolate_model
 from fedmerge.torch.proof import find_invalid_groups
 from fedmerge.torch.tracing import trace_model
@@ -16,32 +20,51 @@ from fedmerge.torch.unit_rules import UnitFlow
 from fedmerge.torch.units import Axes, UnitPartition
 
 _PRODUCING_KINDS = ("linear", "convolution", "grouped_convolution")
+_INPUT_NOTE = (
+    f"example_input must be the model's input, with a batch axis and without labels. {LOSS_FUNCTION_HINT}"
+)
+_BATCH_NOTE = "With loss_function, example_input must be one item of the loader."
 
 
 def derive_spec(
-    model: nn.Module, example_input: Any, *, class_names: Iterable[str] | None = None
+    model: nn.Module,
+    example_input: Any,
+    *,
+    class_names: Iterable[str] | None = None,
+    loss_function: LossFunction | None = None,
 ) -> ModelSpec:
     """Describe the tensors, layers and permutation groups of ``model``, which is left unchanged.
 
     ``example_input`` is one batch without labels: a tensor, a tuple of positional or a dictionary of
-    keyword arguments. ``class_names`` is the catalog: the class of each of the model's logits.
+    keyword arguments. ``class_names`` is the catalog: the class of each of the model's logits. With
+    ``loss_function``, which is that of ``create_update``, ``example_input`` is one item of the loader.
 
     Every group is verified numerically. Hidden units that must keep their order are listed in
     ``frozen_groups``, each with its reason.
     """
     names = None if class_names is None else parse_class_names(class_names)
+    if loss_function is not None:
+        refuse_classifier_options(class_names=names)
+        function = partial(collect_outputs, partial(call_loss_function, loss_function))
+        return _derive_architecture(model, ((example_input,), {}), function)
     spec = _derive_architecture(model, example_input)
     return spec if names is None else spec.name_classes(names)
 
 
-def _derive_architecture(model: nn.Module, example_input: Any) -> ModelSpec:
+def _derive_architecture(
+    model: nn.Module, example_input: Any, function: ModelFunction | None = None
+) -> ModelSpec:
     with isolate_model(model) as root:
         tensors = get_state_tensors(root)
         try:
-            trace = trace_model(root, tensors, example_input)
+            trace = trace_model(root, tensors, example_input, function)
         except (TypeError, ValueError, RuntimeError) as error:
-            error.add_note("example_input must be the model's input, with a batch axis and without labels.")
+            error.add_note(_BATCH_NOTE if function else _INPUT_NOTE)
             raise
+        if sum(length > 1 for length in trace.logits.shape[1:]) > 1:  # No classifier, so all outputs count.
+            example_input = prepare_arguments(root, example_input)
+            function = partial(collect_outputs, nn.Module.__call__)
+            trace = trace_model(root, tensors, example_input, function)
         layout = describe_layers(root, tensors, trace)
         flow = UnitFlow(trace)
         axes = {name: flow.get_axes(value) for name, value in trace.state_values.items() if value.consumers}
@@ -53,7 +76,7 @@ def _derive_architecture(model: nn.Module, example_input: Any) -> ModelSpec:
                 flow.freeze_lengths(tensor.shape, reason)
         partition = flow.partition_units(axis for tensor_axes in axes.values() for axis in tensor_axes)
         spec = _add_groups(layout, axes, partition, {})
-        invalid_groups = find_invalid_groups(root, spec, example_input)
+        invalid_groups = find_invalid_groups(root, spec, example_input, function)
         return _add_groups(layout, axes, partition, invalid_groups) if invalid_groups else spec
 
 

@@ -31,24 +31,18 @@ _GPU_CHUNK_ELEMENT_COUNT = 2**26
 MAX_FACTOR_ROW_COUNT = 2**17
 
 
-class ImportanceEstimator:
-    """Estimates the importance arrays of an update from one backward pass per batch.
-
-    ``pair`` is any batch of two samples, and ``sample_count`` the number of samples that will be added.
-    """
+class ImportanceSums:
+    """The sums behind an update's importance arrays. ``sample_count`` samples will be added."""
 
     def __init__(
         self,
-        model: nn.Module,
         tensors: Mapping[str, Tensor],
         spec: ModelSpec,
         importance: ImportanceKind,
-        pair: Batch,
         sample_count: int,
-        log_prior: Array | None,
         generator: np.random.Generator,
     ) -> None:
-        self._model, self._log_prior, self._generator = model, log_prior, generator
+        self._generator = generator
         self._rows_per_sample = math.ceil(MAX_FACTOR_ROW_COUNT / sample_count)
         self._added_count = 0
         # Layers of one resolution share a batch's subset, because each copy to a GPU stalls its queue.
@@ -60,22 +54,12 @@ class ImportanceEstimator:
         # Both are keyed by the id of the second argument of a call: a weight, or a BatchNorm's running mean.
         self._input_factors: dict[int, KroneckerFactors] = {}
         self._gradient_factors: dict[int, KroneckerFactors] = {}
-        factored_names = self._create_factors(tensors, spec) if importance == "kronecker" else set()
-        self._layouts, self._invalid_names = verify_closed_forms(model, self._parameters, pair)
-        for name in sorted(self._invalid_names & factored_names):
-            if tensors[name].ndim > 1:  # The spec requires the factors, so there is no exact alternative.
-                raise InvalidInputError(
-                    "unsupported_model",
-                    f"The gradient of {name!r} differs from the product of its layer's input and output "
-                    'gradient, so it has no Kronecker factors. Use a federation with importance="diagonal".',
-                )
+        self._factored_names = self._create_factors(tensors, spec) if importance == "kronecker" else set()
         self._fisher = {
             name: torch.zeros(parameter.numel(), dtype=torch.float32, device=parameter.device)
             for name, parameter in self._parameters.items()
-            if name not in factored_names
+            if name not in self._factored_names
         }
-        classifier = spec.layers_by_name[spec.classifier].weight if spec.classifier else None
-        self._classifier_weight = tensors[classifier] if classifier else None
 
     def _create_factors(self, tensors: Mapping[str, Tensor], spec: ModelSpec) -> set[str]:
         """Return the names of the tensors that the factors cover."""
@@ -97,6 +81,75 @@ class ImportanceEstimator:
                 factored_names.update(layer.tensor_names)
         return factored_names
 
+    def compute_arrays(self) -> dict[str, Array]:
+        """Return the mean Fisher in bfloat16 and the Kronecker factors, under their update keys."""
+        arrays = {
+            FISHER_PREFIX + name: convert_to_numpy(
+                (total / self._added_count).bfloat16().view(self._parameters[name].shape)
+            )
+            for name, total in self._fisher.items()
+        }
+        for name, factors in self._factors.items():
+            arrays.update(factors.compute_arrays(name))
+        return arrays
+
+    def _add_input_rows(self, call: Call, batch_size: int) -> None:
+        """``call`` is a linear layer's or a convolution's."""
+        features, weight = call.args[0].detach(), call.get_argument(1, "weight")
+        if factors := self._input_factors.get(id(weight)):
+            features = features if call.name == "linear" else unfold_patches(call, features)
+            factors.inputs.add_rows(self._select_rows(features, weight.ndim - 1, batch_size))
+
+    def _add_gradient_rows(self, call: Call, gradient: Tensor, batch_size: int) -> None:
+        factors = self._gradient_factors.get(id(call.get_argument(1, "weight")))
+        if factors and call.name in ("linear", "batch_norm", *CONVOLUTIONS):
+            rows = gradient if call.name == "linear" else gradient.movedim(1, -1)
+            factors.output_gradients.add_rows(self._select_rows(rows, 1, batch_size))
+
+    def _select_rows(self, tensor: Tensor, row_ndim: int, batch_size: int) -> Tensor:
+        """Return float32 [rows, D]. The last ``row_ndim`` axes of ``tensor`` form one row."""
+        shape = tensor.shape[:-row_ndim]
+        row_count, row_limit = math.prod(shape), self._rows_per_sample * batch_size
+        if row_count > row_limit:
+            key = (shape, tensor.device)
+            if key not in self._row_indices:
+                positions = np.sort(self._generator.choice(row_count, row_limit, replace=False))
+                indices = torch.from_numpy(np.stack(np.unravel_index(positions, shape)))
+                self._row_indices[key] = indices.to(tensor.device).unbind()
+            tensor = tensor[self._row_indices[key]]
+        return tensor.reshape(-1, math.prod(tensor.shape[-row_ndim:])).float()
+
+
+class ImportanceEstimator(ImportanceSums):
+    """Estimates the importance of a classifier from one backward pass per batch.
+
+    ``pair`` is any batch of two samples, and ``sample_count`` the number of samples that will be added.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        tensors: Mapping[str, Tensor],
+        spec: ModelSpec,
+        importance: ImportanceKind,
+        pair: Batch,
+        sample_count: int,
+        log_prior: Array | None,
+        generator: np.random.Generator,
+    ) -> None:
+        super().__init__(tensors, spec, importance, sample_count, generator)
+        self._model, self._log_prior = model, log_prior
+        self._layouts, self._invalid_names = verify_closed_forms(model, self._parameters, pair)
+        for name in sorted(self._invalid_names & self._factored_names):
+            if tensors[name].ndim > 1:  # The spec requires the factors, so there is no exact alternative.
+                raise InvalidInputError(
+                    "unsupported_model",
+                    f"The gradient of {name!r} differs from the product of its layer's input and output "
+                    'gradient, so it has no Kronecker factors. Use a federation with importance="diagonal".',
+                )
+        classifier = spec.layers_by_name[spec.classifier].weight if spec.classifier else None
+        self._classifier_weight = tensors[classifier] if classifier else None
+
     def add_batch(self, batch: Batch) -> Tensor | None:
         """Add the batch's samples. Return the classifier's input [N, D], if the model has a classifier."""
         self._row_indices.clear()
@@ -115,17 +168,13 @@ class ImportanceEstimator:
                 if layout is None or shape[layout.axis : layout.axis + 1] != (layout.row_count * len(batch),):
                     irregular_names.add(key[0])
             if call.name == "linear" or call.name in CONVOLUTIONS:
-                weight = call.get_argument(1, "weight")
-                if factors := self._input_factors.get(id(weight)):
-                    factors.inputs.add_rows(self._select_input_rows(call, len(batch)))
-                if weight is self._classifier_weight:
+                self._add_input_rows(call, len(batch))
+                if call.get_argument(1, "weight") is self._classifier_weight:
                     features = call.args[0].detach()
         shared_uses: dict[str, list[tuple[ParameterUse, Tensor, SampleLayout]]] = defaultdict(list)
 
         def receive(observed: ObservedCall, gradient: Tensor) -> None:
-            if factors := self._gradient_factors.get(id(observed.call.get_argument(1, "weight"))):
-                rows = gradient if observed.call.name == "linear" else gradient.movedim(1, -1)
-                factors.output_gradients.add_rows(self._select_rows(rows, 1, len(batch)))
+            self._add_gradient_rows(observed.call, gradient, len(batch))
             for key, use in observed.uses.items():
                 name = key[0]
                 if name not in self._fisher or name in irregular_names:
@@ -148,18 +197,6 @@ class ImportanceEstimator:
         self._added_count += len(batch)
         return features
 
-    def compute_arrays(self) -> dict[str, Array]:
-        """Return the mean Fisher in bfloat16 and the Kronecker factors, under their update keys."""
-        arrays = {
-            FISHER_PREFIX + name: convert_to_numpy(
-                (total / self._added_count).bfloat16().view(self._parameters[name].shape)
-            )
-            for name, total in self._fisher.items()
-        }
-        for name, factors in self._factors.items():
-            arrays.update(factors.compute_arrays(name))
-        return arrays
-
     def _create_probe(self, logits: Tensor) -> Tensor:
         values = add_log_prior(logits, self._log_prior)
         if not np.isfinite(values.max(axis=1)).all():  # A masked class has the logit -inf.
@@ -171,25 +208,6 @@ class ImportanceEstimator:
         return max(
             1, (_CPU_CHUNK_ELEMENT_COUNT if total.is_cpu else _GPU_CHUNK_ELEMENT_COUNT) // max(len(total), 1)
         )
-
-    def _select_input_rows(self, call: Call, batch_size: int) -> Tensor:
-        features, weight = call.args[0].detach(), call.get_argument(1, "weight")
-        if call.name != "linear":
-            features = unfold_patches(call, features)
-        return self._select_rows(features, weight.ndim - 1, batch_size)
-
-    def _select_rows(self, tensor: Tensor, row_ndim: int, batch_size: int) -> Tensor:
-        """Return float32 [rows, D]. The last ``row_ndim`` axes of ``tensor`` form one row."""
-        shape = tensor.shape[:-row_ndim]
-        row_count, row_limit = math.prod(shape), self._rows_per_sample * batch_size
-        if row_count > row_limit:
-            key = (shape, tensor.device)
-            if key not in self._row_indices:
-                positions = np.sort(self._generator.choice(row_count, row_limit, replace=False))
-                indices = torch.from_numpy(np.stack(np.unravel_index(positions, shape)))
-                self._row_indices[key] = indices.to(tensor.device).unbind()
-            tensor = tensor[self._row_indices[key]]
-        return tensor.reshape(-1, math.prod(tensor.shape[-row_ndim:])).float()
 
     def _add_single_samples(self, batch: Batch, probe: Tensor, names: list[str]) -> None:
         """Use one autograd pass per sample for the parameters ``names``, which have no closed form."""

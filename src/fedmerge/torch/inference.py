@@ -1,6 +1,6 @@
 """Calling a member's model: its arguments and its logits."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import nullcontext
 from itertools import chain
 from typing import Any
@@ -13,13 +13,17 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
-from fedmerge.torch.batches import Batch, convert_inputs
+from fedmerge.torch.batches import LOSS_FUNCTION_HINT, Batch, convert_inputs
 from fedmerge.torch.model_state import convert_to_numpy, get_first_parameter
 from fedmerge.torch.operations import OperationMode
 from fedmerge.torch.snapshots import preserve_attributes
 
+Arguments = tuple[tuple[Any, ...], dict[str, Any]]
+ModelFunction = Callable[..., Tensor]
+"""Takes a model, followed by ``Arguments``."""
 
-def prepare_arguments(model: nn.Module, inputs: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
+
+def prepare_arguments(model: nn.Module, inputs: Any) -> Arguments:
     """Return the model's arguments for a tensor, a sequence of positional or a mapping of keyword inputs.
 
     Tensors are copied, since a model may modify its input, to the model's device and floating-point dtype.
@@ -44,7 +48,8 @@ def extract_logits(output: Any) -> Tensor:
     if not isinstance(logits, Tensor):
         raise InvalidInputError(
             "unsupported_output",
-            f"The model returned {type(output).__name__}; expected a tensor, or an object with logits.",
+            f"The model returned {type(output).__name__}; expected a tensor, or an object with logits. "
+            f"{LOSS_FUNCTION_HINT}",
         )
     return logits
 
@@ -59,20 +64,22 @@ def expand_logits(logits: Tensor, row_count: int) -> Tensor:
         raise InvalidInputError(
             "unsupported_output",
             f"The model returned logits of shape {list(logits.shape)} for {row_count} samples; "
-            f"expected [{row_count}, class count].",
+            f"expected [{row_count}, class count]. {LOSS_FUNCTION_HINT}",
         )
     return logits.flatten(1)
 
 
 def run_model(
     model: nn.Module,
-    arguments: tuple[tuple[Any, ...], dict[str, Any]],
+    arguments: Arguments,
     mode: OperationMode | None = None,
     substitutes: Mapping[str, Tensor] | None = None,
+    function: ModelFunction | None = None,
 ) -> Tensor:
     """Return the isolated model's output under ``mode``, with ``substitutes`` for its tensors, by name.
 
     Attributes that the pass sets are discarded, so that no later pass reads a tensor that this one cached.
+    ``function`` replaces the call of the model.
     """
     args, kwargs = arguments
     replacements = {}
@@ -87,7 +94,7 @@ def run_model(
     if mode is not None:
         mode.mark_sources(tree_leaves(arguments))
     with preserve_attributes(model, replacements), mode or nullcontext():
-        output = model(*args, **kwargs)
+        output = model(*args, **kwargs) if function is None else function(model, *args, **kwargs)
     return extract_logits(output)
 
 

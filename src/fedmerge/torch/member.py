@@ -26,6 +26,7 @@ from fedmerge.torch.drift import DriftState
 from fedmerge.torch.evaluation import measure_accuracy
 from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.label_counts import count_labels
+from fedmerge.torch.losses import LossFunction, ScoreFunction, measure_score, refuse_classifier_options
 from fedmerge.torch.member_state import MemberState
 from fedmerge.torch.model_state import ModelSource, isolate_model, unwrap_model
 from fedmerge.torch.personalization import personalize_model
@@ -49,6 +50,10 @@ class Member:
         validation_loader: Held-out batches, on which the member scores and reports each version.
         class_counts: The number of training samples of each label; by default they are counted.
         unpack_batch: Returns ``(inputs, labels)`` for a batch that is neither a pair nor a dictionary.
+        loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
+            the mean training loss of one item of a loader.
+        score_function: ``score_function(model, validation_loader)`` returns the score to report, where higher
+            is better. It requires ``loss_function``, whose negated mean is the default.
     """
 
     def __init__(
@@ -61,17 +66,27 @@ class Member:
         validation_loader: Iterable[Any] | None = None,
         class_counts: ArrayLike | Tensor | None = None,
         unpack_batch: BatchUnpacker | None = None,
+        loss_function: LossFunction | None = None,
+        score_function: ScoreFunction | None = None,
     ) -> None:
+        if loss_function is not None:
+            refuse_classifier_options(
+                class_names=class_names, class_counts=class_counts, unpack_batch=unpack_batch
+            )
+        elif score_function is not None:
+            raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
         check_reiterable(loader, "loader")
         check_reiterable(validation_loader, "validation_loader")
         self.client = config if isinstance(config, Client) else Client(config)
         self._model, self._loader, self._validation_loader = model, loader, validation_loader
-        self._unpack_batch = unpack_batch
+        self._unpack_batch, self._score_function = unpack_batch, score_function
         self._given_counts = (
             None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
         )
         self._counts = self._given_counts
-        self._trainer = RoundTrainer(model, loader, self._get_label_counts, class_names)
+        self._trainer = RoundTrainer(
+            model, loader, self._get_label_counts, class_names, loss_function=loss_function
+        )
         self._state, self._ranks = MemberState(self.client), RankGroup()
         self._unsaved_update: Update | None = None
         self._importance = DEFAULT_IMPORTANCE
@@ -113,6 +128,8 @@ class Member:
 
         ``personalize`` fits the version to the member's own data and class mix, with no exchange.
         """
+        if self._trainer.loss_function is not None:
+            refuse_classifier_options(personalize=personalize)
         loaded, spec, arrays = self._ranks.run_on_first_rank(partial(self._fetch_model, version, personalize))
         self._trainer.load_model(spec, arrays)
         return loaded
@@ -131,7 +148,8 @@ class Member:
         self._importance = self.client.get_federation().settings.importance  # finish_round can be offline.
         self._unsaved_update = None
         self._trainer.check_class_names(spec)
-        if spec.classifier is not None:  # Counting later would restart the loader inside the training loop.
+        # Counting later would restart the loader inside the training loop.
+        if spec.classifier is not None and self._trainer.loss_function is None:
             self._get_label_counts()
         self._state.wait_for_pending_update()
         version = self._review_latest_version()
@@ -156,6 +174,9 @@ class Member:
         def score_model(source: ModelSource) -> float:
             nonlocal sample_count
             mapping = self._trainer.load_model(spec, source)
+            if (loss_function := self._trainer.loss_function) is not None:
+                score, sample_count = measure_score(self._model, loader, loss_function, self._score_function)
+                return score
             accuracy, sample_count = measure_accuracy(
                 self._model, loader, self._unpack_batch, mapping, self._trainer.compute_log_prior
             )

@@ -100,10 +100,10 @@ class GradientObserver(OperationMode):
         receive: Callable[[ObservedCall, Tensor], None],
         keep_graph: bool = False,
         leaves: Sequence[Tensor] = (),
-    ) -> None:
+    ) -> Sequence[Tensor | None]:
         """Call ``receive`` with each observed call and the gradient of Σ probe⊙logits at its output.
 
-        Autograd also computes the gradients of ``leaves``, and passes them to their hooks.
+        Return the gradients of ``leaves``, which autograd also passes to their hooks.
         """
         for observed, versions in zip(self.calls, self._read_versions, strict=True):
             if any(tensor._version != version for tensor, version in versions):
@@ -112,12 +112,11 @@ class GradientObserver(OperationMode):
                     f"The model modifies the input of a {observed.call.name} call in place, after that call; "
                     f"the gradient of {[name for name, _ in observed.uses]} needs that input.",
                 )
-        if self.calls:
-            self._receivers.append(lambda index, gradient: receive(self.calls[index], gradient))
-            try:
-                compute_gradients(logits, [self._anchor, *leaves], probe, keep_graph)
-            finally:
-                self._receivers.clear()
+        self._receivers.append(lambda index, gradient: receive(self.calls[index], gradient))
+        try:
+            return compute_gradients(logits, [self._anchor, *leaves], probe, keep_graph)[1:]
+        finally:
+            self._receivers.clear()
 
 
 def _report_gradient(receivers: list[Callable[[int, Tensor], None]], index: int, gradient: Tensor) -> None:

@@ -1,17 +1,19 @@
 """The numerical check that permuting a group leaves the model's function unchanged."""
 
+import copy
 import math
-from collections.abc import Mapping, Sequence
+from collections import UserDict
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
 from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_map, tree_map_only
 
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.torch.inference import prepare_arguments, run_model
+from fedmerge.torch.inference import ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model_state import get_first_parameter
 from fedmerge.torch.operations import Call, OperationMode
 
@@ -35,6 +37,18 @@ class _Float64Mode(OperationMode):
 
 def _promote_tensor(tensor: Tensor) -> Tensor:
     return tensor.double() if tensor.is_floating_point() else tensor
+
+
+def _map_tensors(function: Callable[[Tensor], Tensor], tree: Any) -> Any:
+    """Unlike ``tree_map``, this descends into a ``UserDict``, such as a ``BatchFeature``."""
+
+    def convert_leaf(leaf: Any) -> Any:
+        if isinstance(leaf, UserDict):
+            leaf = copy.copy(leaf)
+            leaf.data = _map_tensors(function, leaf.data)
+        return function(leaf) if isinstance(leaf, Tensor) else leaf
+
+    return tree_map(convert_leaf, tree)
 
 
 def _randomize_tensor(spec: TensorSpec, tensor: Tensor, generator: torch.Generator) -> Tensor:
@@ -62,11 +76,14 @@ def permute_tensor(spec: TensorSpec, tensor: Tensor, permutations: Mapping[str, 
     return tensor
 
 
-def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -> dict[str, str]:
+def find_invalid_groups(
+    model: nn.Module, spec: ModelSpec, example_input: Any, function: ModelFunction | None = None
+) -> dict[str, str]:
     """Return the groups whose permutation may change the output of the isolated ``model``, with the reason.
 
     The model runs in float64 on random tensors, so the result does not depend on its weights. A correct spec
-    costs two forward passes; otherwise bisection finds the failing groups.
+    costs two forward passes; otherwise bisection finds the failing groups. ``example_input`` and
+    ``function`` are those of ``trace_model``.
     """
     if not spec.groups:
         return {}
@@ -88,7 +105,8 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
             tensor = torch.randn(tensor.shape, generator=generator)
         return _promote_tensor(tensor.cpu()).to(device)
 
-    arguments = tree_map_only(Tensor, convert_input, prepare_arguments(model, example_input))
+    arguments = example_input if function else prepare_arguments(model, example_input)
+    arguments = _map_tensors(convert_input, arguments)
 
     def compute_output(groups: Sequence[str]) -> Tensor:
         permutations = {}
@@ -99,7 +117,7 @@ def find_invalid_groups(model: nn.Module, spec: ModelSpec, example_input: Any) -
             name: permute_tensor(specs[name], tensor, permutations) if name in specs else tensor
             for name, tensor in tensors.items()
         }
-        return run_model(model, tree_map_only(Tensor, torch.clone, arguments), _Float64Mode(), permuted)
+        return run_model(model, _map_tensors(torch.clone, arguments), _Float64Mode(), permuted, function)
 
     try:
         expected = compute_output(())

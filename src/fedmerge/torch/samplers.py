@@ -87,6 +87,11 @@ def rebuild_loader(loader: data.DataLoader[Any], indices: Sequence[Any] | None) 
             if loader.batch_sampler is None
             else {"batch_sampler": batches}
         )
+    return create_loader(loader, **options)
+
+
+def create_loader(loader: data.DataLoader[Any], **options: Any) -> data.DataLoader[Any]:
+    """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
     return data.DataLoader(
         loader.dataset,
         collate_fn=loader.collate_fn,

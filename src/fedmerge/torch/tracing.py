@@ -9,8 +9,9 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.torch.batches import LOSS_FUNCTION_HINT
 from fedmerge.torch.gradient_graph import create_leaves, find_reached_leaves
-from fedmerge.torch.inference import prepare_arguments, run_model
+from fedmerge.torch.inference import ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model_state import index_tensor_names
 from fedmerge.torch.operations import Call, OperationMode
 
@@ -104,9 +105,14 @@ class _Recorder(OperationMode):
         return result
 
 
-def trace_model(model: nn.Module, tensors: Mapping[str, Tensor], inputs: Any) -> Trace:
-    """Run an isolated model once. ``tensors`` is its state dictionary."""
-    arguments = prepare_arguments(model, inputs)
+def trace_model(
+    model: nn.Module, tensors: Mapping[str, Tensor], inputs: Any, function: ModelFunction | None = None
+) -> Trace:
+    """Run an isolated model once. ``tensors`` is its state dictionary.
+
+    With ``function``, that is traced instead, and ``inputs`` holds its ``Arguments``.
+    """
+    arguments = inputs if function else prepare_arguments(model, inputs)
     first_names = index_tensor_names(tensors)
     leaves = create_leaves(
         {
@@ -120,7 +126,7 @@ def trace_model(model: nn.Module, tensors: Mapping[str, Tensor], inputs: Any) ->
         if isinstance(leaf, Tensor):
             recorder.get_value(leaf).is_model_input = True
     with torch.enable_grad():
-        output = run_model(model, arguments, recorder, leaves)
+        output = run_model(model, arguments, recorder, leaves, function)
     logits = recorder.get_value(output)
     _check_not_probabilities(logits)
     return Trace(recorder.operations, recorder.state_values, logits, find_reached_leaves(output, leaves))
@@ -141,5 +147,5 @@ def _check_not_probabilities(output: Value) -> None:
         raise InvalidInputError(
             "unsupported_output",
             f"The model's output comes from {operation.call.name}; expected logits. "
-            f"Apply {operation.call.name} outside the model.",
+            f"Apply {operation.call.name} outside the model. {LOSS_FUNCTION_HINT}",
         )

@@ -21,6 +21,7 @@ from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, require_class_na
 from fedmerge.torch.class_mapping import ClassMapping, map_classes, parse_label_names
 from fedmerge.torch.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.inference import expand_logits, extract_logits
+from fedmerge.torch.losses import LossFunction
 from fedmerge.torch.model_state import (
     ModelSource,
     convert_to_tensor,
@@ -66,7 +67,8 @@ class _Round:
 class RoundTrainer:
     """``count_labels`` returns the number of samples of each label, up to at least the largest that occurs.
 
-    The caller keeps ``state`` between rounds, and completes it with ``DriftState.add_mean_step``.
+    The caller keeps ``state`` between rounds, and completes it with ``DriftState.add_mean_step``. With
+    ``loss_function``, labels are not counted, and gradients are not clipped, since their scale is unknown.
     """
 
     def __init__(
@@ -76,7 +78,9 @@ class RoundTrainer:
         count_labels: Callable[[], Array],
         class_names: Iterable[str] | None = None,
         recipe: Recipe | None = None,
+        loss_function: LossFunction | None = None,
     ) -> None:
+        self.loss_function = loss_function
         self.model, self.loader, self.recipe = model, loader, recipe or Recipe()
         self.class_names = None if class_names is None else parse_class_names(class_names)
         self.state = DriftState()
@@ -152,7 +156,8 @@ class RoundTrainer:
             raise InvalidInputError("invalid_argument", "optimizer holds no parameter of the member's model.")
         if optimizer not in self._optimizers:
             self._optimizers.add(optimizer)
-            optimizer.register_step_pre_hook(self._prepare_step)
+            if self.loss_function is None:
+                optimizer.register_step_pre_hook(self._prepare_step)
             optimizer.register_step_post_hook(self._complete_step)
 
     def _prepare_step(
@@ -199,6 +204,10 @@ class RoundTrainer:
 
     def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own labels."""
+        if self.loss_function is not None:
+            raise InvalidInputError(
+                "invalid_argument", "compute_loss is a classifier's loss; call loss_function(model, batch)."
+            )
         current = self._get_round("compute_loss")
         logits, mapping = expand_logits(extract_logits(logits), len(labels)), current.mapping
         if current.log_prior is None:
@@ -217,7 +226,12 @@ class RoundTrainer:
         """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options."""
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
-        options = {"class_counts": current.class_counts, "class_names": current.mapping, **update_options}
+        options = {
+            "class_counts": current.class_counts,
+            "class_names": current.mapping,
+            "loss_function": self.loss_function,
+            **update_options,
+        }
         update = create_update(
             self.model,
             self.loader,

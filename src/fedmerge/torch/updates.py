@@ -13,20 +13,33 @@ from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.formats.tensor_file import compute_model_digest, describe_array
 from fedmerge.formats.update import Update, encode_row_names
-from fedmerge.formats.update_schema import CLASS_NAMES_KEY, WEIGHT_PREFIX, require_class_names
+from fedmerge.formats.update_schema import (
+    CLASS_NAMES_KEY,
+    WEIGHT_PREFIX,
+    require_class_names,
+    validate_model_entries,
+)
 from fedmerge.formats.values import validate_values
 from fedmerge.importance import (
     IMPORTANCE_SAMPLE_COUNT,
     compute_log_prior,
 )
 from fedmerge.importance.probe import holds_frequencies, validate_class_counts
-from fedmerge.torch.batches import Batch, BatchUnpacker, LabeledBatches, merge_batches, sample_loader
+from fedmerge.torch.batches import (
+    LOSS_FUNCTION_HINT,
+    Batch,
+    BatchUnpacker,
+    LabeledBatches,
+    merge_batches,
+    sample_loader,
+)
 from fedmerge.torch.class_mapping import ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.classification import refuse_embedding_output
 from fedmerge.torch.classifier_features import FeatureCollector
@@ -34,6 +47,8 @@ from fedmerge.torch.classifier_rows import get_recorded_classes
 from fedmerge.torch.estimation import ImportanceEstimator
 from fedmerge.torch.inference import convert_class_counts
 from fedmerge.torch.layers import describe_layers
+from fedmerge.torch.loss_estimation import estimate_loss_importance
+from fedmerge.torch.losses import LossFunction, refuse_classifier_options, sample_batches
 from fedmerge.torch.model_state import (
     ModelSource,
     convert_to_numpy,
@@ -74,6 +89,7 @@ def create_update(
     spec: ModelSpec | None = None,
     sample_labels: ArrayLike | Tensor | None = None,
     noise_seed: int | None = None,
+    loss_function: LossFunction | None = None,
 ) -> Update:
     """Copy the model's tensors and estimate their importance. The model is left unchanged.
 
@@ -94,6 +110,8 @@ def create_update(
         sample_labels: The label of each index of ``loader.dataset``, if it has no ``targets`` or ``labels``.
             Without them, finding samples of every class may read the whole data set.
         noise_seed: A secret integer that stays the same in every round; see ``ClassStatistics``.
+        loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
+            the mean training loss of one item of ``loader``, which may then have any format.
     """
     if importance not in get_args(ImportanceKind):
         raise InvalidInputError(
@@ -103,6 +121,10 @@ def create_update(
         raise InvalidInputError(
             "invalid_sample_count",
             f"importance_sample_count is {importance_sample_count}; expected at least 1.",
+        )
+    if loss_function is not None:
+        refuse_classifier_options(
+            class_counts=class_counts, class_names=class_names, unpack_batch=unpack_batch
         )
     counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
     version_number: Any = getattr(base_version, "number", base_version)
@@ -124,6 +146,19 @@ def create_update(
         tensors = get_state_tensors(root)
         # A forward pass may change tensors, so they are copied before the first one.
         arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
+        if loss_function is not None:
+            if spec is not None:
+                weights = {name: arrays[WEIGHT_PREFIX + name] for name in tensors}
+                validate_model_entries(spec, [describe_array(*item) for item in weights.items()])
+            base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
+            whole_batches = sample_batches(loader, importance_sample_count, generator)
+            layout, importance_arrays = estimate_loss_importance(
+                root, tensors, loss_function, whole_batches, importance, spec, generator
+            )
+            _validate_arrays(layout, arrays | importance_arrays)
+            base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, None)
+            sample_count = sample_count or whole_batches.total_count
+            return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
         sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
         if counts is not None:
             if holds_frequencies(counts, sample_count or sample.total_count):
@@ -134,7 +169,11 @@ def create_update(
         if first_batch is None:
             raise InvalidInputError("invalid_loader", "loader yielded no samples when it was read again.")
         pair = first_batch.select_rows([0, len(first_batch) - 1])
-        trace = trace_model(root, tensors, pair.inputs)
+        try:
+            trace = trace_model(root, tensors, pair.inputs)
+        except TypeError as error:  # For example, forward also takes the labels.
+            error.add_note(LOSS_FUNCTION_HINT)
+            raise
         refuse_embedding_output(trace)
         layout = describe_layers(root, tensors, trace)
         _validate_arrays(layout, arrays)
@@ -179,14 +218,25 @@ def create_update(
                 stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
             importance_arrays.update(collector.compute_arrays(stratified, sample_count, noise_seed))
     _validate_arrays(layout, importance_arrays)
-    base_digest = getattr(base_version, "model_digest", None)
+    base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, row_names)
+    return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
+
+
+def _find_base_digest(
+    base_version: NumberedVersion | int | None,
+    base_model: ModelSource | None,
+    base_arrays: Mapping[str, Array] | None,
+    arrays: Mapping[str, Array],
+    row_names: RowNames | None,
+) -> str | None:
+    base_digest: str | None = getattr(base_version, "model_digest", None)
     if base_digest is None and base_version is not None and base_arrays is not None:
         if isinstance(base_model, str | os.PathLike):
-            base_digest = compute_file_digest(base_model)
+            return compute_file_digest(base_model)
         # Arrays reveal neither an initial model's file layout nor the class names of a file.
-        elif version_number and row_names is None:
-            base_digest = _compute_base_digest(base_arrays, arrays)
-    return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
+        if getattr(base_version, "number", base_version) and row_names is None:
+            return _compute_base_digest(base_arrays, arrays)
+    return base_digest
 
 
 def _compute_base_digest(base_arrays: Mapping[str, Array], arrays: Mapping[str, Array]) -> str | None:

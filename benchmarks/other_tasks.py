@@ -1,0 +1,116 @@
+"""The merge against a tuned FedAvg, on the models of examples/other_tasks.py.
+
+    OMP_NUM_THREADS=1 python -m benchmarks.other_tasks --tasks detector embedding multi-label arcface
+
+Both methods use the same loss, batches, steps and AdamW. Each gets its best learning rate on the tuning seed,
+and FedAvg also its best round momentum. The report uses other seeds, which select the data and the weights.
+"""
+
+import argparse
+import copy
+import itertools
+from functools import cache
+
+import numpy as np
+import torch
+
+import fedmerge.torch
+from benchmarks.quality.baselines import average_states
+from benchmarks.quality.merging import convert_to_arrays
+from examples.other_tasks import TASKS, train_model
+from fedmerge.rounds.in_memory import RoundOutcome, merge_round
+from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+
+MEMBER_COUNT = 6
+ROUND_COUNT = 4
+TUNING_SEED = 0
+LEARNING_RATES = {"detector": (1e-3, 2e-3, 4e-3)}
+DEFAULT_LEARNING_RATES = (2.5e-3, 5e-3, 1e-2, 2e-2, 4e-2)
+ROUND_MOMENTA = (0.0, 0.5, 0.9)
+
+
+@cache
+def create_problem(task_name, seed):
+    """Return the initial model, the members' loaders, and a test loader with equally frequent classes."""
+    task, generator = TASKS[task_name], np.random.default_rng([seed, 1])
+    frequencies = np.full(task.class_count, 1 / task.class_count)
+    torch.manual_seed(seed)
+    model = task.create_model()
+    if task_name == "detector":  # DETR is always fine-tuned: from scratch, four rounds detect almost nothing.
+        optimizer = torch.optim.AdamW(model.parameters(), 2e-3)
+        train_model(model, task.create_loader(frequencies, 512, generator), task.loss_function, optimizer, 12)
+    loaders = [task.create_member_loaders(seed * MEMBER_COUNT + index)[0] for index in range(MEMBER_COUNT)]
+    return model, loaders, task.create_loader(frequencies, 2048, generator)
+
+
+def run_fedavg(task, model, loaders, learning_rate, momentum):
+    """Leave the last version in ``model``. A round starts at θ_t + momentum (θ_t - θ_t-1)."""
+    state = previous_state = copy.deepcopy(model.state_dict())
+    for round_index in range(ROUND_COUNT):
+        start = {
+            name: state[name].lerp(previous_state[name], -momentum) for name, _ in model.named_parameters()
+        }
+        states = []
+        for index, loader in enumerate(loaders):
+            model.load_state_dict(state | start)
+            torch.manual_seed(round_index * MEMBER_COUNT + index)
+            train_model(
+                model, loader, task.loss_function, torch.optim.AdamW(model.parameters(), learning_rate)
+            )
+            states.append(copy.deepcopy(model.state_dict()))
+        previous_state, state = state, average_states(states, [len(loader.dataset) for loader in loaders])
+    model.load_state_dict(state)
+
+
+def run_fedmerge(task, model, loaders, learning_rate):
+    """Leave the last version in ``model``. This is ``Member`` and a cluster's merge, without the network."""
+    spec = fedmerge.torch.derive_spec(model, next(iter(loaders[0])), loss_function=task.loss_function)
+    trainers = [RoundTrainer(model, loader, None, loss_function=task.loss_function) for loader in loaders]
+    versions, outcome = {0: convert_to_arrays(copy.deepcopy(model.state_dict()))}, RoundOutcome()
+    for number in range(ROUND_COUNT):
+        mean_step, updates = outcome.result and outcome.result.mean_step, {}
+        for index, trainer in enumerate(trainers):
+            if trainer.state.pending_digest:
+                is_merged = outcome.reports[index].weight_factor > LARGE_DISCOUNT
+                trainer.state = trainer.state.add_mean_step(mean_step if is_merged else None)
+            trainer.start_round(StartingPoint(spec, number, versions[number], mean_step))
+            optimizer = torch.optim.AdamW(model.parameters(), learning_rate)
+            trainer.attach_optimizer(optimizer)
+            torch.manual_seed(number * MEMBER_COUNT + index)
+            train_model(model, trainer.loader, task.loss_function, optimizer)
+            updates[index] = trainer.finish_round()
+        outcome = merge_round(spec, updates, number, versions, outcome.merged_updates, thread_count=1)
+        versions[number + 1] = outcome.result.tensors
+    fedmerge.torch.load_model(model, versions[ROUND_COUNT])
+
+
+def measure_method(run_method, task_name, seed, settings):
+    """Return the last version's test score, in percent."""
+    initial_model, loaders, test_loader = create_problem(task_name, seed)
+    task, model = TASKS[task_name], copy.deepcopy(initial_model)
+    run_method(task, model, loaders, *settings)
+    with torch.no_grad():
+        score = 100 * task.score_function(model.eval(), test_loader)
+    print(f"{task_name} {run_method.__name__} seed={seed} settings={settings}: {score:.1f}", flush=True)
+    return score
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--tasks", nargs="+", choices=TASKS, default=list(TASKS))
+    parser.add_argument("--seeds", nargs="+", type=int, default=[100, 101, 102])
+    arguments = parser.parse_args()
+    for task_name in arguments.tasks:
+        rates = LEARNING_RATES.get(task_name, DEFAULT_LEARNING_RATES)
+        for run_method, axes in ((run_fedavg, (rates, ROUND_MOMENTA)), (run_fedmerge, (rates,))):
+            tuning_scores = {
+                settings: measure_method(run_method, task_name, TUNING_SEED, settings)
+                for settings in itertools.product(*axes)
+            }
+            best_settings = max(tuning_scores, key=tuning_scores.get)
+            scores = [measure_method(run_method, task_name, seed, best_settings) for seed in arguments.seeds]
+            print(f"{task_name} {run_method.__name__} mean: {np.mean(scores):.1f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
