@@ -20,5 +20,21 @@ is carried forward in float32.
 A fused optimizer receives scaled gradients from `GradScaler`, with the scale in `optimizer.grad_scale` (torch 2.13,
 `GradScaler.step`). Clipping them at 2 would shrink every step by the loss scale, so the hook divides the norm by it.
 
-`finish_round` does not rebase a late update onto the newest version. The merge rebases it, and a second mechanism would
-need another download and another pass over the data.
+## Late members
+
+The first design left rebasing to the merge. That moves a late update's weights, but its class statistics stay in the
+features of the old version. `finish_round` therefore moves the change onto the newest version before it creates the update.
+
+`late-members`, seed 1, AdamW at 0.002, round 4, in which two members upload from version 0:
+
+| Late updates | Accuracy | Their exclusive classes |
+| --- | --- | --- |
+| Omitted | 63.2 | 0, 0 |
+| Rebased by the merge only | 62.6 | 11, 9 |
+| Rebased by the member, whole change | 66.3 | 56, 47 |
+| Half of the change | 71.3 | 59, 38 |
+| The change divided by 1 + age, here 4 (chosen) | 71.9 | 60, 36 |
+| No change: the newest version with the member's statistics | 72.0 | 61, 34 |
+
+At this age the whole gain comes from the fresh statistics. The drift correction still uses the whole change, which is the
+member's real drift. A change from before a rollback is not moved, so the cluster still refuses it.

@@ -8,7 +8,7 @@ from benchmarks.quality.baselines import Version
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.rounds.in_memory import RoundOutcome, merge_round
 from fedmerge.torch.recipe import Recipe
-from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+from fedmerge.torch.trainer import LARGE_DISCOUNT, NewerVersion, RoundTrainer, StartingPoint
 
 LOADER_BATCH_SIZE = 128
 
@@ -66,6 +66,7 @@ class ProductMember(CrossEntropyMember):
         self.attach_optimizer, self.compute_loss = self.trainer.attach_optimizer, self.trainer.compute_loss
 
     def start_round(self, model, versions, base_number):
+        self.versions, self.base_number = versions, base_number
         base_model, previous_model = (
             convert_to_arrays(versions[number].state) if number in versions else None
             for number in (base_number, base_number - 1)
@@ -82,7 +83,12 @@ class ProductMember(CrossEntropyMember):
         self.trainer.start_round(StartingPoint(self.spec, base_number, base_model, mean_step, previous_model))
 
     def create_update(self, model):
-        return self.trainer.finish_round(**self.update_options)
+        number, newer = max(self.versions, default=0), None
+        if number > self.base_number:
+            newer = NewerVersion(
+                number, convert_to_arrays(self.versions[number].state), number - self.base_number
+            )
+        return self.trainer.finish_round(newer, **self.update_options)
 
 
 class MergeStrategy:

@@ -87,7 +87,7 @@ def test_absent_and_late_members_are_recorded(method):
     assert len(last["late_members"]) == 2
     assert all(metrics["absent_members"] == last["late_members"] for metrics in earlier)
     is_late_input_used = last["accuracy"] != last["without_late_members"]["accuracy"]
-    assert is_late_input_used == (method != "fedmerge-algorithm-1")
+    assert is_late_input_used
 
 
 def test_accidents_are_measured_in_the_last_round_without_changing_the_published_versions():

@@ -1,5 +1,6 @@
 """``Member`` on a real cluster. Each round uses new objects, so only the state directory lasts."""
 
+import copy
 import shutil
 import subprocess
 import sys
@@ -122,6 +123,36 @@ def test_correction_outlasts_an_absence_but_not_a_rollback(alliance):
     member, model = alliance.create_member(0)
     assert member.start_round() == rollback
     np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(1))
+
+
+def test_late_member_moves_its_change_onto_the_latest_version(alliance):
+    member, model = alliance.create_member(3)
+    member.start_round()
+    train_model(member, model, create_batches(3))
+    trained = copy.deepcopy(model.state_dict())
+    alliance.run_round(range(3))
+    latest = alliance.run_round(range(3))
+    receipt = member.finish_round()
+    torch.testing.assert_close(model.state_dict(), trained, rtol=0, atol=0)
+    update = fedmerge.Update.load(member.client.get_state_path("update.safetensors"))
+    assert (update.base_version, update.base_digest) == (2, latest.model_digest)
+    expected = alliance.read_weight(2) + (trained["0.weight"].numpy() - alliance.read_weight(0)) / 3
+    np.testing.assert_allclose(update.tensors["0.weight"], expected, atol=1e-6)
+    for index in range(3):
+        alliance.upload(index)
+    assert member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number == 3
+
+
+def test_change_from_before_a_rollback_is_not_moved(alliance):
+    alliance.run_round()
+    member, model = alliance.create_member(0)
+    member.start_round()
+    train_model(member, model, create_batches(0))
+    alliance.operator.roll_back(0, round_number=2)
+    with pytest.raises(fedmerge.FedmergeError) as error:
+        member.finish_round()
+    assert error.value.code == "base_version_too_old"
+    assert member.start_round().number == 2
 
 
 def test_without_a_mean_step_a_round_starts_with_the_step_between_versions(alliance):

@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.client import Client, Version
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
@@ -31,7 +31,7 @@ from fedmerge.torch.member_state import MemberState
 from fedmerge.torch.model_state import ModelSource, isolate_model, unwrap_model
 from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.ranks import RankGroup
-from fedmerge.torch.trainer import RoundTrainer, StartingPoint
+from fedmerge.torch.trainer import NewerVersion, RoundTrainer, StartingPoint
 
 logger = logging.getLogger("fedmerge")
 
@@ -89,6 +89,7 @@ class Member:
         )
         self._state, self._ranks = MemberState(self.client), RankGroup()
         self._unsaved_update: Update | None = None
+        self._base_version: Version | None = None
         self._importance = DEFAULT_IMPORTANCE
 
     @property
@@ -152,7 +153,7 @@ class Member:
         if spec.classifier is not None and self._trainer.loss_function is None:
             self._get_label_counts()
         self._state.wait_for_pending_update()
-        version = self._review_latest_version()
+        version = self._base_version = self._review_latest_version()
         spec = self.client.get_spec()
         if version is None:
             return None, StartingPoint(spec), DriftState(), self._counts
@@ -190,6 +191,23 @@ class Member:
         )
         return self.client.get_version() if version.status == "withdrawn" else version
 
+    def _fetch_newer_version(self) -> NewerVersion | None:
+        """Return the latest version, if merges and no rollback have followed the round's own."""
+        if self._base_version is None:
+            return None
+        try:
+            newer = [item for item in self.client.list_versions() if item.version > self._base_version.number]
+            if not newer or any(item.restores_version is not None for item in newer):
+                return None
+            version = self.client.get_version(newer[-1].version)
+            model = ModelArrays.load(self.client.download_model(version))
+        except FedmergeError as error:  # The update must still be saved.
+            logger.warning("The update keeps version %d as its base: %s", self._base_version.number, error)
+            return None
+        if model.class_names is not None and self._trainer.class_names is None:
+            return None  # The operator has named the classes since, and the upload reports that.
+        return NewerVersion(version, model, len(newer))
+
     def _upload_update(self, update_options: dict[str, Any]) -> Receipt:
         if self._trainer.is_in_round:
             defaults = {
@@ -197,7 +215,9 @@ class Member:
                 "unpack_batch": self._unpack_batch,
                 "noise_seed": self._state.read_record().noise_seed,
             }
-            self._unsaved_update = self._trainer.finish_round(**defaults | update_options)
+            self._unsaved_update = self._trainer.finish_round(
+                self._fetch_newer_version(), **defaults | update_options
+            )
         if (update := self._unsaved_update) is not None:
             self._state.save_update(update, self._trainer.state)
             self._unsaved_update = None

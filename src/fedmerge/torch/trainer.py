@@ -1,6 +1,7 @@
 """One member's side of a round, without a cluster: starting point, optimizer hooks, loss and update."""
 
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -33,6 +34,7 @@ from fedmerge.torch.model_state import (
 )
 from fedmerge.torch.modes import use_training_mode
 from fedmerge.torch.optimizer_hooks import CorrectionSchedule, clip_gradients
+from fedmerge.torch.rebasing import rebase_model
 from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model
 from fedmerge.torch.updates import NumberedVersion, create_update
 
@@ -52,6 +54,15 @@ class StartingPoint:
     model: ModelSource | None = None
     mean_step: MeanStep | None = None
     previous_model: ModelSource | None = None
+
+
+@dataclass(frozen=True)
+class NewerVersion:
+    """A version that ``age`` merges separate from the one that the round started from."""
+
+    version: NumberedVersion | int
+    model: ModelSource
+    age: int
 
 
 @dataclass
@@ -222,8 +233,11 @@ class RoundTrainer:
             margin=self.recipe.margin,
         )
 
-    def finish_round(self, **update_options: Any) -> Update:
-        """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options."""
+    def finish_round(self, newer: NewerVersion | None = None, /, **update_options: Any) -> Update:
+        """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options.
+
+        With ``newer``, the update holds the member's change moved onto that version. The model is unchanged.
+        """
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
         options = {
@@ -232,21 +246,23 @@ class RoundTrainer:
             "loss_function": self.loss_function,
             **update_options,
         }
-        update = create_update(
-            self.model,
-            self.loader,
-            base_version=start.version,
-            base_model=start.model,
-            spec=start.spec,
-            **options,
-        )
+        with unwrap_model(self.model) as root, ExitStack() as stack:
+            row_names = current.mapping.row_names if current.mapping else None
+            read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
+            base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
+            version, model, weights = start.version, start.model, None
+            if base and newer is not None:
+                version, model = newer.version, newer.model
+                new_base = read_arrays(model, spec=start.spec)
+                weights = stack.enter_context(rebase_model(root, start.spec, base, new_base, newer.age))
+            update = create_update(
+                root, self.loader, base_version=version, base_model=model, spec=start.spec, **options
+            )
         state = DriftState()
         if start.model is not None and schedule.rate_sums:
             arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
             update = Update(arrays, update.sample_count, update.base_version, update.base_digest)
-            with unwrap_model(self.model) as root:
-                base = read_model_arrays(start.model, get_state_tensors(root), update.class_names, start.spec)
-            weights, pending = update.tensors, {}
+            weights, pending = weights or update.tensors, {}
             for name in schedule.rate_sums:
                 pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
                 if fraction := schedule.get_applied_fraction(name):
