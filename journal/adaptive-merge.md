@@ -104,6 +104,10 @@ Changes in round 4.
 | Half the classifier's scale | -0.4 | | -2.3 | -3.1 |
 | Weights x 0.8 at each start | -0.1 | | -2.9 | |
 
+The margin applies only to models with BatchNorm. On an MLP with four members and a constant learning rate of 0.1, the
+rate that suits FedAvg, it took round 4 from 81.8 to 71.5; no other part of the recipe cost as much. SCAFFOLD has 86.6
+there, so such a model still needs a lower rate with fedmerge: at 0.02 it reaches 85.0.
+
 My strongest guess was the third row: full negatives against a frozen classifier, with the shortcut of a shared feature
 shift made expensive. It was the worst. A classifier scale of 1.5 gained 2.4 on the small pretrained task, but 1.3
 compounds over rounds and took the MLP from 85.8 to 75.5.

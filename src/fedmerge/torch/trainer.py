@@ -225,12 +225,14 @@ class RoundTrainer:
             current.class_counts = self._count_classes(mapping, logits.shape[1])
             current.log_prior = self.compute_log_prior(mapping, logits.shape[1]).to(logits.device)
         labels = labels.to(logits.device)
+        # Without BatchNorm, a margin enlarges the weights until an ordinary learning rate is unstable.
+        has_batch_norm = any(layer.kind == "batch_norm" for layer in current.start.spec.layers)
         return compute_loss(
             logits,
             mapping.map_labels(labels) if mapping else labels,
             current.log_prior,
             label_smoothing=self.recipe.label_smoothing,
-            margin=self.recipe.margin,
+            margin=self.recipe.margin if has_batch_norm else 0.0,
         )
 
     def finish_round(self, newer: NewerVersion | None = None, /, **update_options: Any) -> Update:
