@@ -32,7 +32,8 @@ def create_report(node=None, status=None, gains=(), rollback_version=None, coord
         **{"input_count": 0, "missing_member_count": 0},
     }
     overview = {
-        "federation": federation | {"deadline_seconds": 1, "max_rounds_per_week": 4},
+        "federation": federation
+        | {"id": "0" * 64, "generation": 0, "deadline_seconds": 1, "max_rounds_per_week": 4},
         "status": round_status | (status or {}),
         "pruned_through_version": 0,
         "versions": [rollback] if rollback_version else [],
