@@ -67,7 +67,7 @@ Steps 2 and 3 gave the same four digests. The steps bundle changes, so each one'
 
 | Cause | Change | Before | After |
 | --- | --- | --- | --- |
-| `bytes.join` holds the GIL while it copies views. The coordinator lost its lease while it stored the model, twice in one round. | No join. Each chunk is stored by the holder of its tensors, with the coordinator as the fallback. | The merge was repeated | 1.0 to 2.3 s to store 500 MB |
+| `bytes.join` holds the GIL while it copies views. The coordinator lost its lease while it stored the model, twice in one round. | No join. Each chunk is stored by the holder of its tensors, with the coordinator as the fallback. | The merge was repeated | 1.4 to 2.3 s to store 500 MB |
 | Results waited for the guard, although no unit had moved. | An empty condition skips a task at once, so finished layers are collected during the others. | 1.4 to 2.7 s after the guard | 0.2 to 0.4 s |
 | A certificate fetched whole chunks of the next layer for a few uncertain units. | A task on each layer's node gathers them. | 9 to 10 s after the inspection | 0.8 to 1.3 s |
 | The scheduler then took that node for a holder of both layers, and the influence pass called NumPy for every 64,000 elements. | Sparse reads do not count as fetched, and one kernel makes the pass. | Influence: 8.7 s | 2.5 s |
