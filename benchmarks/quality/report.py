@@ -46,7 +46,10 @@ class Report:
             raise LookupError(task, method)
         values = [f"{getattr(run, name):g}" for name in tuning.TUNED_FIELDS if getattr(run, name)]
         flags = ["weights"] * (run.correction_target == "weights") + ["frozen"] * run.has_frozen_statistics
-        return " ".join([run.optimizer, *values, *flags, *["margin"] * (run.margin > 0)])
+        flags += ["margin"] * (run.margin > 0) + ["momentum"] * (
+            run.round_momentum == tuning.ALTERNATIVE_MOMENTUM
+        )
+        return " ".join([run.optimizer, *values, *flags])
 
     def format_accident(self, name, task):
         results = self.get_rounds(task, "fedmerge", "accidents")
@@ -95,8 +98,9 @@ class Report:
                 with suppress(LookupError):
                     curve = self.get_curve(task, label)
                     style = "--" if len(curve) == 1 else ".-"
+                    curve = np.repeat(curve, 12) if len(curve) == 1 else curve
                     (lines[label],) = axes.plot(
-                        range(1, 13), np.resize(curve, 12), style, color=f"C{color_index}"
+                        range(1, len(curve) + 1), curve, style, color=f"C{color_index}"
                     )
         figure.legend(lines.values(), lines, loc="lower right", frameon=False)
         figure.savefig(path, dpi=80)
