@@ -32,6 +32,10 @@ The second step alone gained nothing: with three threads per node, the same swee
 because each kernel call hands over the GIL. Fusion by depth alone cannot help the matching, which is a chain through
 all layers. What remains is the Python overhead of 33,000 matchings, and building the graph.
 
+With the later changes to the executor, among them one graph per job on the coordinator, a second alternating series
+went from 29.8 (28.2-32.0) to 26.5 s (26.1-30.0) with diagonal importance, and from 40.6 (36.4-43.1) to 33.9 s
+(32.5-36.3) with Kronecker factors.
+
 ## Compilation
 
 Compiling all kernels takes 35 s of CPU time, and Numba holds a global lock, so threads cannot share it. Shipping
