@@ -1,5 +1,7 @@
 """Models that are not single-label classifiers, with the member's own ``loss_function``."""
 
+import shutil
+
 import numpy as np
 import pytest
 import torch
@@ -8,12 +10,16 @@ from torch.nn import functional
 from torch.utils.data import DataLoader, TensorDataset
 
 from examples.other_tasks import TASKS, train_model
+from fedmerge import ModelSpec
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import get_kronecker_keys
 from fedmerge.torch import Member, create_update, derive_spec, save_model
 from fedmerge.torch.losses import count_batch_samples, measure_score
 from fedmerge.torch.proof import permute_tensor
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.torch.test_documentation import read_code_blocks
+from tests.torch.test_examples import create_federation as create_example_federation
+from tests.torch.test_examples import run_scripts
 
 INPUTS, TARGETS = torch.randn(40, 7, generator=torch.Generator().manual_seed(0)).split([4, 3], dim=1)
 BATCHES = list(zip(INPUTS.split(8), TARGETS.split(8), strict=True))
@@ -188,3 +194,28 @@ def test_members_reduce_the_loss_on_a_cluster(name, importance, create_federatio
     for call in (lambda: member.load_version(personalize=True), lambda: member.compute_loss(INPUTS, TARGETS)):
         with pytest.raises(InvalidInputError, match="loss_function"):
             call()
+
+
+def test_example_members_publish_a_version(start_cluster, tmp_path):
+    run_scripts("other_tasks_member.py", [["multi-label", "--output-dir", "."]], tmp_path)
+    operator, credentials = create_example_federation(start_cluster(), tmp_path, 2, importance="kronecker")
+    commands = [
+        ["multi-label", "--config", path, "--seed", seed, "--rounds", 1]
+        for seed, path in enumerate(credentials)
+    ]
+    run_scripts("other_tasks_member.py", commands, tmp_path)
+    assert len(operator.wait_for_newer_version(0, DEFAULT_TIMEOUT_SECONDS).manifest.inputs) == 2
+
+
+def test_manual_runs_a_detector_round(create_federation, tmp_path, monkeypatch):
+    setup_block, member_block = read_code_blocks("docs/other-tasks.md")
+    variables = {"model": TASKS["detector"].create_model(), "loader": create_loader(TASKS["detector"])}
+    monkeypatch.chdir(tmp_path)
+    exec(setup_block, variables)
+    spec, initial_model = ModelSpec.load("spec.json"), tmp_path / "initial.safetensors"
+    federation = create_federation(1, spec=spec, importance="kronecker", initial_model=initial_model)
+    shutil.copy(federation.config_paths["member-00"], "chain-07.toml")
+    exec(member_block, variables)
+    assert (
+        variables["member"].client.wait_for_version(variables["receipt"], DEFAULT_TIMEOUT_SECONDS).number == 1
+    )
