@@ -6,6 +6,10 @@ import pytest
 from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates, read_model
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.tensor_file import write_model_file
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY
+from fedmerge.merge.algorithms import build_task_graph
+from fedmerge.merge.api import create_merge_result, prepare_merge
+from fedmerge.merge.local_executor import run_task_graph
 from tests.support.catalogs import create_class_names, create_named_update, select_update_classes
 from tests.support.federations import IMPORTANCE_KINDS, create_random_update
 
@@ -80,6 +84,21 @@ def test_member_with_few_classes_and_permuted_units_is_aligned(importance):
     merged = merge_updates(spec, [update, Update(arrays, 50)], base_model=base)
     assert merged.aligned
     np.testing.assert_allclose(merged.tensors[WEIGHT], base[WEIGHT], atol=1e-4)
+
+
+def test_corrupt_class_names_in_one_task_do_not_reach_other_tasks(importance):
+    """A worker discards only the result of the task that read the corrupt bytes."""
+    updates = [create_named_update(SPEC, CATALOG, seed, importance) for seed in range(3)]
+    corrupt_names = create_named_update(SPEC, CATALOG[::-1], 0, importance).arrays[CLASS_NAMES_KEY]
+    plan, read_tensor = prepare_merge(SPEC, updates)
+    graph = build_task_graph(plan)
+
+    def read_corrupt_tensor(index, key):
+        return corrupt_names if (index, key) == (0, CLASS_NAMES_KEY) else read_tensor(index, key)
+
+    run_task_graph(graph, read_corrupt_tensor, 1)
+    result = create_merge_result(graph, run_task_graph(graph, read_tensor, 1))
+    assert result.model_digest == merge_updates(SPEC, updates).model_digest
 
 
 def test_model_file_names_its_classes(importance, tmp_path):

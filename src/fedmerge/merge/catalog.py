@@ -8,6 +8,7 @@ of the spec. A row that an input lacks has zero importance, and ``read_row_weigh
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -78,14 +79,20 @@ def _translate_rows(own_rows: Array, rows: Array) -> Array:
     return classes[own_rows]
 
 
+class _InputRows(NamedTuple):
+    """``rows`` has, for each class, its index among the input's ``stored_count`` rows, or -1."""
+
+    rows: Array
+    stored_count: int
+
+
 class _Catalog:
     """The rows of a plan's inputs. They are a function of the inputs, so all tasks share one cache."""
 
     def __init__(self, plan: MergePlan) -> None:
         self.plan, self.class_names = plan, plan.spec.class_names or ()
         self.axes = _list_class_axes(plan.spec)
-        self._rows: dict[int, Array] = {}
-        self.stored_row_counts: dict[int, int] = {}
+        self._rows: dict[tuple[int, bytes | None], _InputRows] = {}
 
     def get_row_source(self, index: int) -> TensorReference:
         """Return the tensor that tells which classes an input holds."""
@@ -98,16 +105,18 @@ class _Catalog:
         base_index = self.plan.get_base_index(index)
         return BASE_INDEX if base_index is None and self.plan.has_base else base_index
 
-    def read_rows(self, context: TaskContext, index: int) -> Array:
-        if index not in self._rows:
-            source = self.get_row_source(index)
-            array = context.read_tensor(*source)
+    def read_rows(self, context: TaskContext, index: int) -> _InputRows:
+        """The cache key includes the bytes of the names, because each task verifies only its own reads."""
+        source = self.get_row_source(index)
+        encoded_names = context.read_tensor(*source).tobytes() if source.key == CLASS_NAMES_KEY else None
+        if (key := (index, encoded_names)) not in self._rows:
             names = (
-                decode_row_names(array) if source.key == CLASS_NAMES_KEY else self.class_names[: len(array)]
+                self.class_names[: len(context.read_tensor(*source))]
+                if encoded_names is None
+                else decode_row_names(np.frombuffer(encoded_names, np.uint8))
             )
-            self.stored_row_counts[index] = len(names)
-            self._rows[index] = np.array(find_rows(self.class_names, names))
-        return self._rows[index]
+            self._rows[key] = _InputRows(np.array(find_rows(self.class_names, names)), len(names))
+        return self._rows[key]
 
 
 @dataclass(frozen=True)
@@ -121,6 +130,7 @@ class _CatalogReader:
     catalog: _Catalog
     context: TaskContext
     is_alignment: bool = False
+    _input_rows: dict[int, _InputRows] = field(default_factory=dict)
     _mean_rows: dict[TensorReference, Array] = field(default_factory=dict)
 
     def get_result(self, task_key: str) -> Arrays:
@@ -129,12 +139,14 @@ class _CatalogReader:
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if key not in (_ROWS_KEY, CLASS_STATISTIC_KEYS.classes) and key not in self.catalog.axes:
             return self.context.read_tensor(input_index, key, rows)
-        own_rows = self.catalog.read_rows(self.context, input_index)
+        if input_index not in self._input_rows:
+            self._input_rows[input_index] = self.catalog.read_rows(self.context, input_index)
+        own_rows, stored_count = self._input_rows[input_index]
         if key == _ROWS_KEY:
             return select_rows(own_rows, rows)
         if key == CLASS_STATISTIC_KEYS.classes:
             return _translate_rows(self.context.read_tensor(input_index, key, rows), own_rows)
-        stored_count, axis = self.catalog.stored_row_counts[input_index], self.catalog.axes[key]
+        axis = self.catalog.axes[key]
         if np.array_equal(own_rows, np.arange(stored_count)):
             return self.context.read_tensor(input_index, key, rows)
         classes = select_rows(np.arange(own_rows.size), None if axis else rows)
@@ -182,7 +194,8 @@ def _wrap_task(catalog: _Catalog, task: Task) -> Task:
 def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: TaskContext) -> Arrays:
     """A class that no input holds keeps the base's row, or else starts as the mean of the merged rows."""
     plan = catalog.plan
-    is_held = np.any([catalog.read_rows(context, index) >= 0 for index in range(len(plan.inputs))], axis=0)
+    input_rows = [catalog.read_rows(context, index).rows for index in range(len(plan.inputs))]
+    is_held = np.any([rows >= 0 for rows in input_rows], axis=0)
     tensors = {name: context.get_result(key)[name] for name, key in task_keys.items()}
     if is_held.all():
         return tensors
