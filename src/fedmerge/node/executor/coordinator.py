@@ -19,7 +19,6 @@ from pydantic import ValidationError
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
-from fedmerge.formats.tensor_file import parse_tensor_offsets
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
@@ -28,7 +27,7 @@ from fedmerge.merge.api import MergeResult, create_merge_result
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
 from fedmerge.node.executor import channel, messages, outputs
-from fedmerge.node.executor.inputs import list_task_chunks
+from fedmerge.node.executor.inputs import list_task_chunks, read_model_offsets
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
 from fedmerge.node.executor.timeline import Timeline
@@ -96,10 +95,8 @@ class ClusterExecutor:
         self, job: MergeJob, on_progress: ProgressCallback | None = None, store_files: bool = False
     ) -> MergeOutput:
         """Merge on all live nodes. Raise ``UnavailableError`` if the job cannot finish now."""
-        model_offsets = {
-            version: parse_tensor_offsets(await self._storage.open_chunk(model, 0))
-            for version, model in job.models.items()
-        }
+        offsets = await asyncio.gather(*(read_model_offsets(self._storage, m) for m in job.models.values()))
+        model_offsets = dict(zip(job.models, offsets, strict=True))
         document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
         job_message = b"".join(channel.encode_message(messages.StartJob(document.model_dump_json())))
         run = _CoordinatedRun(self._node_name, self._peers, self._worker, on_progress)

@@ -12,14 +12,15 @@ from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
-from fedmerge.errors import UnavailableError
+from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.tensor_file import parse_tensor_offsets
 from fedmerge.merge.graph import Arrays, Rows, Task
 from fedmerge.node.executor.checksums import SegmentChecksums
 from fedmerge.node.executor.extents import read_rows
 from fedmerge.node.executor.job import ChunkReference, Extent, InputCatalog
 from fedmerge.storage.chunk_store import verify_payload
-from fedmerge.storage.records import ChunkDescriptor
+from fedmerge.storage.records import ChunkDescriptor, StoredObject
 from fedmerge.storage.service import StorageService
 
 _MAX_COPIED_BYTES = 2 * 2**30
@@ -33,6 +34,20 @@ _PREFETCH_CHUNK_COUNT = 64
 def list_task_chunks(catalog: InputCatalog, task: Task) -> list[ChunkReference]:
     """Return the distinct chunks that a task may read, in the order of first use."""
     return list(dict.fromkeys(chunk for read in task.reads for chunk in catalog.list_chunks(*read)))
+
+
+async def read_model_offsets(storage: StorageService, model: StoredObject) -> dict[str, int]:
+    """Parse the header from a verified copy: a memory map may have changed since its last verification."""
+
+    def parse_verified_copy(payload: memoryview) -> dict[str, int]:
+        copy = memoryview(payload.tobytes())
+        try:
+            verify_payload(copy, model.chunks[0], f"Chunk 0 of {model.object_id}")
+        except InvalidInputError as error:
+            raise UnavailableError("chunk_unavailable", error.message) from None
+        return parse_tensor_offsets(copy)
+
+    return await asyncio.to_thread(parse_verified_copy, await storage.open_chunk(model, 0))
 
 
 class OpenChunk(NamedTuple):
