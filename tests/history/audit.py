@@ -33,6 +33,7 @@ def audit_federation(operator_config_path, history):
         for number in range(1, latest_version + 1):
             http.repeat_request("get_version", version=number)
             http.repeat_request("download_model", version=number)
+            http.repeat_request("download_mean_step", version=number)
             history.record_call(
                 OPERATOR, "read_inputs", partial(_read_inputs, history, operator, number), version=number
             )
@@ -79,7 +80,7 @@ def _merge_offline(history):
             settings=MergeSettings(importance=settings.importance, realignment_count=REALIGNMENT_COUNT),
         )
         fields = ("model_digest", "objective", "unaligned_objective", "aligned")
-        history.record_fact(
-            OPERATOR, "merge_offline", {f: getattr(result, f) for f in fields}, version=number
-        )
+        expected = {field: getattr(result, field) for field in fields}
+        expected["mean_step_digest"] = result.mean_step.digest if result.mean_step else None
+        history.record_fact(OPERATOR, "merge_offline", expected, version=number)
         models[number] = result.tensors

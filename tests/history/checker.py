@@ -126,6 +126,7 @@ def _check_reproducibility(history):
     created = {(event.actor, event.arguments["digest"]) for event in history.list_answers("create_update")}
     offline = {event.arguments["version"]: event.result for event in history.list_answers("merge_offline")}
     stored = {event.arguments["version"]: event.result for event in history.list_answers("read_inputs")}
+    mean_steps = {e.arguments["version"]: e.result for e in history.list_answers("download_mean_step")}
     for number, manifest in manifests.items():
         parent = manifests.get(number - 1)
         canonical_json = json.dumps(parent, sort_keys=True, separators=(",", ":")).encode()
@@ -136,8 +137,10 @@ def _check_reproducibility(history):
             **offline.get(number, {"model_digest": "the result of an offline merge"}),
         }
         for field, value in expected.items():
-            if manifest[field] != value:
-                yield f"Version {number} has the {field} {manifest[field]}; expected {value}"
+            if manifest.get(field) != value:
+                yield f"Version {number} has the {field} {manifest.get(field)}; expected {value}"
+        if manifest.get("mean_step_digest") != mean_steps.get(number):
+            yield f"The download of the mean step of version {number} gave {mean_steps.get(number)}"
         if unknown_inputs := set(_list_inputs(manifest)) - created:
             yield f"Version {number} has inputs that their members did not send: {unknown_inputs}"
         inputs = _list_inputs(manifest) + _list_inputs(manifest, "carried_inputs")

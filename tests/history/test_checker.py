@@ -86,6 +86,8 @@ FALSIFICATIONS = [
     ("reproducibility", lambda h: find_answer(h, "merge_offline").result.update(model_digest="0" * 64)),
     ("reproducibility", lambda h: find_answer(h, "read_inputs").result.pop()),
     ("reproducibility", lambda h: setattr(find_answer(h, "download_model"), "result", "0" * 64)),
+    ("reproducibility", lambda h: find_answer(h, "merge_offline").result.update(mean_step_digest="0" * 64)),
+    ("reproducibility", lambda h: setattr(find_answer(h, "download_mean_step"), "result", "0" * 64)),
     ("reproducibility", lambda h: change_manifests(h, parent_digest="0" * 64)),
     ("monotonic_versions", lambda h: find_answer(h, "get_status", is_final=True).result.update(round=1)),
     ("objective", lambda h: change_manifests(h, objective=1e30)),

@@ -4,12 +4,17 @@ import random
 from dataclasses import dataclass
 from functools import cached_property
 
+import numpy as np
+
 from fedmerge import Update, create_mlp_spec
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.federations import create_random_update
 
 # Longer than any federation runs, but shorter than the clock skew, which must not end a round early.
 LONG_DEADLINE_SECONDS = 1800
 REALIGNMENT_COUNT = 1
+_CLASS_COUNT = 10
 # In this order, so that successive members and rounds cover all of them.
 BEHAVIOURS = (
     "ordinary",
@@ -41,7 +46,9 @@ class FederationSettings:
 
     @cached_property
     def spec(self):
-        return create_mlp_spec((self.width, self.width, self.width, self.width, 10))
+        """Half of the federations of each importance kind have a catalog."""
+        class_names = create_class_names(_CLASS_COUNT) if self.seed % 4 >= 2 else None
+        return create_mlp_spec((*[self.width] * 4, _CLASS_COUNT), class_names=class_names)
 
     @property
     def members(self):
@@ -65,5 +72,12 @@ class FederationSettings:
 
     def create_update(self, seed, base_version):
         """Sample counts spread 10x, and have nine digits so that a search of the answers finds a leak."""
-        arrays = create_random_update(self.spec, seed, self.importance).arrays
-        return Update(arrays, random.Random(seed).randrange(10**8, 10**9), base_version)
+        generator = random.Random(seed)
+        sample_count = generator.randrange(10**8, 10**9)
+        if self.spec.class_names is None:
+            update = create_random_update(self.spec, seed, self.importance)
+        else:
+            class_names = generator.sample(self.spec.class_names, _CLASS_COUNT - 1)
+            update = create_named_update(self.spec, class_names, seed, self.importance)
+        # With this key, every version that has a base also has a mean step.
+        return Update(update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}, sample_count, base_version)
