@@ -33,7 +33,10 @@ One merge of stored members, on the pretrained task, rounds 1 to 4:
 | Shrunk, on the merged model's true features | 31.4 | 56.9 | 72.8 | 79.9 |
 
 - **Rare classes.** Noise of variance 5/n² - 1/n makes the squared correlation between a mean and one of its images 1/5,
-  as for five images. It costs 1 point where the floor costs 8.
+  as for five images. It costs 1 point where the floor costs 8. On `large-catalog`, where a member has about four images
+  of a class, it costs 17.5 points in round 1 (75.4 against 92.9, seed 100). I found that late, because I had compared
+  settings on that task only with the noise on. No estimate from one member can do much better: there, a class's mean
+  and its image are the same vector. Only a sum over members that the operator cannot take apart would hide it.
 - **Shrinkage** by 4/n was best here, although theory says 1/n. On 20,000 classes 4/n cost 8.5 points against 1/n. With
   200 classes in 256 dimensions, the covariance between classes contains each class's own noise, so the factor now grows
   with features per class.
@@ -137,8 +140,18 @@ For the weights, the old update as it is, the base, and the base plus half of th
 other in most merges; the whole change of a member three versions behind cost 3. The step 1 / (1 + age) never pulls toward
 an old model. A late member's classes gain little through the merge, because their statistics are in old features.
 
+## A learning rate that is too high for everyone
+
+On the MLP of 60 members, SCAFFOLD loses 3 points at twice its best rate (0.4). fedmerge falls from 40 to 3 in four rounds.
+Without momentum it stays near 40; without the activation scale it still falls. With ten times the dampings too, it reaches
+76.2 in round 4. The members' changes are then mostly noise, which the Kronecker solution adds up where a mean would cancel
+it, and the accuracy gain cannot tell that from progress.
+
 ## Next
 
+- Raise the dampings when the members' changes are large against the base and do not agree.
+- `shelf-resnet` ends behind SCAFFOLD. A late momentum of 0.5 instead of 0.375 gained 0.7 there, and proportional shares
+  0.1 to 0.4 in round 4.
 - The oracle discriminant is 7 to 12 points above the product in rounds 2 to 4 of `absent-members`. A better prediction of
   the merged features is the largest known gain.
 - On 20,000 classes the published classifier has 3% of its calibrated scale, and AdamW's steps destroy it.
