@@ -144,7 +144,7 @@ an old model. A late member's classes gain little through the merge, because the
 
 On the MLP of 60 members, SCAFFOLD loses 3 points at twice its best rate (0.4). fedmerge falls from 40 to 3 in four rounds.
 Without momentum it stays near 40; without the activation scale it still falls. With ten times the dampings too, it reaches
-76.2 in round 4. The members' changes are then mostly noise, which the Kronecker solution adds up where a mean would cancel
+76.2 in round 4. Probably the members' changes are then mostly noise, which the Kronecker solution adds up where a mean would cancel
 it, and the accuracy gain cannot tell that from progress.
 
 ## Next
