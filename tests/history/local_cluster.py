@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from fedmerge.node.config import NodeConfig
@@ -53,7 +54,8 @@ class InstrumentedCluster(FaultCluster):
         """Make a disk that the test has changed survive ``cut_power``."""
         with (self.control_directory / f"{name}.synced").open("a") as log:
             for path in self.list_chunk_paths(name):
-                print(path.name, identify_content(path.stat()), file=log)
+                with suppress(FileNotFoundError):  # The running node can delete a listed chunk.
+                    print(path.name, identify_content(path.stat()), file=log)
 
     def count_replicas(self, excluded_paths=()):
         """Return, by object id, the fewest replicas that one of its chunks has on the disks."""
