@@ -23,7 +23,8 @@ The example's accuracy in percent after round 1 / 4, as means of seeds 10 and 11
 | `MergeStrategy` | 66.6 / 84.4 | 72.3 / 84.5 | 74.9 / 82.9 | 74.6 / 66.6 | 60.1 / 28.4 |
 
 At 0.1 the merge gets worse with each round. Round 4 reaches 75.4 without drift correction, 71.4 without round momentum,
-and 80.4 without both. The strategy keeps the recipe of `fedmerge.torch.Member` unchanged.
+and 80.4 without both. The main cause was the loss margin, which now applies only to models with BatchNorm
+(journal/adaptive-merge.md). The table predates that change.
 
 ## Test time
 
