@@ -97,6 +97,9 @@ class Election:
             if not is_holder:
                 self._node.clock.set_time(lease.time)
         self._revision = revision
+        if lease.time > self._node.clock.get_time():
+            # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
+            self._node.clock.set_time(lease.time)
         if not is_holder and self._work is not None:
             self._lease_loss_times.append(time.monotonic())
             await self._stop_work()
