@@ -1,199 +1,240 @@
-"""What one member's accident costs the merge, and what the influence bounds cost an unusual honest member.
+"""What one member's accident costs the merge, and what the outlier stage costs an unusual honest member.
 
-    python -m benchmarks.accidents --cases mlp-sgd resnet-adamw --seeds 102 103 --cache-directory DIR
+    python -m benchmarks.accidents --tasks catalog-small shelf-resnet --seeds 100 101
 
-A federation runs honestly up to ``--round``; its members never see the last tenth of the classes. Then one
+A federation runs honestly; its members never see the last tenth of the classes. In each of ``--rounds``, one
 update is replaced or added, among all members and among three. An accident is scored against the merge
-without that member, and an honest update against the merge without bounds.
+without that member, and an honest update against the merge without the outlier stage. A round of only faulty
+updates is scored against its base.
 """
 
 import argparse
-import pickle
 import sys
 from collections import defaultdict
-from contextlib import suppress
+from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import cache, partial
-from pathlib import Path
 from statistics import mean
+from unittest.mock import patch
 
-import numpy as np
 import torch
 
-from benchmarks.quality.accidents import ACCIDENTS, AccidentFederation
-from benchmarks.quality.baselines import Version
+from benchmarks.quality import training
 from benchmarks.quality.datasets import Samples
 from benchmarks.quality.merging import MergeStrategy, convert_to_arrays
-from benchmarks.quality.runs import Run
+from benchmarks.quality.settings import REPORTING_SEEDS, create_tuned_run
 from benchmarks.quality.simulation import Federation
-from benchmarks.quality.tasks import EXCLUSIVE_PRODUCTS, TASKS
-from fedmerge import InvalidInputError, Update
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
-from fedmerge.merge.api import create_merge_result, prepare_merge
-from fedmerge.merge.local_executor import run_task_graph
+from benchmarks.quality.tasks import TASKS
+from fedmerge import InvalidInputError, Update, merge_updates
+from fedmerge.formats.update_schema import LEARNING_RATE_KEY, STEP_COUNT_KEY
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
+from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
+from fedmerge.merge.rules import MergeRules
 
-MAX_MEMBER_COUNT = 16
-CASES = {
-    "mlp-plain": (TASKS["synthetic-mlp"], Run("", "fedmerge", "sgd", 0.1, is_logit_adjusted=False)),
-    "mlp-sgd": (TASKS["synthetic-mlp"], Run("", "fedmerge", "sgd", 0.05)),
-    "mlp-adamw": (TASKS["synthetic-mlp"], Run("", "fedmerge", "adamw", 3e-3)),
-    "resnet-sgd": (TASKS["shelf-resnet"], Run("", "fedmerge", "sgd", 0.05)),
-    "resnet-adamw": (TASKS["shelf-resnet"], Run("", "fedmerge", "adamw", 3e-3)),
-    "vit-adamw": (TASKS["shelf-vit"], Run("", "fedmerge", "adamw", 2e-3)),
-    "pretrained-adamw": (EXCLUSIVE_PRODUCTS, Run("", "fedmerge", "adamw", 1e-3)),
-}
+MAX_MEMBER_COUNT = 12
 
 
 @dataclass(frozen=True)
 class Scenario:
-    """``updates`` take the place of the members ``replaced_indices``; index 0 is the largest member."""
+    """How the members ``indices`` deviate; index 0 is the largest member.
 
-    updates: list[Update]
-    replaced_indices: tuple[int, ...] = ()
+    With ``classes``, a new member joins instead, with the samples of ``"one"`` class or the ``"new"`` ones.
+    After training, the tensors whose names end in ``scaled_suffix`` are multiplied by ``scale``.
+    """
+
+    indices: tuple[int, ...] = (0,)
+    rate_factor: float = 1
+    step_factor: int = 1
+    has_reversed_labels: bool = False
+    start: str = "base"
+    scaled_suffix: str = "weight"
+    scale: float = 1
+    count_factor: int = 1
+    classes: str | None = None
     is_honest: bool = False
+    has_peers: bool = True
 
 
-def select_samples(samples, selection):
-    return Samples(samples.inputs[selection], samples.labels[selection])
+SCENARIOS = {
+    "Learning rate x 3": Scenario(rate_factor=3),
+    "Learning rate x 5": Scenario(rate_factor=5),
+    "Learning rate x 5, small member": Scenario((-3,), rate_factor=5),
+    "Labels in another order": Scenario(has_reversed_labels=True),
+    "Trained from version 0": Scenario(start="initial"),
+    "Running means x 900": Scenario(scaled_suffix="running_mean", scale=900),
+    "Random weights": Scenario(start="random", step_factor=0),
+    "Three members' weights x 5": Scenario((0, 1, 2), scale=5, step_factor=0),
+    "Sample count x 1,000, small member": Scenario((-3,), count_factor=1000),
+    "Every input at rate x 10": Scenario((1, 4, 7), rate_factor=10, has_peers=False),
+    "Honest: largest": Scenario(is_honest=True),
+    "Honest: smallest": Scenario((-1,), is_honest=True),
+    "Honest: 10 times the steps": Scenario((3,), step_factor=10, is_honest=True),
+    "Honest: one class": Scenario((), classes="one", is_honest=True),
+    "Honest: only new classes": Scenario((), classes="new", is_honest=True),
+}
 
 
-def scale_parameters(update, spec, factor):
-    keys = [f"weight/{tensor.name}" for tensor in spec.tensors if tensor.has_importance]
-    scaled = {key: update.arrays[key] * np.float32(factor) for key in keys}
-    return Update(update.arrays | scaled, update.sample_count, update.base_version)
+@dataclass(frozen=True)
+class SelectedInputs:
+    """Selects rows without reading them, because some tasks generate their inputs."""
+
+    inputs: object
+    indices: torch.Tensor
+
+    def __getitem__(self, indices):
+        return self.inputs[self.indices[indices]]
 
 
-def train_new_member(federation, samples, rate_factor=1.0, start_state=None, step_factor=1):
-    """Return, in a list, the update of a member that joins in this round."""
-    run, task, number = federation.run, federation.task, max(federation.versions)
-    member = Federation(
-        replace(run, learning_rate=run.learning_rate * rate_factor),
-        replace(task, epoch_count=task.epoch_count * step_factor, step_count=task.step_count * step_factor),
-        replace(federation.data, members=[samples]),
-        MergeStrategy,
-    )
-    member.versions = federation.versions if start_state is None else {0: Version(start_state)}
-    update = member.train_member(0, max(member.versions))
-    return [Update(update.arrays, update.sample_count, number)]
+def select_samples(samples, is_selected):
+    return Samples(SelectedInputs(samples.inputs, is_selected.nonzero()[:, 0]), samples.labels[is_selected])
 
 
-def create_accidents(federation, updates):
-    """Return the quality benchmark's accidents, and two that it lacks."""
-    members, initial_state = federation.data.members, federation.initial_state
-    shares = np.array([len(samples) for samples in members]) / sum(map(len, members))
-    scenarios = {}
-    for name, accident in ACCIDENTS.items():
-        if any(key.endswith(accident.scaled_suffix) for key in initial_state):
-            index = int(np.abs(shares - accident.sample_share).argmin())
-            with suppress(InvalidInputError):  # create_update refuses a model that is not finite.
-                scenarios[name] = Scenario([federation.create_faulty_update(accident, index)], (index,))
-    generator = torch.Generator().manual_seed(federation.run.seed)
-    random_state = initial_state | {
-        name: torch.randn(tensor.shape, generator=generator) * tensor.std()
-        for name, tensor in initial_state.items()
-        if tensor.ndim > 1
-    }
-    exploded = [scale_parameters(update, federation.strategy.spec, 5) for update in updates[:3]]
-    return scenarios | {
-        "Random weights": Scenario(train_new_member(federation, members[0], 0, random_state), (0,)),
-        "Three members' weights x 5": Scenario(exploded, (0, 1, 2)),
-    }
+class AccidentFederation(Federation):
+    def __init__(self, run, task):
+        data = task.create_data(run.seed)
+        pool, known_count = data.pool_members(), data.class_count * 9 // 10
+        self.new_members = {
+            "one": select_samples(pool, pool.labels == pool.labels.bincount()[:known_count].argmax()),
+            "new": select_samples(pool, pool.labels >= known_count),
+        }
+        members = [select_samples(member, member.labels < known_count) for member in data.members]
+        members = sorted(members[:MAX_MEMBER_COUNT], key=len, reverse=True)
+        super().__init__(run, task, replace(data, members=members), MergeStrategy)
+        self.initial_state = training.copy_state(self.model)
+
+    def iterate_rounds(self, numbers, names):
+        """Yield each of the rounds' number, base model, honest updates, and updates by scenario name."""
+        for number in range(1, max(numbers) + 1):
+            states = [member.trainer.state for member in self.members]
+            updates = [self.train_member(index, number - 1) for index in range(len(self.members))]
+            if number in numbers:
+                scenarios = {name: self.run_scenario(SCENARIOS[name], states) for name in names}
+                yield number, convert_to_arrays(self.versions[number - 1].state), updates, scenarios
+            self.publish_version(number, dict(enumerate(updates)))
+
+    def run_scenario(self, scenario, states):
+        """Return the scenario's updates; none if it does not apply, or if the member cannot create one."""
+        if not any(name.endswith(scenario.scaled_suffix) for name in self.initial_state):
+            return []
+        if scenario.classes:
+            return [self.create_update(scenario, self.new_members[scenario.classes], None)]
+        try:
+            return [self.create_update(scenario, self.data.members[i], states[i]) for i in scenario.indices]
+        except InvalidInputError as error:
+            if error.code != "non_finite_value":
+                raise
+            return []
+
+    def create_update(self, scenario, samples, state):
+        """Train a new member object, so that the honest member's state stays unchanged."""
+        if scenario.has_reversed_labels:
+            samples = Samples(samples.inputs, self.data.class_count - 1 - samples.labels)
+        member = MergeStrategy(self.run, replace(self.data, members=[samples]), self.model).create_member(0)
+        member.trainer.state = state or member.trainer.state
+        member.start_round(self.model, self.versions, max(self.versions))
+        if scenario.start != "base":
+            self.model.load_state_dict(self.initial_state)
+        run = replace(self.run, learning_rate=self.run.learning_rate * scenario.rate_factor)
+        if step_count := scenario.step_factor * training.get_step_count(self.task, samples):
+            training.train_model(run, self.task, self.model, member, samples, step_count, run.seed)
+        for name, tensor in self.model.state_dict().items():
+            if scenario.start == "random" and tensor.ndim > 1:
+                tensor.normal_(0, tensor.std().item())
+            if name.endswith(scenario.scaled_suffix):
+                tensor *= scenario.scale
+        update = member.create_update(self.model)
+        return Update(update.arrays, update.sample_count * scenario.count_factor, update.base_version)
 
 
-def create_honest_scenarios(federation, updates, pool, first_new_class):
-    train, largest = partial(train_new_member, federation), federation.data.members[0]
-    common_class = pool.labels.bincount()[:first_new_class].argmax()
-    scenarios = {
-        "largest": Scenario(updates[:1], (0,)),
-        "smallest": Scenario(updates[-1:], (len(updates) - 1,)),
-        "largest, 3x the steps": Scenario(train(largest, step_factor=3), (0,)),
-        "one class": Scenario(train(select_samples(pool, pool.labels == common_class))),
-        "late, new classes": Scenario(train(select_samples(pool, pool.labels >= first_new_class))),
-    }
-    return {f"Honest: {name}": replace(scenario, is_honest=True) for name, scenario in scenarios.items()}
-
-
-def prepare_round(task, run, cache_path):
-    """Return the federation, and the base model, honest updates and scenarios of its last round."""
-    data = task.create_data(run.seed)
-    first_new_class = data.class_count * 9 // 10
-    members = [select_samples(member, member.labels < first_new_class) for member in data.members]
-    members = sorted(members[:MAX_MEMBER_COUNT], key=len, reverse=True)
-    federation = AccidentFederation(run, task, replace(data, members=members))
-    if not cache_path.exists():
-        for number in range(run.round_count):
-            updates = [federation.train_member(index, number) for index in range(len(members))]
-            if number + 1 < run.round_count:
-                federation.publish_version(number + 1, dict(enumerate(updates)))
-        base_model = convert_to_arrays(federation.versions[number].state)
-        scenarios = create_accidents(federation, updates)
-        scenarios |= create_honest_scenarios(federation, updates, data.pool_members(), first_new_class)
-        cache_path.write_bytes(pickle.dumps((base_model, updates, scenarios)))
-    return federation, *pickle.loads(cache_path.read_bytes())
-
-
-def score_merge(federation, base_model, updates, bound_influence=True):
+def score_merge(federation, base_model, updates, has_outlier_stage=True):
     """Return the merge's accuracy in percent, and the weight factor of each update."""
-    plan, read_tensor = prepare_merge(federation.strategy.spec, updates, base_model)
-    parameters = replace(get_algorithm(NEWEST_ALGORITHM_VERSION).parameters, bound_influence=bound_influence)
-    graph = build_task_graph(plan, parameters)
+    rules_type = type(get_algorithm(NEWEST_ALGORITHM_VERSION).rules)
+    methods = {name: getattr(MergeRules, name) for name in ("build_outlier_tasks", "read_reports")}
     try:
-        result = create_merge_result(graph, run_task_graph(graph, read_tensor, 1))
-    except InvalidInputError:
-        if bound_influence:
+        with nullcontext() if has_outlier_stage else patch.multiple(rules_type, **methods):
+            result = merge_updates(federation.strategy.spec, updates, base_model=base_model, thread_count=1)
+    except InvalidInputError as error:
+        if error.code == ALL_REJECTED_CODE:
+            return score_model(federation, base_model), [0.0] * len(updates)
+        if has_outlier_stage or error.code != "merge_overflow":
             raise
-        return 0.0, [1.0] * len(updates)  # The merge overflowed.
+        return 0.0, [1.0] * len(updates)
     factors = [result.input_reports[update.digest].weight_factor for update in updates]
-    if 0 in factors:  # As in a cluster, the others are merged again.
-        remaining = [update for update, factor in zip(updates, factors, strict=True) if factor]
-        return score_merge(federation, base_model, remaining)[0], factors
-    accuracy = federation.compute_accuracy({name: torch.tensor(a) for name, a in result.tensors.items()})
-    return 100 * accuracy, factors
+    return score_model(federation, result.tensors), factors
 
 
-def score_scenario(score, others, scenario):
-    """Return the changes in accuracy without and with bounds, and the scenario's and others' least factor."""
-    updates = (*others, *scenario.updates)
+def score_model(federation, arrays):
+    return 100 * federation.compute_accuracy({name: torch.tensor(array) for name, array in arrays.items()})
+
+
+def remove_schedule(update):
+    """Return ``update`` without the step count and the learning rate, which ``create_update`` cannot know."""
+    arrays = {key: a for key, a in update.arrays.items() if key not in (STEP_COUNT_KEY, LEARNING_RATE_KEY)}
+    return Update(arrays, update.sample_count, update.base_version)
+
+
+def score_scenario(score, others, own_updates, is_honest):
+    """Return the changes in accuracy without and with the stage, and the own and the others' least factor."""
+    updates = (*others, *own_updates)
     accuracy, factors = score(updates)
-    unbounded_accuracy = accuracy if min(factors) == 1 else score(updates, bound_influence=False)[0]
-    reference = unbounded_accuracy if scenario.is_honest else score(others)[0]
+    unprotected_accuracy = accuracy if min(factors) == 1 else score(updates, has_outlier_stage=False)[0]
+    reference = unprotected_accuracy if is_honest else score(others)[0]
     own_factor, other_factor = min(factors[len(others) :]), min(factors[: len(others)])
-    return unbounded_accuracy - reference, accuracy - reference, own_factor, other_factor
+    return unprotected_accuracy - reference, accuracy - reference, own_factor, other_factor
+
+
+def score_round(federation, base_model, updates, scenarios):
+    """Yield each scenario's name, its peers and the result of ``score_scenario``."""
+    score = cache(partial(score_merge, federation, base_model))
+    for name, own_updates in scenarios.items():
+        if own_updates and not SCENARIOS[name].has_peers:
+            reference, (accuracy, factors) = score_model(federation, base_model), score(tuple(own_updates))
+            unprotected_accuracy = score(tuple(own_updates), has_outlier_stage=False)[0]
+            yield name, "0", (unprotected_accuracy - reference, accuracy - reference, max(factors), 1)
+            continue
+        replaced = [updates[index] for index in SCENARIOS[name].indices]
+        others = tuple(update for update in updates if update not in replaced)
+        for peers, subset in (("all", others), ("2", (others[0], others[len(others) // 2]))):
+            if own_updates:
+                yield name, peers, score_scenario(score, subset, own_updates, SCENARIOS[name].is_honest)
+
+
+def print_table(rows):
+    print(f"round {'':36} peers  without (worst)     with (worst)  least other factor  own factors")
+    for (number, name, peers), results in sorted(rows.items()):
+        without, protected, own_factors, other_factors = zip(*results, strict=True)
+        print(
+            f"{number:5} {name:36} {peers:>5} {mean(without):+8.1f} ({min(without):+5.1f})"
+            f" {mean(protected):+8.1f} ({min(protected):+5.1f}) {min(other_factors):19.2g} ",
+            *(f"{factor:.2g}" for factor in own_factors),
+        )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
-    parser.add_argument("--seeds", nargs="+", type=int, default=[102, 103])
-    parser.add_argument("--peers", nargs="+", choices=["all", "2"], default=["all", "2"])
-    parser.add_argument("--round", type=int, default=4)
-    parser.add_argument(
-        "--cache-directory", type=Path, required=True, help="Trained members, for this commit."
-    )
+    parser.add_argument("--tasks", nargs="+", choices=TASKS, required=True)
+    parser.add_argument("--seeds", nargs="+", type=int, default=REPORTING_SEEDS)
+    parser.add_argument("--rounds", nargs="+", type=int, default=[1, 4])
+    parser.add_argument("--rate-factor", type=float, default=1, help="Multiplies every member's rate.")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="NAME")
+    parser.add_argument("--without-schedule", action="store_true", help=remove_schedule.__doc__)
     arguments = parser.parse_args()
-    arguments.cache_directory.mkdir(parents=True, exist_ok=True)
     torch.set_num_threads(1)
-    for case in arguments.cases:
-        rows = defaultdict(list)
+    rows = defaultdict(list)
+    for task in arguments.tasks:
         for seed in arguments.seeds:
-            task, run = CASES[case]
-            cache_path = arguments.cache_directory / f"{case}-{seed}-{arguments.round}.pickle"
-            run = replace(run, seed=seed, round_count=arguments.round)
-            federation, base_model, updates, scenarios = prepare_round(task, run, cache_path)
-            score = cache(partial(score_merge, federation, base_model))
-            for name, scenario in scenarios.items():
-                others = [u for index, u in enumerate(updates) if index not in scenario.replaced_indices]
-                for peers in arguments.peers:
-                    subset = others if peers == "all" else [others[0], others[len(others) // 2]]
-                    rows[name, peers].append(score_scenario(score, tuple(subset), scenario))
-                    print(case, seed, name, peers, *rows[name, peers][-1], file=sys.stderr, flush=True)
-        print(f"\n{case:44} peers  unbounded  bounded (worst)  own factors  least other factor", flush=True)
-        for (name, peers), results in rows.items():
-            unbounded, bounded, own_factors, other_factors = zip(*results, strict=True)
-            print(
-                f"{name:44} {peers:>5} {mean(unbounded):+10.1f} {mean(bounded):+8.1f} ({min(bounded):+5.1f})"
-                f"  {' '.join(f'{factor:.2g}' for factor in own_factors):12} {min(other_factors):.2g}"
-            )
+            run = create_tuned_run(task, "fedmerge", seed, arguments.rate_factor)
+            federation = AccidentFederation(run, TASKS[task])
+            for number, base, updates, scenarios in federation.iterate_rounds(
+                arguments.rounds, arguments.scenarios
+            ):
+                if arguments.without_schedule:
+                    updates = list(map(remove_schedule, updates))
+                    scenarios = {name: list(map(remove_schedule, own)) for name, own in scenarios.items()}
+                for name, peers, result in score_round(federation, base, updates, scenarios):
+                    rows[number, name, peers].append(result)
+                    print(task, seed, number, name, peers, *(f"{x:.3g}" for x in result), file=sys.stderr)
+    print_table(rows)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ import torch
 from torch import nn
 
 import fedmerge.torch
-from fedmerge.torch.inference import extract_logits
+from fedmerge.torch.model.inference import extract_logits
 
 CLASS_COUNT = 100
 

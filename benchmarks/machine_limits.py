@@ -18,7 +18,10 @@ from pathlib import Path
 
 import numpy as np
 
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+
 BLOCK = np.random.default_rng(0).bytes(16 * 2**20)
+GEMM_SIZE = 1024
 STREAM_COUNT = 8
 NETWORK_SECONDS = 5.0
 CONNECT_TIMEOUT_SECONDS = 60.0
@@ -73,6 +76,15 @@ def measure_network(peer: str, port: int) -> float:
     return rate
 
 
+def measure_gemm(core_count: int) -> float:
+    """Return the FLOP/s of the merge's own kernel, with an independent product on each core."""
+    matrix = np.ones((GEMM_SIZE, GEMM_SIZE), np.float32)
+    multiply, call_count = partial(multiply_matrices, matrix, matrix), 16 * core_count
+    multiply()  # Compiles the kernel.
+    seconds = min(time_calls(multiply, call_count, core_count) for _ in range(3))
+    return call_count * 2 * GEMM_SIZE**3 / seconds
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.machine_limits", description=__doc__)
     parser.add_argument("--directory", type=Path, help="a directory on the node's data disk")
@@ -90,8 +102,7 @@ def main() -> None:
     rates["memory_mb_s"] = (
         4 * core_count * values.nbytes / 1e6 / time_calls(values.max, 4 * core_count, core_count)
     )
-    matrix = np.ones((4096, 4096), np.float32)
-    rates["float32_gflop_s"] = 4 * 2 * 4096**3 / 1e9 / time_calls(lambda: matrix @ matrix, 4, 1)
+    rates["float32_gflop_s"] = measure_gemm(core_count) / 1e9
     print(json.dumps({name: round(rate) for name, rate in rates.items()}))
 
 

@@ -74,7 +74,7 @@ async def measure_all(cluster):
         with mock.patch.object(etcd_gateway, "_HEDGE_DELAY_SECONDS", None):
             yield f"leader {signal_number.name}, no hedging", await measure_failover(cluster, signal_number)
     yield "return with its disk", await measure_return(cluster, cluster.kill, "node-2")
-    yield "return with an empty disk", await measure_return(cluster, cluster.wipe, "node-2")
+    yield "return with an empty disk", await measure_return(cluster, cluster.delete_disk, "node-2")
     yield "return of all voters", await measure_return(cluster, cluster.kill, *cluster.nodes)
 
 

@@ -18,15 +18,15 @@ import fedmerge.torch
 from benchmarks.quality.baselines import average_states
 from benchmarks.quality.merging import convert_to_arrays
 from examples.other_tasks import TASKS, train_model
-from fedmerge.rounds.in_memory import RoundOutcome, merge_round
-from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+from fedmerge.rounds.in_memory import MergedRound, merge_round
+from fedmerge.torch.member.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
 
 MEMBER_COUNT = 6
 ROUND_COUNT = 4
 TUNING_SEED = 0
-LEARNING_RATES = {"detector": (1e-3, 2e-3, 4e-3)}
-DEFAULT_LEARNING_RATES = (2.5e-3, 5e-3, 1e-2, 2e-2, 4e-2)
-ROUND_MOMENTA = (0.0, 0.5, 0.9)
+LEARNING_RATES = {"detector": (1e-3, 1.5e-3, 2e-3, 4e-3)}
+DEFAULT_LEARNING_RATES = (1.25e-3, 2.5e-3, 5e-3, 1e-2, 2e-2)
+ROUND_MOMENTA = (0.0, 0.5, 0.9, 1.0)
 
 
 @cache
@@ -66,7 +66,7 @@ def run_fedmerge(task, model, loaders, learning_rate):
     """Leave the last version in ``model``. This is ``Member`` and a cluster's merge, without the network."""
     spec = fedmerge.torch.derive_spec(model, next(iter(loaders[0])), loss_function=task.loss_function)
     trainers = [RoundTrainer(model, loader, None, loss_function=task.loss_function) for loader in loaders]
-    versions, outcome = {0: convert_to_arrays(copy.deepcopy(model.state_dict()))}, RoundOutcome()
+    versions, outcome = {0: convert_to_arrays(copy.deepcopy(model.state_dict()))}, MergedRound()
     for number in range(ROUND_COUNT):
         mean_step, updates = outcome.result and outcome.result.mean_step, {}
         for index, trainer in enumerate(trainers):

@@ -11,7 +11,7 @@ from collections import Counter
 
 import numpy as np
 
-from fedmerge.rounds.verdicts import Comparison, judge_version
+from fedmerge.rounds.score_comparison import Comparison, compare_scores
 
 # The report count, each member's sample count, and whether the reports state it.
 POPULATIONS = ((3, 200, True), (5, 50, True), (5, 50, False), (5, 1000, True), (20, 200, True))
@@ -30,11 +30,11 @@ def simulate_history(generator, accuracies, population, false_scores=()):
             continue
         pairs = [*false_scores, *list(zip(scores, reference, strict=True))[len(false_scores) :]]
         reported_count = sample_count if is_count_reported else None
-        verdict = judge_version([Comparison(*pair, reported_count) for pair in pairs], reference_change)
-        statuses.append(verdict.status)
-        if verdict.status == "approved":
-            reference, reference_change = scores, verdict.total_change
-        elif verdict.status == "withdrawn":
+        result = compare_scores([Comparison(*pair, reported_count) for pair in pairs], reference_change)
+        statuses.append(result.status)
+        if result.status == "approved":
+            reference, reference_change = scores, result.total_change
+        elif result.status == "withdrawn":
             break
     return statuses
 

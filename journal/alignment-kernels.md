@@ -83,3 +83,9 @@ assignment stays serial. One refinement step at width 2048, diagonal importance,
 
 Eight cores give 3.2x, so splitting wastes work. A task therefore borrows only cores that are idle, which is
 the case in the first batches of 1, 2 and 4 members. On the same CPU, the step took 745 ms before the strips.
+
+## Candidate lists in the auction
+
+A bid scans a row of 8 kB from main memory. Keeping each row's best column of 64 residue classes, with a bound on the others, gives the
+same bids without a scan while the bound holds (`experiments/alignment-kernels/candidate_auction.py`). But all prices rise together: 24,000
+of 52,000 bids still needed a scan, and an assignment took 285 ms instead of 121. Prefetching the next bidder's row gave 111 ms, and was kept.

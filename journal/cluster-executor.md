@@ -91,7 +91,9 @@ Neither a shorter GIL switch interval nor higher `malloc` thresholds changed the
 Step 3 did not shorten the ViT's round: its classifier moved from a machine that took 14 s to one that took 31 s. The
 scheduler does not know a node's speed.
 
-## Left
+## Left at that time
+
+[task-processes.md](task-processes.md) continues from here.
 
 - Nothing runs before the seal. Verification and the certificates' distances could run per upload.
 - A layer is solved on one node. Splitting its rows would exchange 16 MB per solver step at width 2,048, which takes about

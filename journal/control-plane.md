@@ -55,5 +55,5 @@ publication 9.6, 7.5 and 10.4 s after the last one; all members had seen it 0.9,
 and a burst of all 1,000 takes over 10 s.
 
 The profile is flat: HTTP and TLS overhead of the many small calls, with no function of fedmerge above 5%. More
-nodes or fewer calls per upload are the remaining levers. One untried idea is a single request for an update that
+nodes or fewer calls per upload are the remaining levers. [small-uploads.md](small-uploads.md) continues with a single request for an update that
 has one chunk.

@@ -82,3 +82,15 @@ The first parser took any missing field for a torn write and stopped there. etcd
 A voter with an unreadable log gives no report. Reporting "empty" would let two stale voters form a quorum, and
 exiting would need an operator even when the others have a quorum and a rejoin is safe. Whole sectors of zeros in
 the last file remain indistinguishable from a torn write, for etcd too; admission treats that as an old disk.
+
+## Voters that differed after a forced quorum
+
+A test of `force-quorum` failed once: one node reported round 1 after the recovery had cancelled it. The survivor's
+database had the recovery's transactions, and those of both rejoined voters lacked them. etcd does not sync a new commit
+index, so after SIGKILL the log's can be below what the database has applied. `--force-new-cluster` drops the entries
+above it, but not their effects. The other voters replay the shortened log, get other revisions, and evaluate guards
+differently. Lowering the commit index of a stopped survivor reproduces such a difference.
+
+`force-quorum` now first appends a state record that commits the survivor's whole log, as its election would have. The
+alternative, enough writes that etcd sends the others a snapshot instead of the log, leaves the survivor's database ahead
+of its own log.

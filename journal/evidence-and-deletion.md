@@ -42,3 +42,19 @@ changed keys.
 Asking each node about each object would need the ids after their records are gone. Instead, a node reports in its
 heartbeat the store revision through which it has applied tombstones, which a backup's hold lowers. The deletion's record
 is written after its last tombstone, so one comparison per node decides.
+
+That left three holes, each reproduced with weights on a disk after `complete`:
+
+| Hole | Rejected | Chosen |
+| --- | --- | --- |
+| A repair or a late chunk was written after the node's report, and stayed until the next collection. | Cancelling repairs misses hedged writes and paused senders. | The chunk store, which every write passes, discards writes of deleted objects and awaits those in progress. A starting node reads the tombstones before its first write. |
+| A restore lost the records of later uploads, so nothing wrote their tombstones. | An owner in each replica's header misses stored replicas. Deleting orphans at the restore punishes the choice of a wrong backup. Deleting them always would empty the disks under an etcd that restarted empty. | A deletion in a store that was recovered also deletes all orphans. |
+| A merged model that was never published stayed for an hour. | Deleting all uncommitted objects disturbs other federations. | Its marker names the federation's deletion key, and is written only while that key is absent. |
+
+## Which rejection explains a receipt
+
+A rejection named only the member, so one refused request excused any dropped update of that round. One digest per
+rejection is not enough: rejections are merged by code, only the last eight codes were kept, and a member can send a
+rejected update again. A rejection now lists one digest per accepted upload, is never evicted, and must cover each of the
+update's receipts. A rejection without the list keeps its old meaning, so released evidence accuses nobody. An operator
+gains nothing by omitting the list, since it can reject any upload openly.

@@ -84,9 +84,44 @@ The review of 87ef270 found one loss of coverage: a held burst no longer has a s
 phases and the random runs now have. Skipping an absent export file is as strict, since the list of digests then
 differs from the manifest's. The history does not exercise `prune`, evaluations or the end of the 7-day window.
 
+## The third audit: early merges, shared tensors and noise
+
+Reading the changes since cba5a95 found three bugs. Each has a test that fails on the old code.
+
+| Bug | Fix |
+| --- | --- |
+| After a rollback and a restore, a repeated merge got no noise, and revealed 1.00 of an absent member's change. | A lost merge is modelled on its successor ([cross-version-privacy.md](cross-version-privacy.md)). |
+| One float64 update of 1e300 made the choice of noise raise at every attempt, so the round stayed sealed. | Such a change counts as unknown. |
+| A worker with the results of two disagreeing speculation checks returned an empty task result. Shown in a unit test only. | A repeated task marks its result, and the selection fails without the mark. |
+
+The history test passed without running most of the new code:
+
+- **No early merge ran.** The wrapper of an inactive planted bug refused a new keyword argument. The product fell back to
+  the merge after the seal, so no promise broke. Counting the paths showed it: 26 early merges started and none was used,
+  and after the fix 20 of 61.
+- **No version shared a tensor,** because every update was random. Three federations in seven now fine-tune their base.
+- **The scenario's reference took `noise_variance` from the manifest,** and so accepted noise in any merge, or none. The
+  checker now derives which merges repeat one. It does not check the amount.
+
+Three tests could fail on a correct product:
+
+- **The partition relay** scanned `/proc` for each new connection. At a load average of 110 the two remaining nodes lost
+  each other. Alone, at 300 connections a second, the relay delayed an unaffected link by 2.8 s in the median, and by
+  0.09 s once connections shared the scans. The failure itself was not reproduced.
+- **The planted quorum bug** needed a receipt within 1.5 s. Late members now wait for one.
+- **The quota test** compared pages in use with the limit that voters apply to the file's size, which was up to two pages
+  larger. It now ends the alarms itself, and fills 1% beyond the limit.
+
+Not changed: in seed 7,041 the scenario read the status of a round that was due, and the round opened before the restore.
+`_lose_round` should wait for such a round. A restore that loses the first version of a federation without an initial model
+repeats it without noise, because noise needs a base; this is from reading the code.
+
+In the matrix, five power losses in sequence delayed the schedule by 2.8 s, so five later faults missed their holds and were
+repeated. Their first trials are included in the counts.
+
 ## Runs
 
-docs/guarantees.md has the figures of the runs on e082c86.
+docs/guarantees.md has the figures of the runs on fd072af.
 
 | Run | Commit | Seeds |
 | --- | --- | --- |
@@ -97,6 +132,14 @@ docs/guarantees.md has the figures of the runs on e082c86.
 | One machine: random faults | 5dad7f1 | 3 |
 | Second audit: random faults (the 6 violations); the full-size round, which passed | 627120f | 75, 76, 77 with the schedule's seed 71; 83 |
 | Second audit: the same two runs; 10 faults; continuous flips | e082c86 | The same; 81; 91, 92, 93 |
+| Third audit: matrix; its faults at any phase; random faults | fd072af | 301, 304; 302, 303; 305 to 307 with the schedule's seed 308 |
+| Third audit, one machine: 13 random faults in 40 rounds, no violation | afd3d42 | 201 |
+
+| Second audit on e082c86 | Rounds | Receipts | Recorded events | Violations |
+| --- | --- | --- | --- | --- |
+| 10 faults in four phases | 120 | 716 | 41,332 | 0 |
+| 35 random faults in 250 s | 245 | 1,299 | 59,757 | 0 |
+| Continuous flips on one node of 11 | 75 | 378 | 30,477 | 0 |
 
 The first audit had no violation in 288 matrix and 250 random rounds on separate machines, or in 192 and 210 on one.
 The times at peak load are from that audit. The offline merge of the full-size round ran once, on 627120f.
@@ -104,3 +147,9 @@ The times at peak load are from that audit. The offline merge of the full-size r
 Limits: on one machine, power loss and a full disk are emulated for chunks only, not for etcd. In the random run
 on separate machines only one node's disk was damaged, because a fixed schedule cannot wait for the repair, and
 the loss of both replicas is outside the promise. Promise 5 is checked against the product's own objective.
+
+| Earlier scenario runs | Merges | Receipts | Node faults | Restores | Member crashes | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seeds 1 to 50 on 73271fb | 780 | 4,051 | 170 | 20 | 998 | 0 |
+| Seeds 1,001 to 1,050 on d7f8208 | 780 | 3,981 | 202 | 20 | 973 | 0 |
+| Seeds 101 to 105 on f232166, on five separate machines | 80 | 402 | 14 | 0 | 91 | 0 |

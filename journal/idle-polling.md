@@ -33,3 +33,17 @@ notification delays a poll by at most a second. The lease and the heartbeats are
 
 With one federation the ranges overlap. The remainder belongs to failure detection: the lease, the heartbeats and the
 voter roster.
+
+## Watches, measured
+
+A design review asked again whether watches should replace the polls. `experiments/idle-polling/watch_latency.py` observes a polling
+cluster through a real etcd watch. Ten rounds on three nodes of an idle machine, half of them after 2.5 s without a commit:
+
+| Milliseconds | Least | Median | Most |
+| --- | --- | --- | --- |
+| From the last acceptance to the seal | 30 | 50 | 78 |
+| From the publication to the waiting member's response | 12 | 30 | 56 |
+
+Both include reads and commits that a watch would need too, so watches could save less than 80 ms of a publication that takes
+seconds. They would add resumption after compaction and failover, a liveness check for a silent member, and a second mechanism for
+SQLite. The polls stay.

@@ -51,3 +51,11 @@ its range, float16, for both importance kinds.
 - etcd 3.6 and 3.7 were not run, and are refused: neither Debian nor conda-forge has a build.
 - The stale read of etcd issue 20418 was not reproduced. `request-limits.md` has the design that avoids it.
 - The listing of members' evaluations has the same full scan as the object records had, on smaller values.
+
+## Resetting the floating-point environment
+
+A test once failed with "SVD did not converge" on an identity matrix, right after a merge in the same thread. My first guess
+was MMX code in the new int16 kernels, but their disassembly has none. Reading the x87 tag word after every line found
+`llvm.reset.fpenv`, which loads an environment whose eight registers are all occupied. The next x87 load overflows and gives
+NaN. No kernel computes with x87, but the caller's LAPACK and `longdouble` do. Inline assembly for `fninit` aborts in Numba, and
+so does `emms` on its generic target, so on x86 the reset now loads only MXCSR.

@@ -1,36 +1,44 @@
-# Sample counts, local merge inputs and proxies
+# Observing the inputs of the training loop
 
-## A member's sample count
+## A loop that normalises
 
-Release 0.1.0 counted what one pass of the loader yields. For 300 samples that gave 75 behind a
-`DistributedSampler` in a `BatchSampler`, 5,000 behind a `WeightedRandomSampler`, and 256 with `drop_last`, which
-also removed the last class of a sorted data set.
+`Member` calls the model on the loaders' batches for the update, the scores and personalisation. If the loop normalised them
+first, all three were wrong without a message: 74.4% against 92.5% after one round of a synthetic task.
 
-| Option | Result |
+| Option | Against |
 | --- | --- |
-| `len(loader.dataset)` | Wrong for a training split made with `SubsetRandomSampler`. |
-| The distinct indices of one pass | Misses over a third of the samples of a sampler with replacement. |
-| The union of passes, until one adds nothing | Stopped at 96 of 100 samples in the test's balanced sampler. |
-| Rules for torch's samplers; for others, the union until 4 passes add under 0.1% | Chosen. Exact for torch's samplers; the test requires 98 of 100 for the balanced one. |
+| Record the update's samples from the loop whenever its inputs differ | This was built first. Scores and personalisation stayed wrong, and mixup leaves nothing to record. |
+| Fit the loop's affine map, and apply it to the loaders | A shuffled, augmented batch cannot be paired with its source, and a production process has no loop. Not built. |
+| **Refuse, and name `unpack_batch`** | The test is statistical, because augmentation in the loop must pass. A false refusal stops a job. |
 
-The count of ignored labels is estimated from the selected samples, because labels cannot be read without loading
-their images. Every negative index is ignored, since -1 is as common as -100. That would silently discard one class
-of labels -1 and 1, so exactly that set is refused.
+The first test compared two batches' pooled moments. A stream that is sorted by class defeats that, so the reference is now
+every sample of the first read, which costs no further read. A sample is an outlier only if it is far from the range of all of
+them and from that of its own class. A resumed round is not checked again.
 
-## Inputs that change during a local merge
+`python -m benchmarks.input_check` makes 1,000 trials per cell, on rendered photographs in batches of 16. The reference has 64
+samples, the fewest that `Member` reads from a large loader. The figures are refusals in the first batch / in any batch.
 
-Inputs are memory-mapped, so a write to the file reaches the running tasks.
+| The loop applies | One threshold (seed 1) | **A wider one for the first three batches (seed 2)** |
+| --- | --- | --- |
+| (x - 0.45) / 0.225, also with mixup; x / 255 | 1000 / 1000 | 1000 / 1000 |
+| 2 x - 1 with mixup | 1000 / 1000 | 987 / 1000 |
+| x - 0.45 | 1000 / 1000 | 698 / 1000 |
+| Nothing, mixup or noise | 0 / 0 | 0 / 0 |
+| Colour jitter with one factor per batch | 12 / 17 | 0 / 0 |
+| A quarter of each image erased | 0 / 3 | 0 / 1 |
 
-| Option | Result |
+The wrong guess was that a batch's samples are independent. An augmentation on the GPU often draws one factor for all of them.
+
+The first report of a refused program precedes its loop. Holding back reports until a loop has passed would silence a member
+that only reviews, so the refusal discards the round instead, and the corrected program reports again.
+
+## A hook that copies do not have
+
+`torch.jit.script` compiles a module's forward hooks, and failed on this one. Copies and pickles kept it for ever.
+
+| Option | Against, from reading torch 2.13 |
 | --- | --- |
-| Copy the inputs | Immune, but needs 24 GB of memory or disk for 60 updates of 400 MB. Not built. |
-| Compare file times | Misses arrays, and writes through another memory map. |
-| Hash again after the merge | Misses a write that was undone. |
-| Both, with the file times checked before each tensor is read | Chosen. The early check also avoids most `SIGBUS` exits after a truncation. |
-
-Equal digests mean a repeated update, except in a replay: the cluster accepts equal updates from two members.
-
-## Proxies and loopback
-
-Honouring `HTTPS_PROXY` everywhere would break `fedmerge demo` on a machine with a corporate proxy and no `NO_PROXY`.
-Bypassing it for every loopback endpoint would break a local tunnel. So only a proxy on another machine is bypassed.
+| A global module hook | It slows every module call, its pre-hook gets no keyword arguments, and `torch.compile` warns. |
+| A hook dictionary that hides the entry | Replacing the dictionary breaks the handles of other hooks. |
+| The module's `_compiled_call_impl`, which pickling omits | `model.compile()` overwrites it. |
+| **`__getstate__` and `__prepare_scriptable__` on the instance** | The `__deepcopy__` of a parametrized root module bypasses them, and gets a hook that does nothing. |

@@ -104,3 +104,9 @@ quorum is lost. So the page warns after 3 s and keeps waiting.
 
 The browser tests once skipped certificate verification for one key. They now import the cluster's CA into a new profile, as
 the manual tells the operator to.
+
+## A test that seemed to fail under load
+
+The selection test typed `0` into the list of federations, to choose the one named `0`. The other had a random hexadecimal name.
+With that name forced to start with `0` the test timed out, and with `1` it passed: the key selects the other option in one
+run of 16. Load was a wrong guess. The test now selects by the whole name.

@@ -55,3 +55,56 @@ The same machine, `python -m benchmarks.transfer --nodes 8 --members 16 --layers
 I had planned to copy a new model to every node. Spreading the ranges gives the same parallelism with no
 extra bytes before publication. A member that downloads the whole file from one node makes that node fetch
 the other ranges once; concurrent requests share the fetch and the cache.
+
+## A primary node per layer
+
+A ViT's classifier with 20,000 classes is 87 MB of a 453 MB update, so it spans three of 16 nodes. Its task fetched a third or more
+of 5.2 GB after the seal, and its inspection took 11.7 s. Hedged writes displaced other layers too.
+
+Sharding it was not built. Its inspection adds over the rows of one member and its trained changes over the members of one row,
+both in a fixed order, so neither split is local for both.
+
+Now the node at the middle of a span of up to four nodes holds the whole layer. It gets four times as long before a write is hedged.
+The price is in the burst, since it receives 5.2 GB against a mean of 3.4 GB. Alternating on the same 16 machines:
+
+| Seconds | First byte to last acknowledgement | Inspection ends |
+| --- | --- | --- |
+| e9feae8, with updates of 446 MB | 27.5, 28.8, 29.1 | 8.3 in the third |
+| Primary nodes, with the [other changes](task-processes.md) | 31.8, 34.7, 34.6 | 5.8, 3.8, 4.4 |
+
+So if all members upload in one instant, this placement moves time before the seal, and by itself may lose a little. It wins when
+uploads are spread out, which was not measured.
+
+## Balancing the classifier, and slow nodes
+
+The classifier's primary node stored 1.49 times the mean. In one burst 15 nodes were done after 25 s, and that node after 41 s.
+
+| Placement of the ViT's classifier | Fullest of 16 nodes over the mean, for 20 federation names |
+| --- | --- |
+| One layer | 1.49 |
+| Each 16 MiB block of the weight on two fixed nodes, so that adjacent blocks share one | 1.09 to 1.29 |
+| **The weight and the statistics as two layers, the larger centred on its node** | 1.09 |
+
+Row blocks were dropped before they ran on a cluster: with a catalog, members hold their rows in different orders, and matching reads
+columns, so every task would have fetched most blocks.
+
+Three more changes came with it. Members send the classifier first, because its tasks take longest. A primary node fetches the chunks that
+went elsewhere, in the background. And a second replica passes a node that has a backlog, because a node with a slow link still received
+its whole share, and once ended a burst 16 s after all others. That widens the pairs of nodes that share a chunk from 16 to at most 48,
+until the third replica exists.
+
+`python -m benchmarks.round --members 60 --spec vit.json` on 16 nodes, first byte to last acknowledgement. Each figure is one run. The
+limit is 3.4 GB at the median rate of `benchmarks.machine_limits`.
+
+| Seconds | Links, MB/s | Limit | cba5a95 | Two layers | With the backlog rule |
+| --- | --- | --- | --- | --- | --- |
+| First machines | 85 to 367 | 17.5 | 24 † | 32.3 | 26 † |
+| Second machines; the new version also merges during the burst | 94 to 298 | 28.2 | 39.6 | | 41.6 |
+
+† Read from the nodes' traffic. A mistake in added instrumentation ended the run after the uploads, before its check.
+
+So my guess that balance would shorten the burst is not confirmed, and the target of 1.2 times the limit is missed. On the second
+machines, cba5a95 ended with its classifier's node receiving alone. The new version had no such node, but was slower throughout: the
+nodes received 62.6 GB instead of 57.3 for 54.4 GB of replicas, they used half as much CPU time again, and two slow nodes finished last. The
+round as a whole took 54.7 s against 56.7 s. A primary node must receive and forward its layers whatever its link, and the links differ by
+a factor of three to four. Next to try: spans in proportion to each node's measured rate, and a count of the surplus bytes by cause.

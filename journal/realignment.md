@@ -41,3 +41,32 @@ Other findings:
 
 The skip rule counts members rather than units: one reordered member among 60 from a shared start moves all of
 its units, and is no reason to realign the other 59.
+
+## Deferring the refinement: faster, and rejected
+
+A refinement step waits for the forward steps of later groups, so every stage stalls the wavefront, and the skip rule drains it once
+more. With forward passes alone, each group runs through all stages at its own pace. I built that, with one refinement sweep at the end
+and no skip rule: 4 passes instead of 6.
+
+The table has the accuracy of FR in every stage, and the paired difference of each other schedule, over 12 subsets of 80% of the members
+(`experiments/realignment/compare_passes.py`; seed 0 ran on an earlier form of that script). The columns name the passes of the batches
+and of each sweep.
+
+| Task, seed | FR, FR, FR | F, F, FR | F, F, F, R | F, F, F |
+| --- | --- | --- | --- | --- |
+| MLP, 0 | 38.8 | +0.3 ± 0.3 | +0.4 ± 0.3 | +0.3 ± 0.3 |
+| MLP, 100 | 41.2 | +0.2 ± 0.3 | +0.3 ± 0.3 | 0.0 ± 0.2 |
+| Deep MLP, 0 | 13.4 | +0.3 ± 0.2 | +0.1 ± 0.2 | -0.5 ± 0.2 |
+| Deep MLP, 100 | 13.2 | -0.2 ± 0.4 | -0.1 ± 0.3 | -0.6 ± 0.3 |
+| ResNet, 0 | 18.0 | -0.3 ± 0.8 | +0.2 ± 0.8 | -1.5 ± 0.7 |
+| ResNet, 100 | 16.9 | -0.2 ± 0.5 | -0.2 ± 0.6 | -2.0 ± 0.5 |
+| CNN, 0 | 64.4 | -1.2 ± 0.8 | -0.7 ± 0.6 | -3.3 ± 1.1 |
+| CNN, 100 | 63.6 | -1.9 ± 1.1 | -4.5 ± 2.5 | -10.1 ± 1.8 |
+
+I adopted F, F, F, R after seed 0, whose mean difference is 0, and was wrong: the CNN loses in all six cells. A likely reason is that its
+first layer has only 25 incoming weights per unit. `AlignmentParameters.defer_refinement` is therefore off.
+
+It would not have met the target of 30 s either. In one round of the full-size MLP on 16 machines, matching ended after 35 s and the last
+task after 45 s. Matching and references used 1,030 core-seconds, and waited another 800 for their inputs: every task receives its own copy
+of an 8 MB reference, and a group's two layers are often on different nodes. The aligned classifier then took 11 s alone. Both can be
+improved without changing a bit: keep references in shared memory, and give that last task a whole node.

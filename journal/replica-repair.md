@@ -61,3 +61,20 @@ No SDK call failed, and the three digests were equal.
 A write is hedged as soon as its node misses a heartbeat, and otherwise only after 4 s and four times the
 recent mean. The long delay is a precaution, not a tuned value: in a burst all disks are slow, and hedges
 would add writes and break the placement. Repair waits 30 s for the same reason.
+
+## The third replica
+
+A design review asked whether the replica that an idle cluster adds earns its code: about 55 lines, and half as many bytes
+again on disks under 70% full. `experiments/replica-repair/third_replica.py` stores a 400 MB model on real nodes, and counts the
+sets of disks that hold all recorded replicas of some chunk.
+
+| Nodes | Fatal pairs, two replicas | Three replicas | Fatal triples, two replicas | Three replicas |
+| --- | --- | --- | --- | --- |
+| 3 | 3 of 3 | 0 | 1 of 1 | 1 |
+| 5 | 5 of 10 | 0 | 10 of 10 | 5 |
+| 16 | 16 of 120 | 0 | 208 of 560 | 16 |
+
+The copies took 4 to 7 s on a loaded machine. A model is spread over the whole ring, so any two neighbours are fatal, and for every
+version at once. A version with pruned inputs cannot be computed again. The same holds for one lost disk and one corrupt replica that
+the scrub has not reached. So it stays. Writing three replicas before the receipt would remove the idle rule, but add half to a burst
+that the network limits.

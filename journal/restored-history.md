@@ -26,5 +26,5 @@ refuses all older bases, and needed no new transaction. It costs the members one
 command load the backup again. That reset the federation but kept the round's outcome, so the rollback took itself for a
 repeat and did nothing. The marker now has a second state, after which the records are not loaded again.
 
-**Left open.** Round numbers recur, and the weekly limit forgets the lost rounds. With no surviving version, `latest` is
+**Left open.** Round numbers recur. With no surviving version, `latest` is
 null until the next publication.

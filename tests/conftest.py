@@ -1,8 +1,9 @@
 import os
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
+import uvloop
 
 from tests.support.cluster import FaultCluster
 from tests.support.federations import create_federation, shared_cluster  # noqa: F401 (fixtures)
@@ -15,10 +16,23 @@ def pytest_configure():
         os.environ["FEDMERGE_LOCAL_PORT_RANGE"] = f"{first_port}-{first_port + 400}"
 
 
+class EventLoop(uvloop.Loop):
+    """uvloop schedules a read after a TLS handshake, and reports an error if the connection closes before it.
+
+    A hedged call cancels its slower attempts at any moment. A node only logs that error, but anyio would fail
+    the test for it.
+    """
+
+    def call_exception_handler(self, context):
+        is_tls_error = context["message"] == "Fatal error on SSL protocol"
+        if not (is_tls_error and "the handler is closed" in str(context.get("exception"))):
+            super().call_exception_handler(context)
+
+
 @pytest.fixture(scope="session")
 def anyio_backend():
     """Run the tests marked with ``pytest.mark.anyio`` on the event loop that nodes use."""
-    return "asyncio", {"use_uvloop": True}
+    return "asyncio", {"loop_factory": EventLoop}
 
 
 @pytest.fixture
@@ -29,11 +43,23 @@ def start_cluster(tmp_path):
 
 
 @pytest.fixture
-def process_group(monkeypatch):
-    """A torch process group of one rank, which the distributed wrappers require."""
+def start_process_group(monkeypatch):
+    """A context manager for a torch process group of one rank, which the distributed wrappers require."""
     from torch import distributed
 
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
-    distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
-    yield
-    distributed.destroy_process_group()
+    @contextmanager
+    def start_group(backend):
+        monkeypatch.setenv(f"{backend.upper()}_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
+        distributed.init_process_group(backend, store=distributed.HashStore(), rank=0, world_size=1)
+        try:
+            yield
+        finally:
+            distributed.destroy_process_group()
+
+    return start_group
+
+
+@pytest.fixture
+def process_group(start_process_group):
+    with start_process_group("gloo"):
+        yield

@@ -61,3 +61,12 @@ def test_version_1_limits_apply_in_a_container_that_mounts_its_own_cgroup(
 def test_platform_without_cgroups_has_all_cores_and_its_physical_memory(tmp_path):
     assert get_core_count(tmp_path) == 16
     assert 2**28 < get_memory_limit(tmp_path) < UNLIMITED_V1_BYTES
+
+
+@pytest.mark.parametrize(
+    ("high", "maximum"), [(2**27, "max"), ("max", 2**27), (2**27, 2**28), (2**28, 2**27)]
+)
+def test_memory_high_counts_as_a_limit(tmp_path, high, maximum):
+    files = {"unified/service/memory.high": high, "unified/service/memory.max": maximum}
+    write_tree(tmp_path, ["0::/service"], [("/", "unified", "cgroup2", "nsdelegate")], files)
+    assert get_memory_limit(tmp_path) == 2**27

@@ -1,4 +1,4 @@
-"""Where a merge spends its time: core-seconds per kind of task, and the critical path."""
+"""Where a merge spends its time: CPU time, seconds per kind of task, and the critical path."""
 
 import heapq
 import re
@@ -31,8 +31,9 @@ def profile_merge(spec, paths, base_path, realignment_count: int, thread_count: 
         return result
 
     tasks = {key: replace(task, function=partial(time_task, task)) for key, task in graph.tasks.items()}
+    start_cpu_seconds = time.process_time()
     results = run_task_graph(replace(graph, tasks=tasks), read_tensor, thread_count)
-    end_time = time.perf_counter()
+    end_time, cpu_seconds = time.perf_counter(), time.process_time() - start_cpu_seconds
     totals = Counter()
     for key, duration in durations.items():
         totals[
@@ -44,7 +45,7 @@ def profile_merge(spec, paths, base_path, realignment_count: int, thread_count: 
         f"validate {prepared_time - start_time:.1f}, build {built_time - prepared_time:.1f}, "
         f"run {end_time - built_time:.1f}, critical path {critical_seconds:.1f}, "
         f"{SIMULATED_CORE_COUNT} cores {simulate_schedule(graph, durations):.1f} s; "
-        f"{len(tasks)} tasks; core-s: "
+        f"{cpu_seconds:.1f} core-seconds; {len(tasks)} tasks; task-seconds: "
         + ", ".join(f"{kind} {total:.0f}" for kind, total in totals.most_common() if total >= 1)
     )
     return create_merge_result(graph, results).model_digest, report

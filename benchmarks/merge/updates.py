@@ -22,10 +22,14 @@ from fedmerge.formats.update_schema import (
     CLASS_STATISTIC_KEYS,
     DRIFT_CORRECTED_KEY,
     KRONECKER_PREFIX,
+    LOGIT_SCALES,
     MAX_RANK,
+    OVERCONFIDENCE_KEY,
+    STEP_COUNT_KEY,
     list_expected_tensors,
 )
 from fedmerge.importance.class_statistics import CLASS_SAMPLE_COUNT, MIN_EXACT_SAMPLE_COUNT
+from fedmerge.importance.feature_map import FeatureMap
 
 Start = Literal["shared", "independent"]
 
@@ -35,6 +39,8 @@ FACTOR_RANK = 32
 DEAD_UNIT_FRACTION = 0.05
 STOCKED_CLASS_FRACTION = 0.5
 ACCURACY_GAIN = 0.25
+STEP_COUNT = 1000
+BASIS_MODEL_FRACTION = 0.01
 _BASE_STREAM = 0
 
 
@@ -68,9 +74,14 @@ def create_member_update(
             weights *= DRIFT
             weights += base_model[tensor.name]
         arrays[f"weight/{tensor.name}"] = weights
+    model_bytes = sum(array.nbytes for array in arrays.values())
     for key, expected in list_expected_tensors(spec, importance).items():
         if key == CLASS_MEANS_KEY:
-            arrays |= _create_class_statistics(*expected.shape, generator)
+            rank = int(BASIS_MODEL_FRACTION * model_bytes / (2 * expected.shape[1]))
+            rank = min(max(rank, MAX_RANK), expected.shape[1])
+            arrays |= _create_class_statistics(*expected.shape, rank, seed, generator)
+            if start == "shared":
+                arrays |= _create_feature_map(*arrays[CLASS_STATISTIC_KEYS.means].shape, rank, generator)
         elif key.startswith("fisher/") and expected.is_required:
             arrays[key] = _create_fisher(expected.shape, generator)
         elif key.startswith(KRONECKER_PREFIX) and key.endswith("_basis"):
@@ -82,32 +93,51 @@ def create_member_update(
             arrays[key] = generator.random(expected.shape, np.float32)
     if start == "shared":
         arrays[DRIFT_CORRECTED_KEY] = np.array(True)
+        arrays[STEP_COUNT_KEY] = np.array(STEP_COUNT, np.float32)
         if importance == "kronecker":
             arrays[ACCURACY_GAIN_KEY] = np.array(ACCURACY_GAIN, np.float32)
+            arrays[OVERCONFIDENCE_KEY] = np.linspace(-0.4, 0.3, len(LOGIT_SCALES), dtype=np.float32)
     return Update(arrays, round(2e6 * 10 ** generator.random()), base_version)
 
 
 def _create_class_statistics(
-    class_count: int, feature_count: int, generator: np.random.Generator
+    class_count: int, feature_count: int, rank: int, seed: int, generator: np.random.Generator
 ) -> dict[str, Array]:
     """A member stocks a random subset of the classes, and has few samples of many of them."""
     stocked_count = math.ceil(STOCKED_CLASS_FRACTION * class_count)
     counts = np.clip(np.round(generator.lognormal(2.5, 1.2, stocked_count)), 1, CLASS_SAMPLE_COUNT)
-    means = generator.random((stocked_count, feature_count), np.float32)
+    classes = np.sort(generator.choice(class_count, stocked_count, replace=False)).astype(np.int32)
+    means = np.random.default_rng(seed).random((class_count, feature_count), np.float32)[classes]
+    means += DRIFT * generator.random(means.shape, np.float32)
     deviations = np.sqrt(_create_activity(feature_count, 0.9, generator))
-    keys = CLASS_STATISTIC_KEYS
+    basis, keys = _create_low_rank_factor(rank, feature_count, generator) * deviations, CLASS_STATISTIC_KEYS
     return {
-        keys.classes: np.sort(generator.choice(class_count, stocked_count, replace=False)).astype(np.int32),
+        keys.classes: classes,
         keys.counts: np.minimum(counts, counts**2 / MIN_EXACT_SAMPLE_COUNT).astype(np.float32),
         keys.means: means.astype(NUMPY_DTYPES["BF16"]),
         keys.feature_mean: means.mean(axis=0),
-        keys.covariance_basis: _create_low_rank_factor(MAX_RANK, feature_count, generator) * deviations,
+        keys.covariance_basis: basis.astype(NUMPY_DTYPES["BF16"]),
         keys.covariance_diagonal: np.square(deviations) / 4,
     }
 
 
+def _create_feature_map(
+    stocked_count: int, feature_count: int, rank: int, generator: np.random.Generator
+) -> dict[str, Array]:
+    feature_map = FeatureMap(
+        base_units=np.arange(feature_count, dtype=np.int32),
+        slopes=1 - DRIFT * generator.random(feature_count, np.float32),
+        input_basis=_create_low_rank_factor(rank, feature_count, generator) / feature_count,
+        output_basis=DRIFT * _create_low_rank_factor(rank, feature_count, generator),
+        offset=DRIFT * (generator.random(feature_count, np.float32) - 0.5),
+        residual_diagonal=DRIFT**2 * _create_activity(feature_count, 0.9, generator),
+    )
+    residuals = DRIFT * (generator.random((stocked_count, feature_count), np.float32) - 0.5)
+    return feature_map.compute_arrays(residuals)
+
+
 def _create_weights(tensor: TensorSpec, seed: int, stream: int) -> Array:
-    """Return a uniform initialisation plus a learned low-rank part, with about a quarter of the energy."""
+    """Return a uniform initialisation plus a learned low-rank part, with about a quarter of the variance."""
     generator = np.random.default_rng([seed, stream, zlib.crc32((tensor.tied_to or tensor.name).encode())])
     weights = generator.random(tensor.shape, np.float32)
     if tensor.role == "running_var" or (tensor.role == "weight" and len(tensor.shape) == 1):

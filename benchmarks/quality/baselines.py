@@ -12,17 +12,18 @@ import torch
 from benchmarks.quality import training
 from benchmarks.quality.metrics import compute_log_prior
 
-FISHER_SAMPLE_COUNT = 256
-FISHER_DAMPING = 0.01
-
 
 @dataclass(frozen=True)
 class Version:
-    """``server_state`` belongs to the strategy, and ``details`` is recorded with the round's metrics."""
+    """``server_state`` belongs to the strategy, and ``details`` is recorded with the round's metrics.
+
+    ``refitted_state`` is the previous version with the classifier that this round fitted to its features.
+    """
 
     state: dict
     server_state: object = None
     details: dict = field(default_factory=dict)
+    refitted_state: dict | None = None
 
 
 @dataclass(frozen=True)
@@ -48,14 +49,14 @@ def compute_start_parameters(versions, number, names, momentum):
 
 
 class RecipeMember:
-    """Trains with the adjusted loss, clipping and round momentum of the run, and with FedProx's term."""
+    """Trains with the adjusted loss, clipping and round momentum of the run."""
 
     def __init__(self, run, index, samples, class_count):
         self.run, self.index, self.samples = run, index, samples
         self.log_prior = compute_log_prior(samples.labels.bincount(minlength=class_count), run.prior_offset)
 
     def start_round(self, model, versions, base_number):
-        """Load the starting point. From independent starts, ``versions`` has no version 0."""
+        """Load the starting point. Outside a federation, ``versions`` is empty."""
         self.parameters, self.base_number = dict(model.named_parameters()), base_number
         if base_number in versions:
             self.start = compute_start_parameters(
@@ -72,9 +73,6 @@ class RecipeMember:
     def adjust_gradients(self, optimizer):
         if self.run.max_gradient_norm:
             torch.nn.utils.clip_grad_norm_(self.parameters.values(), self.run.max_gradient_norm, foreach=True)
-        if self.run.proximal_weight:
-            for name, parameter in self.parameters.items():
-                parameter.grad.add_(parameter - self.start[name], alpha=self.run.proximal_weight)
 
     def compute_loss(self, logits, labels):
         """Return the cross-entropy of logits + log prior - margin at the label, with label smoothing."""
@@ -84,7 +82,7 @@ class RecipeMember:
         if self.run.margin:
             logits.scatter_add_(1, labels[:, None], torch.full_like(logits[:, :1], -self.run.margin))
         log_probabilities = torch.log_softmax(logits, dim=1)
-        prior_loss = -(log_probabilities @ self.log_prior.exp()).mean()
+        prior_loss = -log_probabilities.sum(dim=0) @ self.log_prior.exp() / len(labels)
         label_loss = torch.nn.functional.nll_loss(log_probabilities, labels)
         return torch.lerp(label_loss, prior_loss, self.run.label_smoothing)
 
@@ -122,38 +120,6 @@ class FedAvg:
         return update.state | {
             name: update.state[name] - old_start[name] + new_start[name] for name in new_start
         }
-
-
-class FedAvgM(FedAvg):
-    """Adds heavy-ball momentum on the server: θ_t+1 = mean + server_momentum (θ_t - θ_t-1)."""
-
-    def aggregate_updates(self, updates, versions):
-        state = super().aggregate_updates(updates, versions).state
-        number = max(versions, default=0)
-        if number - 1 in versions:
-            for name in self.parameter_names:
-                step = versions[number].state[name] - versions[number - 1].state[name]
-                state[name] += self.run.server_momentum * step
-        return Version(state)
-
-
-class FedAdam(FedAvg):
-    """Applies Adam with bias correction, β₁ = ``server_momentum`` and β₂ = 0.99 to the mean weight change."""
-
-    def aggregate_updates(self, updates, versions):
-        state = super().aggregate_updates(updates, versions).state
-        if not versions:
-            return Version(state)
-        latest = versions[max(versions)]
-        step_count, moments = latest.server_state or (0, dict.fromkeys(self.parameter_names, (0.0, 0.0)))
-        step_count, moments, momentum = step_count + 1, dict(moments), self.run.server_momentum
-        for name, (mean, square) in moments.items():
-            change = state[name] - latest.state[name]
-            mean, square = momentum * mean + (1 - momentum) * change, 0.99 * square + 0.01 * change**2
-            moments[name] = mean, square
-            direction = mean / (1 - momentum**step_count) / ((square / (1 - 0.99**step_count)).sqrt() + 1e-3)
-            state[name] = latest.state[name] + self.run.server_learning_rate * direction
-        return Version(state, (step_count, moments))
 
 
 class ScaffoldMember(RecipeMember):
@@ -215,40 +181,7 @@ class Scaffold(FedAvg):
 
     def aggregate_updates(self, updates, versions):
         state = super().aggregate_updates(updates, versions).state
-        if not versions:  # Control variates from independent starts belong to different models.
-            return Version(state)
         _, variates = versions[max(versions)].server_state or (None, {})
         variates = variates | {index: update.statistics for index, update in updates.items()}
         sample_counts = [len(self.data.members[index]) for index in variates]
         return Version(state, (average_states(list(variates.values()), sample_counts), variates))
-
-
-class FisherMember(RecipeMember):
-    def compute_statistics(self, model):
-        """Return the diagonal Fisher information, from labels that are sampled from the model."""
-        model.eval()
-        parameters = list(self.parameters.values())
-        sums = [torch.zeros_like(parameter) for parameter in parameters]
-        indices = torch.randperm(len(self.samples))[:FISHER_SAMPLE_COUNT]
-        for inputs in self.samples.inputs[indices].split(1):
-            logits = training.compute_logits(model, inputs) + self.log_prior
-            label = (logits - torch.empty_like(logits).exponential_().log()).argmax(dim=1)
-            gradients = torch.autograd.grad(torch.nn.functional.cross_entropy(logits, label), parameters)
-            torch._foreach_addcmul_(sums, gradients, gradients, value=1 / len(indices))
-        return dict(zip(self.parameters, sums, strict=True))
-
-
-class FisherAveraging(FedAvg):
-    """Weights each parameter by sample count x (Fisher information + damping x the tensor's mean of it)."""
-
-    member_type = FisherMember
-
-    def aggregate_updates(self, updates, versions):
-        state = super().aggregate_updates(updates, versions).state
-        states = [self.rebase_state(update, versions) for update in updates.values()]
-        for name in self.parameter_names:
-            weights = [update.statistics[name] for update in updates.values()]
-            damping = FISHER_DAMPING * sum(weight.mean() for weight in weights) / len(weights) + 1e-30
-            weights = [u.sample_count * (w + damping) for u, w in zip(updates.values(), weights, strict=True)]
-            state[name] = sum(w * s[name] for w, s in zip(weights, states, strict=True)) / sum(weights)
-        return Version(state)

@@ -4,9 +4,9 @@ import hashlib
 import json
 import multiprocessing
 import os
-import sys
 import time
-from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+import traceback
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from filelock import FileLock
@@ -36,35 +36,37 @@ class ResultCache:
         )
 
     def load_rounds(self, run):
-        """Return the metrics of the run's rounds, or None unless all are stored."""
-        rounds = read_rounds(self.get_path(run))
-        return rounds[: run.round_count] if len(rounds) >= run.round_count else None
+        """Return the metrics of those of the run's rounds that are stored."""
+        return read_rounds(self.get_path(run))[: run.round_count]
 
-    def compute_missing(self, list_runs, worker_count=1, thread_count=1, device="cpu"):
-        """Execute the runs of ``list_runs()`` in order, and return the number that failed.
-
-        ``list_runs`` is called again after each run, so it can return runs that depend on earlier results.
-        """
+    def compute_missing(self, runs, worker_count=1, thread_count=1, device="cpu"):
+        """Execute ``runs`` in order, print their accuracies, and return the number that failed."""
         os.environ.update(
             WORKER_ENVIRONMENT, OMP_NUM_THREADS=str(thread_count), OPENBLAS_NUM_THREADS=str(thread_count)
         )
-        started_runs, futures, failure_count = set(), {}, 0
         with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
-            while True:
-                for run in list_runs():
-                    if len(futures) < worker_count and run not in started_runs and not self.load_rounds(run):
-                        started_runs.add(run)
-                        futures[executor.submit(store_result, run, self.get_path(run), device)] = run
-                if not futures:
-                    return failure_count
-                for future in wait(futures, return_when=FIRST_COMPLETED).done:
-                    run = futures.pop(future)
-                    failure_count += future.exception() is not None
-                    outcome = repr(future.exception()) if future.exception() else self.format_accuracies(run)
-                    print(f"{get_overrides(run)}: {outcome}", file=sys.stderr, flush=True)
+            futures = {executor.submit(store_result, run, self.get_path(run), device): run for run in runs}
+            for future in as_completed(futures):
+                if error := future.exception():
+                    traceback.print_exception(error)
+                print(
+                    get_overrides(futures[future]),
+                    format_rounds(self.load_rounds(futures[future])),
+                    flush=True,
+                )
+        return sum(future.exception() is not None for future in futures)
 
-    def format_accuracies(self, run):
-        return " ".join(f"{100 * metrics['accuracy']:.1f}" for metrics in self.load_rounds(run))
+
+def format_rounds(rounds):
+    """Return the accuracies of each version t, of t - 1 refitted, and of t with an exact classifier."""
+    models = {"version": rounds} | {
+        key: [m[key] for m in rounds if key in m] for key in ("refitted", "exact")
+    }
+    return "".join(
+        f"\n{key:>10}" + "".join(f"{100 * metrics['accuracy']:6.1f}" for metrics in values)
+        for key, values in models.items()
+        if values
+    )
 
 
 def read_rounds(path):

@@ -3,7 +3,7 @@
 import gzip
 import os
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 
 import numpy as np
@@ -24,27 +24,36 @@ class Samples:
     def __len__(self):
         return len(self.labels)
 
+    def __getitems__(self, indices):
+        """Return a whole batch, for a ``DataLoader``."""
+        indices = torch.as_tensor(indices)
+        return self.inputs[indices], self.labels[indices]
+
     def move_to_device(self, device):
         return Samples(self.inputs.to(device), self.labels.to(device))
 
 
 @dataclass(frozen=True)
 class FederatedData:
+    """``pooled`` holds all members' samples, if their inputs are generated and cannot be concatenated."""
+
     members: list[Samples]
     test: Samples
     class_count: int
+    pooled: Samples | None = None
 
-    @property
+    @cached_property
     def class_counts(self):
         """Training samples per member and class, int64 of shape (members, classes)."""
         return torch.stack([member.labels.bincount(minlength=self.class_count) for member in self.members])
 
     def move_to_device(self, device):
         members = [member.move_to_device(device) for member in self.members]
-        return FederatedData(members, self.test.move_to_device(device), self.class_count)
+        pooled = self.pooled and self.pooled.move_to_device(device)
+        return FederatedData(members, self.test.move_to_device(device), self.class_count, pooled)
 
     def pool_members(self):
-        return Samples(
+        return self.pooled or Samples(
             torch.cat([member.inputs for member in self.members]),
             torch.cat([member.labels for member in self.members]),
         )
@@ -175,9 +184,9 @@ def load_fashion_mnist(prefix):
     )
 
 
-def select_fashion_samples(prefix, indices, mean=0.286, deviation=0.353):
+def select_fashion_samples(prefix, indices):
     images, labels = load_fashion_mnist(prefix)
-    return create_samples((images[indices] / np.float32(255) - mean) / deviation, labels[indices])
+    return create_samples((images[indices] / np.float32(255) - 0.286) / 0.353, labels[indices])
 
 
 def create_fashion_data(seed, member_count=20, mean_size=500, test_count=10_000):
@@ -199,16 +208,3 @@ def create_fashion_data(seed, member_count=20, mean_size=500, test_count=10_000)
     if seed < FIRST_REPORTING_SEED:
         return FederatedData(members, select_fashion_samples("train", validation_indices), 10)
     return FederatedData(members, select_fashion_samples("t10k", np.arange(test_count)), 10)
-
-
-def create_fedfisher_data(seed, concentration):
-    """The partition of FedFisher's Table 2: each class is divided among 5 members by Dirichlet weights."""
-    generator = np.random.default_rng(seed)
-    labels = load_fashion_mnist("train")[1]
-    weights = generator.dirichlet(np.full(10, concentration), 5) + 1e-300
-    owners = np.empty(len(labels), int)
-    for label in range(10):
-        shares = weights[:, label] / weights[:, label].sum()
-        owners[labels == label] = generator.choice(5, np.count_nonzero(labels == label), p=shares)
-    members = [select_fashion_samples("train", owners == index, 0.1307, 0.3081) for index in range(5)]
-    return FederatedData(members, select_fashion_samples("t10k", slice(None), 0.1307, 0.3081), 10)

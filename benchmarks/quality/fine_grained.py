@@ -53,10 +53,11 @@ def scale_saturation(images, factors):
     return gray + factors * (images - gray)
 
 
-def render_photographs(generator, templates, labels, lighting):
+def render_photographs(generator, templates, labels, lighting, image_size, pose_scale):
     """Return normalized images (count, 3, size, size). ``lighting`` has RGB gains, gamma and saturation.
 
     A photograph has a perspective, two neighboring products, a price tag, a shadow, glare, blur and noise.
+    As ``pose_scale`` falls from 1 to 0, the view approaches a detector's tight, rectified crop.
     """
     count = len(labels)
 
@@ -66,14 +67,16 @@ def render_photographs(generator, templates, labels, lighting):
     def draw_symmetric(limit):
         return draw_uniform(-limit, limit)
 
-    x = torch.linspace(-1, 1, IMAGE_SIZE)
+    x = torch.linspace(-1, 1, image_size)
     y = x[:, None]
     points = torch.complex(x - draw_symmetric(0.2), y - draw_uniform(-0.15, 0.1))
     points = points * torch.polar(draw_uniform(0.9, 1.4), draw_symmetric(0.35))
     points = points / (1 + draw_symmetric(0.25) * x + draw_symmetric(0.25) * y)
     center_grid = torch.stack([points.real * draw_uniform(0.9, 1.35), points.imag], dim=-1)[:, 0]
+    tight_crop = torch.stack(torch.broadcast_tensors(0.55 * x, 0.75 * y + 0.1), dim=-1)
+    center_grid = torch.lerp(tight_crop, center_grid, pose_scale)
     background = draw_uniform(0, 1, (3, 6, 6)) * draw_uniform(0.2, 0.8)
-    images = functional.interpolate(background, IMAGE_SIZE, mode="bilinear")
+    images = functional.interpolate(background, image_size, mode="bilinear")
     for side in (-1, 1, 0):
         classes = generator.integers(len(templates), size=count) if side else labels
         offset = side * torch.cat([draw_uniform(1.05, 1.5), draw_symmetric(0.15)], dim=-1)
@@ -94,7 +97,14 @@ def render_photographs(generator, templates, labels, lighting):
 
 
 def create_fine_grained_data(
-    seed, class_count=200, member_count=10, sample_count=10_000, test_count=15, exclusive_count=0
+    seed,
+    class_count=200,
+    member_count=10,
+    sample_count=10_000,
+    test_count=15,
+    exclusive_count=0,
+    image_size=IMAGE_SIZE,
+    pose_scale=1.0,
 ):
     """Class sizes span a factor of 50, and each class is divided among the members by Dirichlet(0.1).
 
@@ -123,7 +133,10 @@ def create_fine_grained_data(
 
     def render_samples(labels, owners):
         chunks = [slice(start, start + 128) for start in range(0, len(labels), 128)]
-        images = [render_photographs(generator, templates, labels[c], lighting[owners[c]]) for c in chunks]
+        images = [
+            render_photographs(generator, templates, labels[c], lighting[owners[c]], image_size, pose_scale)
+            for c in chunks
+        ]
         return Samples(torch.cat(images), torch.from_numpy(labels))
 
     classes = np.arange(class_count)

@@ -17,7 +17,6 @@ import fedmerge
 FOLLOWED_PACKAGES = ("benchmarks.", "fedmerge.demo")
 PRODUCT_PATTERNS = (
     *(f"{name}/**/*.py" for name in ("formats", "importance", "merge", "torch")),
-    "**/screening.py",
     "rounds/in_memory.py",
 )
 

@@ -1,14 +1,15 @@
 """The fedmerge rows: the product's recipe, ``create_update``, and ``merge_round``."""
 
 import torch
+from torch.utils.data import DataLoader
 
 import fedmerge
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
-from fedmerge.rounds.in_memory import RoundOutcome, merge_round
+from fedmerge.rounds.in_memory import MergedRound, merge_round
+from fedmerge.torch.member.trainer import LARGE_DISCOUNT, NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.recipe import Recipe
-from fedmerge.torch.trainer import LARGE_DISCOUNT, NewerVersion, RoundTrainer, StartingPoint
 
 LOADER_BATCH_SIZE = 128
 
@@ -17,19 +18,11 @@ def convert_to_arrays(state):
     return {name: tensor.cpu().contiguous().numpy() for name, tensor in state.items()}
 
 
-def remove_groups(spec):
-    """Return ``spec`` without permutation groups, so that the merge cannot align."""
-    document = spec.model_dump() | {"groups": ()}
-    document["tensors"] = tuple(tensor | {"axes": ()} for tensor in document["tensors"])
-    return fedmerge.ModelSpec.model_validate(document)
-
-
 class CrossEntropyMember:
     """Loads the version, trains with plain cross-entropy, and calls ``create_update``."""
 
     def __init__(self, run, samples):
-        batches = (tensor.split(LOADER_BATCH_SIZE) for tensor in (samples.inputs, samples.labels))
-        self.loader = list(zip(*batches, strict=True))
+        self.loader = DataLoader(samples, LOADER_BATCH_SIZE, collate_fn=tuple)
         self.update_options = {"importance": run.importance} if run.importance else {}
 
     def start_round(self, model, versions, base_number):
@@ -71,7 +64,7 @@ class ProductMember(CrossEntropyMember):
             convert_to_arrays(versions[number].state) if number in versions else None
             for number in (base_number, base_number - 1)
         )
-        state = (base_number in versions and versions[base_number].server_state) or RoundOutcome()
+        state = (base_number in versions and versions[base_number].server_state) or MergedRound()
         if digest := self.trainer.state.pending_digest:
             mean_steps = {
                 item.update.digest: item.mean_step
@@ -92,12 +85,11 @@ class ProductMember(CrossEntropyMember):
 
 
 class MergeStrategy:
-    """Merges as a cluster does. A version's ``server_state`` is a ``RoundOutcome``."""
+    """Merges as a cluster does. A version's ``server_state`` is a ``MergedRound``."""
 
     def __init__(self, run, data, model):
         self.run, self.data, self.model = run, data, model
-        spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
-        self.spec = spec if run.is_aligned else remove_groups(spec)
+        self.spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
 
     def create_member(self, index):
         if self.run.is_logit_adjusted:
@@ -106,7 +98,7 @@ class MergeStrategy:
 
     def aggregate_updates(self, updates, versions):
         number = max(versions, default=0)
-        previous = (versions and versions[number].server_state) or RoundOutcome()
+        previous = (versions and versions[number].server_state) or MergedRound()
         outcome = merge_round(
             self.spec,
             updates,
@@ -116,8 +108,13 @@ class MergeStrategy:
             algorithm_version=self.run.algorithm_version or NEWEST_ALGORITHM_VERSION,
             thread_count=torch.get_num_threads(),
         )
-        device = self.data.test.labels.device
-        state = {name: torch.tensor(array, device=device) for name, array in outcome.result.tensors.items()}
+        if outcome.result is None:
+            raise RuntimeError(f"The merge rejected every update of round {number + 1}: {outcome.reports}")
+        state, refitted_state = self.convert_to_state(outcome.result.tensors), None
+        if classifier := outcome.result.refitted_classifier:
+            refitted_state = self.convert_to_state(
+                classifier.apply_to(convert_to_arrays(versions[number].state))
+            )
         update_size = max(
             sum(array.nbytes for array in update.arrays.values()) for update in updates.values()
         )
@@ -129,4 +126,9 @@ class MergeStrategy:
             },
             "update_size_ratio": update_size / sum(tensor.nbytes for tensor in state.values()),
         }
-        return Version(state, outcome, details)
+        return Version(state, outcome, details, refitted_state)
+
+    def convert_to_state(self, arrays):
+        return {
+            name: torch.tensor(array, device=self.data.test.labels.device) for name, array in arrays.items()
+        }

@@ -1,4 +1,4 @@
-"""Class-balanced test accuracies of a model."""
+"""Class-balanced test accuracies and the calibration error of a model."""
 
 import math
 
@@ -6,45 +6,64 @@ import torch
 
 from benchmarks.quality.training import compute_logits
 
+CALIBRATION_BIN_COUNT = 15
+
 
 def compute_log_prior(class_counts, offset=1):
     return torch.log((class_counts + offset) / (class_counts + offset).sum())
 
 
 @torch.no_grad()
-def compute_class_accuracies(model, data, member_counts=()):
-    """Return accuracies (1 + members, classes): of the logits, then with each member's log prior added.
+def classify_samples(model, samples, log_prior=0.0):
+    """Return 1.0 for each sample that is classified correctly, and each sample's top-1 probability.
 
-    A member's row is 0 for the classes that it lacks. A sample with a non-finite logit counts as wrong.
+    A sample with a non-finite logit counts as wrong, with probability 0.
     """
     model.eval()
-    correct_counts = torch.zeros(1 + len(member_counts), data.class_count, device=data.test.labels.device)
-    log_priors = [compute_log_prior(counts) for counts in member_counts]
-    for inputs, labels in zip(data.test.inputs.split(128), data.test.labels.split(128), strict=True):
-        logits = compute_logits(model, inputs)
-        is_finite = logits.sum(dim=1).isfinite()
-        correct_counts[0].index_add_(0, labels, ((logits.argmax(dim=1) == labels) & is_finite).float())
-        for row, counts, log_prior in zip(correct_counts[1:], member_counts, log_priors, strict=True):
-            mask = (counts[labels] > 0) & is_finite
-            is_correct = (logits[mask] + log_prior).argmax(dim=1) == labels[mask]
-            row.index_add_(0, labels[mask], is_correct.float())
-    return correct_counts / data.test.labels.bincount()
+    maxima = [
+        (compute_logits(model, inputs) + log_prior).softmax(dim=1).max(dim=1)
+        for inputs in samples.inputs.split(128)
+    ]
+    confidences, predictions = map(torch.cat, zip(*maxima, strict=True))
+    return ((predictions == samples.labels) & confidences.isfinite()).float(), confidences.nan_to_num(0.0)
+
+
+def average_by_class(values, data):
+    return data.test.labels.bincount(values) / data.test.labels.bincount()
+
+
+def compute_own_accuracy(model, data, member_index, log_prior=0.0):
+    """Return the accuracy on the test set, weighted by the member's class distribution."""
+    counts = data.class_counts[member_index]
+    accuracies = average_by_class(classify_samples(model, data.test, log_prior)[0], data)
+    return float((accuracies * counts).sum() / counts.sum())
+
+
+def compute_calibration_error(is_correct, confidences):
+    """Return Σ_b (share of samples in b) |accuracy in b - mean confidence in b|, over bins of equal width."""
+    bins = (confidences * CALIBRATION_BIN_COUNT).long().clamp(max=CALIBRATION_BIN_COUNT - 1)
+    return float(bins.bincount(is_correct - confidences).abs().sum() / len(bins))
 
 
 def compute_metrics(model, data):
-    """Return the accuracy on all classes and on the rarest quarter, and two lists with an item per member.
+    """Return balanced accuracies on all classes, on the rarest quarter and on those that one member stocks.
 
-    ``own_accuracies`` is on the member's class distribution, with its log prior. ``exclusive_accuracies`` is
-    on the classes that no other member has, without a prior, or None if it has no such class.
+    The lists have an item per member. ``exclusive_accuracies`` has None for one without an exclusive class.
     """
     counts = data.class_counts
-    accuracies = compute_class_accuracies(model, data, counts)
+    is_correct, confidences = classify_samples(model, data.test)
+    accuracies = average_by_class(is_correct, data)
     rare_classes = counts.sum(dim=0).argsort(stable=True)[: math.ceil(data.class_count / 4)]
     is_exclusive = (counts > 0) & (counts == counts.sum(dim=0))
+
+    def average_classes(mask):
+        return float(accuracies[mask].mean()) if mask.any() else None
+
     return {
-        "accuracy": float(accuracies[0].mean()),
-        "rare_accuracy": float(accuracies[0, rare_classes].mean()),
-        "own_accuracies": ((accuracies[1:] * counts).sum(dim=1) / counts.sum(dim=1)).tolist(),
-        "exclusive_accuracies": [float(accuracies[0, m].mean()) if m.any() else None for m in is_exclusive],
-        "exclusive_class_counts": is_exclusive.sum(dim=1).tolist(),
+        "accuracy": float(accuracies.mean()),
+        "calibration_error": compute_calibration_error(is_correct, confidences),
+        "rare_accuracy": float(accuracies[rare_classes].mean()),
+        "exclusive_accuracy": average_classes(is_exclusive.any(dim=0)),
+        "exclusive_accuracies": list(map(average_classes, is_exclusive)),
+        "stocked_accuracies": list(map(average_classes, counts > 0)),
     }

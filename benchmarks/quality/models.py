@@ -32,23 +32,6 @@ def create_cnn(class_count):
     )
 
 
-def create_lenet(class_count):
-    return nn.Sequential(
-        nn.Conv2d(1, 6, 5, bias=False),
-        nn.ReLU(),
-        nn.MaxPool2d(2),
-        nn.Conv2d(6, 16, 5, bias=False),
-        nn.ReLU(),
-        nn.MaxPool2d(2),
-        nn.Flatten(),
-        nn.Linear(256, 120, bias=False),
-        nn.ReLU(),
-        nn.Linear(120, 84, bias=False),
-        nn.ReLU(),
-        nn.Linear(84, class_count, bias=False),
-    )
-
-
 class ResidualBlock(nn.Module):
     def __init__(self, input_count, output_count, stride):
         super().__init__()

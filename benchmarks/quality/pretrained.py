@@ -88,8 +88,8 @@ def create_resnet18(class_count):
     return PretrainedResNet(class_count, "timm/resnet18.a1_in1k", (2, 2, 2))
 
 
-def create_resnet50(class_count):
-    return PretrainedResNet(class_count, "timm/resnet50.a1_in1k", (3, 4), is_bottleneck=True)
+def create_resnet50(class_count, block_counts=(3, 4)):
+    return PretrainedResNet(class_count, "timm/resnet50.a1_in1k", block_counts, is_bottleneck=True)
 
 
 class TransformerBlock(nn.Module):

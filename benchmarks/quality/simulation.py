@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from benchmarks.quality import baselines, metrics, training
+from benchmarks.quality import baselines, discriminant, metrics, training
 
 LATE_VERSION_COUNT = 3
 REFERENCE_ROUND_COUNT = 4
@@ -30,9 +30,8 @@ class Federation:
         self.model = training.create_model(task, data.class_count, run.seed, data.test.labels.device)
         self.strategy = strategy_type(run, data, self.model)
         self.members = [self.strategy.create_member(index) for index in range(len(data.members))]
-        self.versions = (
-            {0: baselines.Version(training.copy_state(self.model))} if run.start == "shared" else {}
-        )
+        self.versions = {0: baselines.Version(training.copy_state(self.model))}
+        self.statistics = {}
 
     def __iter__(self):
         return map(self.execute_round, range(self.run.round_count))
@@ -40,14 +39,16 @@ class Federation:
     def execute_round(self, round_index):
         base_numbers = list_participants(self.task, self.data, self.run.seed, round_index)
         updates, states, details = {}, [], {}
+        if round_index == 0:
+            details["initial_exact"] = self.compute_exact_metrics(self.versions[0].state, 0)
         for index, base_number in base_numbers.items():
             updates[index] = self.train_member(index, base_number)
             states.append(training.copy_state(self.model))
-            if not self.versions:
-                details.setdefault("member_accuracies", []).append(self.compute_accuracy(states[-1]))
         if self.run.has_mean_comparison:
             sample_counts = [len(self.data.members[index]) for index in updates]
-            details["plain_mean"] = self.compute_metrics(baselines.average_states(states, sample_counts))
+            mean_state = baselines.average_states(states, sample_counts)
+            details["plain_mean"] = self.compute_metrics(mean_state)
+            details["plain_mean_exact"] = self.compute_exact_metrics(mean_state, round_index + 1)
         late_members = [index for index, number in base_numbers.items() if number < round_index]
         if late_members:
             current_updates = {index: updates[index] for index in updates if index not in late_members}
@@ -55,16 +56,15 @@ class Federation:
             details |= {"late_members": late_members, "without_late_members": self.compute_metrics(state)}
         details["absent_members"] = [index for index in range(len(self.members)) if index not in updates]
         version = self.publish_version(round_index + 1, updates)
+        if version.refitted_state:
+            details["refitted"] = self.compute_metrics(version.refitted_state)
+        details["exact"] = self.compute_exact_metrics(version.state, round_index + 1)
         return self.compute_metrics(version.state) | details | version.details
 
     def train_member(self, index, base_number):
         """Train ``self.model`` as the member ``index``, and return its update."""
         member, samples = self.members[index], self.data.members[index]
         seed = (self.run.seed * 100 + base_number) * 1000 + index + 1
-        if not self.versions:
-            self.model.load_state_dict(
-                training.create_model(self.task, self.data.class_count, seed).state_dict()
-            )
         member.start_round(self.model, self.versions, base_number)
         step_count = training.get_step_count(self.task, samples)
         training.train_model(self.run, self.task, self.model, member, samples, step_count, seed)
@@ -79,30 +79,44 @@ class Federation:
         self.model.load_state_dict(state)
         return metrics.compute_metrics(self.model, self.data)
 
+    def compute_exact_metrics(self, state, round_index):
+        """Return the metrics of ``state`` with a discriminant of that round's participants."""
+        self.model.load_state_dict(state)
+        self.statistics = {index: item._replace(is_stale=True) for index, item in self.statistics.items()}
+        for index in list_participants(self.task, self.data, self.run.seed, round_index):
+            self.statistics[index] = discriminant.measure_statistics(
+                self.model, self.data.members[index], self.task.use_bfloat16
+            )
+        discriminant.load_discriminant(self.model, list(self.statistics.values()))
+        return metrics.compute_metrics(self.model, self.data)
+
     def compute_accuracy(self, state):
         self.model.load_state_dict(state)
-        return float(metrics.compute_class_accuracies(self.model, self.data).mean())
+        return metrics.compute_metrics(self.model, self.data)["accuracy"]
 
 
 def train_reference(run, task, data, samples, steps_per_round):
-    """Return the metrics of one model that trains on ``samples`` for the steps of four rounds."""
+    """Return a model that has trained on ``samples`` for the steps of four rounds."""
     model = training.create_model(task, data.class_count, run.seed, data.test.labels.device)
     member = baselines.RecipeMember(run, 0, samples, data.class_count)
     member.start_round(model, {}, 0)
     training.train_model(run, task, model, member, samples, REFERENCE_ROUND_COUNT * steps_per_round, run.seed)
-    return metrics.compute_metrics(model, data)
+    return model
 
 
 def train_pooled(run, task, data):
     step_count = sum(training.get_step_count(task, samples) for samples in data.members)
-    yield train_reference(run, task, data, data.pool_members(), step_count)
+    model = train_reference(run, task, data, data.pool_members(), step_count)
+    trained_metrics = metrics.compute_metrics(model, data)
+    discriminant.refit_classifier(model, data, task.use_bfloat16)
+    yield trained_metrics | {"exact": metrics.compute_metrics(model, data)}
 
 
 def train_alone(run, task, data):
-    """Yield the best member's metrics, with each member's own model in ``own_accuracies``."""
-    results = [
-        train_reference(run, task, data, samples, training.get_step_count(task, samples))
-        for samples in data.members
-    ]
-    own_accuracies = [result["own_accuracies"][index] for index, result in enumerate(results)]
-    yield max(results, key=lambda result: result["accuracy"]) | {"own_accuracies": own_accuracies}
+    """Yield each member's accuracy on its own class distribution, with its own model and prior."""
+    accuracies = []
+    for index, samples in enumerate(data.members):
+        model = train_reference(run, task, data, samples, training.get_step_count(task, samples))
+        log_prior = metrics.compute_log_prior(data.class_counts[index], run.prior_offset)
+        accuracies.append(metrics.compute_own_accuracy(model, data, index, log_prior))
+    yield {"accuracy": float(np.mean(accuracies)), "own_accuracies": accuracies}

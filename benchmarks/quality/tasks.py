@@ -6,13 +6,14 @@ from functools import partial
 
 import torch
 
-from benchmarks.quality import datasets, fine_grained, models, pretrained
+from benchmarks.quality import catalog, datasets, fine_grained, models, pretrained, product_images
 
 
 @dataclass(frozen=True)
 class Task:
-    """A member takes ``step_count`` steps in a round, or else trains for ``epoch_count`` epochs.
+    """A member trains for ``epoch_count`` epochs, or for ``step_count`` steps.
 
+    With a ``reference_size``, that is multiplied by √(its sample count / ``reference_size``).
     In each round, a random ``absent_share`` of the members does not upload. The ``late_member_count`` largest
     members upload only in every fourth round, from a base that is three versions behind.
     """
@@ -25,7 +26,8 @@ class Task:
     classifier_rate_factor: float = 1.0
     augment_inputs: Callable[[torch.Tensor], torch.Tensor] | None = None
     use_bfloat16: bool = True
-    has_learning_rate_decay: bool = True
+    reference_size: int = 0
+    warm_up_share: float = 0.0
     absent_share: float = 0.0
     late_member_count: int = 0
 
@@ -51,18 +53,45 @@ EXCLUSIVE_PRODUCTS = replace(
     ),
     step_count=100,
 )
-FEDFISHER_TASKS = {
-    f"fedfisher-{concentration}": Task(
-        partial(datasets.create_fedfisher_data, concentration=concentration),
-        models.create_lenet,
-        64,
-        epoch_count=30,
-        has_learning_rate_decay=False,
+
+
+def create_catalog_task(step_count, has_batch_norm=False, frequency=0.11, **data_options):
+    return Task(
+        partial(catalog.create_data, frequency=frequency, **data_options),
+        partial(catalog.create_model, has_batch_norm=has_batch_norm, frequency=frequency),
+        128,
+        step_count=step_count,
+        reference_size=catalog.MEAN_SAMPLE_COUNT,
+        warm_up_share=0.03,
     )
-    for concentration in (0.2, 0.1, 0.05)
-}
+
+
+SMALL_CATALOG = create_catalog_task(300, class_count=1000, member_count=8)
+HARD_CATALOG = create_catalog_task(
+    500, has_batch_norm=True, frequency=0.16, class_count=1000, member_count=12
+)
 TASKS = {
+    "catalog": create_catalog_task(1000),
+    "catalog-60": create_catalog_task(600, member_count=60),
+    "catalog-hard": HARD_CATALOG,
+    "catalog-hard-absent": replace(HARD_CATALOG, absent_share=0.25),
+    "catalog-small": SMALL_CATALOG,
+    "catalog-small-long": replace(SMALL_CATALOG, step_count=3000),
+    "product-images": Task(
+        product_images.create_data,
+        product_images.create_model,
+        64,
+        step_count=1000,
+        warm_up_share=0.03,
+    ),
     "fine-grained-resnet": FINE_GRAINED_RESNET,
+    "fine-grained-resnet-50": replace(  # The whole network, which needs a GPU.
+        FINE_GRAINED_RESNET,
+        create_data=partial(fine_grained.create_fine_grained_data, image_size=112),
+        create_model=partial(pretrained.create_resnet50, block_counts=(3, 4, 6, 3)),
+        batch_size=32,
+        step_count=150,
+    ),
     "shelf-resnet": SHELF_RESNET,
     "synthetic-mlp": Task(datasets.create_synthetic_data, models.create_mlp, 64, epoch_count=10),
     "fashion-cnn": Task(datasets.create_fashion_data, models.create_cnn, 32, epoch_count=4),
@@ -86,6 +115,4 @@ TASKS = {
         classifier_rate_factor=10.0,
         augment_inputs=fine_grained.augment_photographs,
     ),
-    "shelf-resnet-long": replace(SHELF_RESNET, epoch_count=50),
-    **FEDFISHER_TASKS,
 }

@@ -5,6 +5,7 @@ import math
 import torch
 
 SGD_MOMENTUM = 0.9
+PRETRAINING_RATE = 0.002
 
 
 def create_model(task, class_count, seed, device="cpu"):
@@ -23,7 +24,8 @@ def copy_state(model):
 
 def get_step_count(task, samples):
     """Return the number of steps that the member with ``samples`` takes in a round."""
-    return task.step_count or math.ceil(task.epoch_count * len(samples) / task.batch_size)
+    step_count = round(task.step_count * math.sqrt(len(samples) / (task.reference_size or len(samples))))
+    return step_count or math.ceil(task.epoch_count * len(samples) / task.batch_size)
 
 
 def draw_batches(samples, step_count, batch_size):
@@ -46,13 +48,14 @@ def create_optimizer(run, task, model):
 def train_model(run, task, model, member, samples, step_count, seed):
     """Train in place with a new optimizer. ``member`` supplies the loss and the optimizer's step hooks."""
     torch.manual_seed(seed)
-    model.train(not run.has_frozen_statistics)  # Of all modules in use, only BatchNorm has modes.
+    model.train()
     optimizer = create_optimizer(run, task, model)
     member.attach_optimizer(optimizer)
     initial_rates = [group["lr"] for group in optimizer.param_groups]
     for step, indices in enumerate(draw_batches(samples, step_count, task.batch_size)):
+        rate_factor = min((step + 1) / max(task.warm_up_share * step_count, 1), 1 - step / step_count)
         for group, initial_rate in zip(optimizer.param_groups, initial_rates, strict=True):
-            group["lr"] = initial_rate * (1 - step / step_count * task.has_learning_rate_decay)
+            group["lr"] = initial_rate * rate_factor
         inputs = samples.inputs[indices]
         if task.augment_inputs:
             inputs = task.augment_inputs(inputs)
@@ -61,3 +64,16 @@ def train_model(run, task, model, member, samples, step_count, seed):
         member.compute_loss(logits, samples.labels[indices]).backward()
         optimizer.step()
         optimizer.zero_grad()
+
+
+def pretrain_backbone(model, samples, step_count, batch_size):
+    """Train with plain cross-entropy, and return the state without the classifier."""
+    optimizer = torch.optim.AdamW(model.to(memory_format=torch.channels_last).parameters(), fused=True)
+    for step, indices in enumerate(draw_batches(samples, step_count, batch_size)):
+        optimizer.param_groups[0]["lr"] = PRETRAINING_RATE * (1 - step / step_count)
+        with torch.autocast("cpu", torch.bfloat16):
+            loss = torch.nn.functional.cross_entropy(model(samples.inputs[indices]), samples.labels[indices])
+        loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    return {name: tensor for name, tensor in model.state_dict().items() if not name.startswith("classifier.")}

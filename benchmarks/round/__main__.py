@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 from contextlib import ExitStack
+from dataclasses import replace
 from itertools import compress
 from pathlib import Path
 
@@ -30,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add_model_arguments(parser)
     add = parser.add_argument_group("workload").add_argument
     add("--members", type=int, default=8)
-    add("--absent-members", type=int, default=0, help="these upload only in round 1, and are then carried")
+    add("--absent-members", type=int, default=0, help="these upload only in round 1")
     add("--importance", choices=["diagonal", "kronecker"], default=DEFAULT_IMPORTANCE)
     add("--start", choices=["shared", "independent"], default="shared")
     add("--realignment-count", type=int)
@@ -39,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--traffic", choices=["burst", "uneven"], default="burst", help="see traffic.py")
     add("--window-seconds", type=float, default=20, help="uneven traffic: the time in which uploads start")
     add("--slow-link-mbit-s", type=float, default=200, help="uneven traffic: the rate of the slow links")
+    add("--late-seconds", type=float, default=0, help="the last member starts its upload after this time")
     add = parser.add_argument_group("cluster on this machine").add_argument
     add("--nodes", type=int, default=3)
     add("--metadata", choices=["sqlite", "etcd"], default="sqlite")
@@ -75,6 +77,8 @@ def main() -> None:
     profiles = create_profiles(
         options.members, options.traffic, options.window_seconds, options.slow_link_mbit_s, options.seed
     )
+    if options.late_seconds:
+        profiles[-1] = replace(profiles[-1], start_delay_seconds=options.late_seconds)
     local_profiles = profiles[options.machine_index :: options.machine_count]
     is_first_machine = options.machine_index == 0
     with ExitStack() as resources:
@@ -117,7 +121,7 @@ def main() -> None:
                 fault_timer.start()
             result = run_round(operator, members, node_pids, round_number)
             barrier.wait_for_all(f"done{round_number}")
-            check_manifest(result, present_profiles, len(profiles) - len(present_profiles))
+            check_manifest(result, present_profiles)
             figures = summarize_round(result)
             table = "\n".join(f"{name:<45}{value}" for name, value in figures.items() if value is not None)
             print(json.dumps(figures) if options.json else table, flush=True)

@@ -9,12 +9,15 @@ SAMPLE_INTERVAL_SECONDS = 0.1
 
 
 def read_anonymous_bytes(pid: int) -> int:
-    """Resident memory without mapped files. 0 once the process has exited."""
+    """Resident memory of a process and its descendants, without mapped files. 0 once it has exited."""
+    byte_count = 0
     with suppress(OSError):
-        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
-            if line.startswith("RssAnon:"):
-                return int(line.split()[1]) * 1024
-    return 0
+        for line in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines():
+            if line.startswith("Pss_Anon:"):  # Forked processes share pages, which this counts once.
+                byte_count += int(line.split()[1]) * 1024
+        child_pids = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        byte_count += sum(map(read_anonymous_bytes, map(int, child_pids)))
+    return byte_count
 
 
 class MemorySampler:

@@ -16,7 +16,7 @@ def require_equal(subject: str, actual: object, expected: object) -> None:
         raise SystemExit(f"Wrong result: {subject} is {actual}, expected {expected}.")
 
 
-def check_manifest(result: RoundResult, profiles: Sequence[MemberProfile], carried_count: int = 0) -> None:
+def check_manifest(result: RoundResult, profiles: Sequence[MemberProfile]) -> None:
     """The SDK has already checked each member's download against ``model_digest``."""
     manifest = result.version.manifest
     require_equal(
@@ -25,7 +25,6 @@ def check_manifest(result: RoundResult, profiles: Sequence[MemberProfile], carri
     require_equal(
         "objective <= unaligned_objective", manifest.objective <= manifest.unaligned_objective, True
     )
-    require_equal("the number of carried inputs", len(manifest.carried_inputs), carried_count)
     digests = {item.member: item.digest for item in manifest.inputs}
     for member in result.members:
         actual = (member.round, member.update_digest, member.model_digest)

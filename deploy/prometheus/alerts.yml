@@ -8,7 +8,7 @@ groups:
         expr: max by (job, subject, severity) (fedmerge_alert{alert="round_delayed"})
         for: 1m
         annotations:
-          summary: "The round of {{ $labels.subject }} is past its deadline and below its quorum."
+          summary: "The round of {{ $labels.subject }} is below its quorum after its deadline, or cannot reach it."
           runbook: round_delayed
       - alert: FedmergeMergeFailing
         expr: max by (job, subject, severity) (fedmerge_alert{alert="merge_failing"})

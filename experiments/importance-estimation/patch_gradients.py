@@ -9,7 +9,7 @@ import math
 import runpy
 from pathlib import Path
 
-from fedmerge.torch.parameter_uses import ConvolutionUse, unfold_patches
+from fedmerge.torch.importance.parameter_uses import ConvolutionUse, unfold_patches
 
 
 def compute_gradients(self, output_gradient, layout, chunk_size):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from concurrent.futures import Executor
 from typing import Any, Self, TypeVar
 
 from fedmerge.errors import UnavailableError
@@ -11,7 +12,18 @@ logger = logging.getLogger(__name__)
 
 _Item = TypeVar("_Item")
 
+# Threads that hash or validate smaller buffers spend most of their time passing the GIL to each other.
+_MIN_THREADED_BYTES = 256 * 1024
 _FAILURE_RETRY_SECONDS = 1.0
+
+
+async def run_computation(
+    function: Callable[[], _Item], byte_count: int, pool: Executor | None = None
+) -> _Item:
+    """Run a function that processes ``byte_count`` bytes on ``pool``, or for few bytes on the event loop."""
+    if byte_count < _MIN_THREADED_BYTES:
+        return function()
+    return await asyncio.get_running_loop().run_in_executor(pool, function)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:

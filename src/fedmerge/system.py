@@ -21,10 +21,14 @@ def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
 
 
 def get_memory_limit(process_directory: Path = _PROCESS_DIRECTORY) -> int:
-    """Return the physical memory in bytes, or the smallest cgroup memory limit."""
+    """Return the physical memory in bytes, or the smallest cgroup memory limit.
+
+    Above ``memory.high``, the kernel throttles the process until it misses its heartbeats.
+    """
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
     for directory in _list_cgroup_directories(process_directory, "memory"):
-        limits += _read_limits(directory, "memory.max", "memory.limit_in_bytes")
+        for file_name in ("memory.high", "memory.max", "memory.limit_in_bytes"):
+            limits += _read_limits(directory, file_name)
     return min(limits)
 
 

@@ -18,8 +18,12 @@ SPEC = create_mlp_spec([6, 8, 3])
 
 
 def create_tensors(seed, spec=SPEC):
-    generator = np.random.default_rng(seed)
-    return {tensor.name: generator.standard_normal(tensor.shape, np.float32) for tensor in spec.tensors}
+    """All seeds have a common part, because the merge rejects an update that is unrelated to its base."""
+    generators = np.random.default_rng([0, 1]), np.random.default_rng(seed)
+    return {
+        tensor.name: sum(item.standard_normal(tensor.shape, np.float32) for item in generators)
+        for tensor in spec.tensors
+    }
 
 
 def create_update(seed, base_version=None, tensors=None, spec=SPEC):
@@ -69,7 +73,7 @@ class Federation:
             route.method,
             self.urls[node] + route.format_path(**{"federation": self.name} | (parameters or path)) + query,
             body=json.dumps(body) if isinstance(body, dict) else body,
-            headers={"Authorization": f"Bearer {token}", "User-Agent": "tests", **(headers or {})},
+            headers={"Authorization": f"Bearer {token}", **(headers or {})},
         )
 
     def start_upload(self, member, update, node=0):

@@ -42,7 +42,11 @@ def test_responses_match_their_documented_schemas(create_federation):
         ("erase_member", None, {"dry_run": False}),
         ("list_deletions", None, None),
     ]
-    error_statuses = {("list_inputs", "a"): 403, ("download_mean_step", None): 404}
+    error_statuses = {
+        ("list_inputs", "a"): 403,
+        ("download_mean_step", None): 404,
+        ("download_refitted_classifier", None): 404,
+    }
     for name, caller, body in calls:
         token = MonitoringClient(federation.operator).metrics_token if name == "get_metrics" else None
         response = federation.send(name, caller, body, token=token, parameters=parameters)

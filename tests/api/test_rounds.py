@@ -92,7 +92,8 @@ def test_cancellation_rejects_the_uploads_which_can_then_enter_the_next_round(cr
 
 def test_weekly_limit_keeps_the_next_round_scheduled(create_federation):
     federation = create_federation(max_rounds_per_week=2)
-    federation.operator.cancel_round(round_number=1)  # A cancelled round has opened, so it counts.
+    federation.upload("a", seed=20)
+    federation.operator.cancel_round(round_number=1)  # It has accepted an upload, so it counts.
     federation.publish_round()
 
     status = federation.operator.get_status()
@@ -101,13 +102,13 @@ def test_weekly_limit_keeps_the_next_round_scheduled(create_federation):
         federation.upload("a", seed=9, base_version=1)
 
 
-def test_exploded_update_is_rejected_before_the_seal_and_can_be_corrected(create_federation):
+def test_exploded_update_is_rejected_and_can_be_corrected(create_federation):
     federation = create_federation(quorum=3)
     federation.upload("ab")
     exploded = {name: tensor * 100 for name, tensor in create_tensors(7).items()}
     receipt = federation.members["c"].upload(create_update(7, tensors=exploded))
 
-    with pytest.raises(UploadRejectedError, match="10 times the median"):
+    with pytest.raises(UploadRejectedError, match="than those of"):
         federation.members["c"].wait_for_version(receipt)
     status = federation.members["a"].get_status()
     assert (status.state, status.missing_members) == ("open", ("c",))

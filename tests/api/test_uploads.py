@@ -174,3 +174,33 @@ def test_file_with_every_optional_tensor_at_the_highest_rank_is_within_the_size_
     }
     response = federation.send("upload_file", "a", serialize_update(Update(arrays, 100), tmp_path))
     assert response.status == 200, response.data
+
+
+def test_file_with_another_digest_than_the_declared_one_is_refused(create_federation, tmp_path):
+    federation, update = create_federation(), create_update(0)
+    body, query = serialize_update(update, tmp_path), f"?digest={update.digest}"
+    changed_body = body[:-2] + bytes([body[-2] ^ 1, body[-1]])
+    assert get_error(federation.send("upload_file", "a", changed_body, query=query)) == (
+        400,
+        "digest_mismatch",
+    )
+    assert federation.send("upload_file", "a", body, query=query).json()["digest"] == update.digest
+
+
+def test_small_update_takes_one_request_and_leaves_a_signed_receipt(create_federation, monkeypatch, caplog):
+    federation, route_names = create_federation(), []
+    client = federation.members["a"]
+    open_response = client.transport.open_response
+
+    def record_request(route_name, *arguments, **options):
+        route_names.append(route_name)
+        return open_response(route_name, *arguments, **options)
+
+    monkeypatch.setattr(client.transport, "open_response", record_request)
+    receipt = federation.upload("abc")["a"]
+    assert route_names == ["upload_file"]
+    (signed,) = client._evidence.list_statements()
+    assert receipt.upload_id in signed.statement
+    client.wait_for_version(receipt)
+    assert federation.upload("a")["a"] == receipt
+    assert "Version 1 already includes this update" in caplog.text

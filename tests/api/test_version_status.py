@@ -4,11 +4,13 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from safetensors.numpy import save_file
 
 from fedmerge import Client
 from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.client.reviews import Measurement
 from fedmerge.errors import ConflictError, UploadRejectedError
-from tests.api.federation import SPEC, create_update, get_error
+from tests.api.federation import SPEC, create_tensors, create_update, get_error
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 
 MEMBERS = "abcde"
@@ -92,15 +94,96 @@ def test_fall_withdraws_the_version_and_the_next_round_trains_from_the_approved_
     federation.operator.change_round(deadline_seconds=0.001, round_number=receipts["a"].round)
     manifest = client.wait_for_version(receipts["a"]).manifest
     assert manifest.base_digest == good.model_digest
-    assert not set(manifest.carried_inputs) & set(bad.manifest.inputs)
     assert "version_withdrawn" not in get_alerts(federation)
 
 
-def test_withdrawal_opens_no_round_beyond_the_weekly_limit(create_federation):
+def test_withdrawal_after_an_upload_opens_no_round_beyond_the_weekly_limit(create_federation):
     federation = create_federation(members=MEMBERS, quorum=3, max_rounds_per_week=3)
-    assert [publish_with_scores(federation, score) for score in (0.65, 0.29)] == ["approved", "withdrawn"]
+    assert publish_with_scores(federation, 0.65) == "approved"
+    version = federation.publish_round(10)
+    federation.upload("a", 20, version.number)
+    federation.operator.reject_input("a", round_number=3)
+    report_scores(federation, version, [0.29] * 5)
     status = federation.operator.get_status()
     assert (status.latest_version, status.state, status.delay_reason.code) == (3, "scheduled", "weekly_limit")
+
+
+def test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit(create_federation, tmp_path):
+    federation = create_federation(members=MEMBERS, quorum=3, max_rounds_per_week=3)
+    operator = federation.operator
+    assert publish_with_scores(federation, 0.65) == "approved"
+    version = federation.publish_round(10)
+    upload_id, earlier = federation.send_chunks("a", create_update(20, version.number)), operator.get_status()
+    report_scores(federation, version, [0.29] * 5)
+
+    status = operator.get_status()
+    assert (status.round, status.state, status.latest_version) == (3, "open", 3)
+    assert status.deadline > earlier.deadline
+    assert "withdrew version 2" in operator.list_versions()[-1].rollback_reason
+    response = federation.send("commit_upload", "a", upload_id=upload_id)
+    assert "base_version_too_old" in response.data.decode()
+    assert operator.get_status().accepted_members == ()
+
+    operator.cancel_round(round_number=3)
+    operator.roll_back(1, round_number=4)
+    assert publish_with_scores(federation, 0.29) == "withdrawn"
+    assert operator.get_status().delay_reason.code == "weekly_limit"
+    federation.members["a"].export_evidence(tmp_path / "evidence")
+    assert (
+        run_command(
+            "evidence", "verify", tmp_path / "evidence", "--config", federation.directory / "a.toml"
+        ).exit_code
+        == 0
+    )
+
+
+def test_third_decrease_in_a_row_is_left_to_the_operator(federation):
+    assert [publish_with_scores(federation, 0.29) for _ in range(4)] == ["withdrawn"] * 2 + ["unreviewed"] * 2
+    operator = federation.operator
+    assert operator.get_best_version().model_digest == operator.get_version(1).model_digest
+    assert get_alerts(federation)["approval_stalled"].severity == "critical"
+    operator.roll_back(1, round_number=operator.get_status().round)
+    assert [publish_with_scores(federation, score) for score in (0.29, 0.29, 0.7, 0.29)] == [
+        "withdrawn",
+        "withdrawn",
+        "approved",
+        "withdrawn",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("score", "expected"), [(0.9, ["unreviewed", "approved"]), (0.1, ["approved", "withdrawn", "approved"])]
+)
+def test_initial_model_is_approved_only_if_it_wins_a_comparison(create_federation, tmp_path, score, expected):
+    save_file(create_tensors(0), tmp_path / "initial")
+    federation = create_federation(members="abcd", quorum=3, initial_model=tmp_path / "initial")
+    report_scores(federation, 0, [0.25] * 4)
+    assert federation.operator.get_best_version() is None
+    publish_with_scores(federation, score)
+    assert list_statuses(federation.operator) == expected
+    assert federation.operator.get_best_version().number == len(expected) - 1
+
+
+def test_three_of_four_members_approve_versions_while_the_fourth_is_absent(create_federation):
+    federation = create_federation(members="abcd", quorum=3)
+    assert publish_with_scores(federation, 0.5, 0.5, 0.5) == "unreviewed"
+    receipt = federation.upload("abc", 10, 1)["a"]
+    federation.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+    report_scores(federation, federation.members["a"].wait_for_version(receipt), [0.6] * 3)
+    assert list_statuses(federation.operator) == ["approved", "approved"]
+
+
+def test_best_version_stays_until_a_later_one_is_as_good_or_the_operator_decides(federation):
+    operator = federation.operator
+    for score, expected in ((0.95, 2), (0.935, 2), (0.949, 4), (0.935, 4)):
+        assert publish_with_scores(federation, score) == "approved"
+        assert operator.get_best_version().number == expected
+    assert operator.get_approved_version().number == 5
+    operator.approve_version(5)
+    assert operator.get_best_version().number == 5
+    federation.publish_round(70)
+    operator.withdraw_version(5)
+    assert operator.get_best_version().number == 4
 
 
 @pytest.mark.parametrize(("members", "expected"), [("ab", "unreviewed"), ("abc", "withdrawn")])
@@ -110,7 +193,7 @@ def test_small_federation_needs_three_reports(create_federation, members, expect
     assert publish_with_scores(federation, 0.29, 0.29, 0.9) == expected
 
 
-def test_two_false_reports_of_five_change_no_verdict(federation):
+def test_two_false_reports_of_five_change_no_status(federation):
     assert publish_with_scores(federation, 0.0, -1e12, 0.66, 0.64, 0.65) == "approved"
     assert publish_with_scores(federation, 1.0, 1e12, 0.30, 0.28, 0.29) == "withdrawn"
 
@@ -122,7 +205,7 @@ def test_decline_in_small_steps_is_withdrawn(federation):
     assert list_statuses(federation.operator)[3:6] == ["withdrawn"] * 3
 
 
-def test_polls_and_replaced_reports_give_one_verdict_per_model(federation):
+def test_polls_and_replaced_reports_give_one_review_per_model(federation):
     version, observer = federation.publish_round(10), federation.members["a"]
     for name, score in zip("bcdaaa", (0.29, 0.29, 0.65, 0.0, 1.0, 0.65), strict=True):
         report_scores(federation, version, [score], name)
@@ -188,6 +271,29 @@ def test_review_scores_the_cached_approved_model_and_downloads_no_other(federati
     assert result.status == "withdrawn"
 
 
+@pytest.mark.parametrize(
+    ("earlier_metric", "metric", "score", "expected"),
+    [
+        ("recall", "recall", -2.0, "withdrawn"),
+        (None, "recall", -2.0, "unreviewed"),
+        ("negated_loss", "negated_loss", -2.0, "unreviewed"),
+        ("negated_loss", "negated_loss", float("nan"), "withdrawn"),
+    ],
+)
+def test_neither_a_higher_loss_nor_a_change_of_metric_withdraws_a_version(
+    create_federation, tmp_path, earlier_metric, metric, score, expected
+):
+    federation = create_federation()
+    for measurement in (Measurement(-1.0, 2000, earlier_metric), Measurement(score, 2000, metric)):
+        version = federation.publish_round(10 * federation.operator.get_status().round)
+        for name in federation.members:  # With an empty state directory, the earlier report is the reference.
+            client = Client(
+                federation.directory / f"{name}.toml", state_directory=tmp_path / str(version.number)
+            )
+            reviewed = client.review_version(version, lambda _, result=measurement: result)
+    assert reviewed.status == expected
+
+
 def test_lower_reports_after_a_catalog_change_are_left_to_the_operator(federation, shared_cluster):
     federation.publish_round(10)
     federation.operator.name_classes([f"class-{index}" for index in range(SPEC.class_count)])
@@ -206,7 +312,7 @@ def test_lower_reports_after_a_catalog_change_are_left_to_the_operator(federatio
     assert details["version"] == 2 and "New classes" in details["reason"]
 
 
-def test_rollback_withdraws_and_the_operator_overrides_a_verdict(federation, shared_cluster):
+def test_rollback_withdraws_and_the_operator_overrides_the_reports(federation, shared_cluster):
     operator = federation.operator
     assert publish_with_scores(federation, 0.7) == "approved"
     federation.publish_round(30)

@@ -6,9 +6,21 @@ from functools import partial
 import pytest
 import torch
 
-from benchmarks.quality import baselines, datasets, fine_grained, models, simulation, suites, training, tuning
+from benchmarks.quality import (
+    baselines,
+    catalog,
+    datasets,
+    discriminant,
+    fine_grained,
+    models,
+    settings,
+    simulation,
+    training,
+)
 from benchmarks.quality.cache import ResultCache, store_result
+from benchmarks.quality.deployment import select_fedmerge_models
 from benchmarks.quality.fingerprints import compute_fingerprint, describe_value, read_product_code
+from benchmarks.quality.metrics import compute_calibration_error
 from benchmarks.quality.report import Report
 from benchmarks.quality.runs import ALGORITHMS, METHODS, Run
 from benchmarks.quality.tasks import TASKS, Task
@@ -27,8 +39,15 @@ def execute_small_run(method, task=SMALL_TASK, **overrides):
 
 def test_merge_of_residual_networks_beats_the_plain_mean_of_its_inputs(tmp_path):
     cache = ResultCache(tmp_path)
-    run = Run("shelf-resnet", optimizer="sgd", learning_rate=0.05, round_count=1, **METHODS["fedmerge"])
-    assert cache.compute_missing(lambda: [run]) == 0
+    run = Run(
+        "shelf-resnet",
+        optimizer="sgd",
+        learning_rate=0.05,
+        round_count=1,
+        algorithm_version=3,
+        **METHODS["fedmerge"],
+    )
+    assert cache.compute_missing([run]) == 0
     (metrics,) = cache.load_rounds(run)
     assert metrics["rejected_members"] == []
     assert metrics["accuracy"] > metrics["plain_mean"]["accuracy"] + 0.1
@@ -64,21 +83,19 @@ def test_control_variate_is_the_uncorrected_gradient(optimizer):
     torch.testing.assert_close(member.create_update(model).statistics["weight"], samples.inputs)
 
 
-def test_tuning_offers_the_baselines_the_loss_and_the_clipping_of_the_recipe():
-    default_run = Run("small", "fedavg", "sgd", 0.1)
+def test_peer_has_the_loss_and_the_clipping_of_the_recipe():
+    run = settings.create_tuned_run("catalog-hard", "scaffold")
     samples = SMALL_TASK.create_data(0).members[0]
     logits = torch.randn(len(samples), 10, generator=torch.Generator().manual_seed(0))
     log_prior = recipe.compute_log_prior(samples.labels.bincount(minlength=10))
-    expected = recipe.compute_loss(logits, samples.labels, log_prior).item()
-    losses = [
-        baselines.RecipeMember(run, 0, samples, 10).compute_loss(logits, samples.labels).item()
-        for run in (default_run, replace(default_run, **tuning.ALTERNATIVE_LOSS))
-    ]
-    assert pytest.approx(expected, rel=1e-5) in losses
+    expected = recipe.compute_loss(logits, samples.labels, log_prior, margin=recipe.MARGIN)
+    torch.testing.assert_close(
+        baselines.RecipeMember(run, 0, samples, 10).compute_loss(logits, samples.labels), expected
+    )
     assert Run.max_gradient_norm == recipe.MAX_GRADIENT_NORM
 
 
-@pytest.mark.parametrize("method", ["scaffold", "fedmerge", "fedmerge-algorithm-1"])
+@pytest.mark.parametrize("method", ["scaffold", "fedmerge"])
 def test_absent_and_late_members_are_recorded(method):
     absent_rounds = execute_small_run(method, replace(SMALL_TASK, absent_share=0.25))
     assert {len(metrics["absent_members"]) for metrics in absent_rounds} == {2}
@@ -88,14 +105,6 @@ def test_absent_and_late_members_are_recorded(method):
     assert all(metrics["absent_members"] == last["late_members"] for metrics in earlier)
     is_late_input_used = last["accuracy"] != last["without_late_members"]["accuracy"]
     assert is_late_input_used
-
-
-def test_accidents_are_measured_in_the_last_round_without_changing_the_published_versions():
-    first, last = execute_small_run("fedmerge", algorithm="accidents", round_count=2)
-    assert first["accident_changes"] == {}
-    assert last["accident_changes"]["Weights x 1,000"] == 0
-    assert "Running means x 900" not in last["accident_changes"]
-    assert last["accuracy"] == execute_small_run("fedmerge", round_count=2)[-1]["accuracy"]
 
 
 def test_late_members_train_from_three_versions_before_the_latest():
@@ -121,7 +130,7 @@ def test_members_stock_10_to_30_percent_of_the_large_catalog_and_together_all_of
 def test_only_the_keys_of_fedmerge_runs_depend_on_the_product():
     for name, algorithm in ALGORITHMS.items():
         descriptions = list(describe_value((*TASKS.values(), algorithm), set()))
-        assert (read_product_code() in descriptions) == (name in ("fedmerge", "accidents"))
+        assert (read_product_code() in descriptions) == (name == "fedmerge")
 
 
 def test_fingerprint_follows_called_code_and_ignores_other_edits(tmp_path, monkeypatch):
@@ -146,25 +155,69 @@ def test_fingerprint_follows_called_code_and_ignores_other_edits(tmp_path, monke
     assert compute_edited_fingerprint("function", "RATE * x", "RATE + x") != original
 
 
-def test_tuning_extends_the_grid_and_the_report_shows_the_reporting_seeds(tmp_path, monkeypatch):
-    def execute_run(run, device):
-        """AdamW at 0.064, 8 times the initial rate, is best. Reporting seeds score 0.1 less."""
-        distance = abs(torch.tensor(run.learning_rate / 0.064).log2().item()) + 3 * (run.optimizer == "sgd")
-        accuracy = 0.9 - distance / 20 - 0.1 * (run.seed in suites.REPORTING_SEEDS)
-        return [{"accuracy": accuracy}] * run.round_count
+def test_catalog_members_stock_every_class_together_and_never_repeat_an_input():
+    data = catalog.create_data(0, class_count=200, member_count=4)
+    assert (data.class_counts > 0).any(dim=0).all()
+    assert (data.class_counts == 0).any(dim=1).all()
+    samples = data.members[0]
+    assert not torch.equal(samples.inputs[:4], samples.inputs[:4])
+    assert torch.equal(data.test.inputs, catalog.create_data(0, class_count=200, member_count=4).test.inputs)
 
-    monkeypatch.setattr("benchmarks.quality.cache.execute_run", execute_run)
+
+def test_discriminant_ignores_a_noisy_feature():
+    labels = torch.arange(20).repeat(50)
+    noise = torch.randn(len(labels), 2, generator=torch.Generator().manual_seed(0))
+    features = labels[:, None] + noise * torch.tensor([0.05, 3.0])
+    statistics = discriminant.summarize_features(features, labels)
+    weight, bias = discriminant.compute_discriminant([statistics], torch.zeros(20, 2))
+    assert torch.equal((features @ weight.T + bias).argmax(dim=1), labels)
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_pooled_means_exclude_the_offset_of_a_class_owner(is_stale):
+    means = torch.randn(40, 3, generator=torch.Generator().manual_seed(0))
+    counts, scatter = torch.full((35, 1), 64.0), torch.eye(3)
+    members = [
+        discriminant.MemberStatistics(torch.arange(35), counts, means[:35] + 0.3, scatter),
+        discriminant.MemberStatistics(torch.arange(5, 40), counts, means[5:] - 0.3, scatter, is_stale),
+    ]
+    expected = means + 0.3 * is_stale
+    torch.testing.assert_close(discriminant.pool_means(members, 40)[1], expected, atol=0.1, rtol=0)
+
+
+def test_calibration_errors_of_different_bins_do_not_cancel():
+    is_correct, confidences = torch.tensor([1.0, 0, 1, 0]), torch.tensor([0.9, 0.9, 0.1, 0.1])
+    assert compute_calibration_error(is_correct, confidences) == pytest.approx(0.4)
+
+
+def test_deployed_model_follows_the_members_scores_and_not_the_test_accuracy():
+    def create_metrics(accuracy, member_score):
+        return {"accuracy": accuracy, "stocked_accuracies": [member_score] * 3}
+
+    rounds = [
+        create_metrics(0.9, 0.5) | {"refitted": create_metrics(0.1, 0.6)},
+        create_metrics(0.8, 0.3),
+        create_metrics(0.2, 0.7) | {"refitted": create_metrics(0.7, 0.6)},
+    ]
+    assert [metrics["accuracy"] for metrics in select_fedmerge_models(rounds)] == [0.1, 0.1, 0.2]
+
+
+def test_report_gives_the_peer_its_refitted_classifier_one_exchange_late(tmp_path, monkeypatch):
+    results = {
+        "pooled": [{"accuracy": 0.9}],
+        "scaffold": [{"accuracy": 0.1, "exact": {"accuracy": value}} for value in (0.5, 0.6, 0.7, 0.8)],
+        "fedmerge": [{"accuracy": 0.85, "stocked_accuracies": [0.85]}] * 4,
+    }
+    monkeypatch.setattr("benchmarks.quality.cache.execute_run", lambda run, device: results[run.algorithm])
     cache = ResultCache(tmp_path)
-    assert Report(cache).format_markdown().strip() == ""
-    executed_runs = []
-    list_runs = partial(suites.list_runs, cache, ["shared"], ["shelf-resnet"], ["fedavg"])
-    while missing_runs := [run for run in list_runs() if not cache.load_rounds(run)]:
-        store_result(missing_runs[0], cache.get_path(missing_runs[0]), "cpu")
-        executed_runs.append(missing_runs[0])
-    best, _ = tuning.tune_method(cache, "shelf-resnet", "fedavg")
-    assert (best.optimizer, best.learning_rate) == ("adamw", 0.064)
-    assert replace(best, learning_rate=0.128) in executed_runs
+    assert Report(cache).format_markdown() == ""
+    for method, rounds in results.items():
+        run = settings.create_tuned_run(
+            "catalog", method, settings.REPORTING_SEEDS[0], round_count=len(rounds)
+        )
+        store_result(run, cache.get_path(run), "cpu")
     report = Report(cache)
-    assert "| fedavg | 80.0 / 80.0 / 80.0 ± 0.0 |" in report.format_markdown()
+    assert "| scaffold | 1 | 10.0 | 50.0 | 60.0 | 70.0 |" in report.format_markdown()
+    assert "| Gap ratio after exchange 4 (at most 0.5) | 0.25 |" in report.format_markdown()
     report.save_plot(tmp_path / "accuracy.png")
     assert (tmp_path / "accuracy.png").read_bytes().startswith(b"\x89PNG")

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from huggingface_hub import save_torch_model
 from torch import nn
 
 import fedmerge.torch
@@ -88,6 +89,31 @@ def test_an_initial_model_may_omit_either_name_of_a_tied_tensor(create_command, 
     run_json_command(*create_command, MEMBERS_OPTION, "--initial-model=initial")
     fedmerge.torch.save_model(model, "expected")
     assert Client("members/north.toml").download_model().stem == compute_file_digest("expected")
+
+
+@pytest.mark.parametrize(
+    ("max_shard_size", "path"), [(80, "saved"), (80, "saved/model.safetensors.index.json"), (10**6, "saved")]
+)
+def test_an_initial_model_may_be_a_checkpoint_directory(create_command, model, max_shard_size, path):
+    Path("saved").mkdir()
+    save_torch_model(model, "saved", max_shard_size=max_shard_size)
+    run_json_command(*create_command, MEMBERS_OPTION, f"--initial-model={path}")
+    fedmerge.torch.save_model(model, "expected")
+    assert Client("members/north.toml").download_model().stem == compute_file_digest("expected")
+
+
+def test_an_incomplete_or_ambiguous_checkpoint_is_refused_with_its_cause(create_command, model):
+    Path("saved").mkdir()
+    save_torch_model(model, "saved", max_shard_size=80)
+    command = (*create_command, MEMBERS_OPTION, "--initial-model")
+    shard = Path("saved/model-00002-of-00002.safetensors")
+    assert_command_fails("invalid_file", "is shard 2 of 2; pass the checkpoint's directory", *command, shard)
+    shard.unlink()
+    assert_command_fails("invalid_file", f"{shard.name!r}, which does not exist", *command, "saved")
+    Path("saved/model.safetensors.index.json").write_text('{"weight_map": {"head.bias": "../other"}}')
+    assert_command_fails("invalid_file", "weight_map.head.bias", *command, "saved")
+    fedmerge.torch.save_model(model, "saved/model.safetensors")
+    assert_command_fails("invalid_file", "a directory with both", *command, "saved")
 
 
 def save_changed_tensors(model, path, change):

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from fedmerge import Client, FedmergeError, InvalidInputError, create_mlp_spec
-from fedmerge.client.download import download_model
+from fedmerge.client.download import download_file
 from fedmerge.client.transport import Transport
 from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.formats.tensor_file import write_model_file
@@ -208,7 +208,7 @@ def download_from_proxy(federation_with_model, tmp_path):
         }
         transport = Transport(client.credentials.model_copy(update=fields), retry_timeout_seconds=5)
         info = fetch_initial_version(client).model_copy(update=info_fields)
-        download_model(transport, info, tmp_path / "output", None)
+        download_file(transport, info, "model", None, tmp_path / "output")
 
     with ThreadingHTTPServer(("127.0.0.1", 0), RangeHandler) as server:
         server.socket = files.create_api_context().wrap_socket(server.socket, server_side=True)

@@ -5,16 +5,16 @@ import itertools
 import pytest
 
 from fedmerge.cluster.etcd.admission import Decision, VoterReport, decide_admission
-from fedmerge.node.config import VoterRoster
+from fedmerge.node.config import VoterList
 
 POSITIONS = (None, (2, 9), (2, 10), (3, 8))
 
 
 def create_reports(positions, running=(), raft_index=1):
     urls = tuple("abcde"[: len(positions)])
-    roster = VoterRoster(voters=urls, raft_index=raft_index)
+    voter_list = VoterList(voters=urls, raft_index=raft_index)
     return {
-        url: VoterReport(run_id=url, is_running=url in running, position=position, roster=roster)
+        url: VoterReport(run_id=url, is_running=url in running, position=position, voter_list=voter_list)
         for url, position in zip(urls, positions, strict=True)
     }
 
@@ -50,17 +50,25 @@ def test_cluster_is_created_only_if_no_voter_has_seen_one():
     assert decide_admission("a", create_reports([None, None, (1, 3)], raft_index=0)) is Decision.WAIT
 
 
-def test_founder_bootstraps_only_in_the_run_that_was_seen_empty():
+def test_voter_bootstraps_only_in_the_run_that_was_seen_empty():
     reports = create_reports([None] * 3, running="b", raft_index=0)
-    reports["b"] = reports["b"].model_copy(update={"founder_run_ids": frozenset("abc")})
+    reports["b"] = reports["b"].model_copy(update={"bootstrap_run_ids": frozenset("abc")})
     assert decide_admission("a", reports) is Decision.BOOTSTRAP
-    reports["a"] = reports["a"].model_copy(update={"run_id": "after a wipe"})
+    reports["a"] = reports["a"].model_copy(update={"run_id": "later run"})
     assert decide_admission("a", reports) is Decision.WAIT
 
 
-def test_most_recent_roster_decides_who_must_report():
+def test_most_recent_voter_list_decides_who_must_report():
     reports = create_reports([(2, 9)] * 3)
     reports["b"] = reports["b"].model_copy(
-        update={"roster": VoterRoster(voters=("a", "b", "d"), raft_index=8)}
+        update={"voter_list": VoterList(voters=("a", "b", "d"), raft_index=8)}
     )
     assert list_admitted(reports) == []
+
+
+def test_report_has_the_json_keys_of_released_voters():
+    text = (
+        '{"run_id":"a","is_running":false,"position":null,"roster":{"voters":["a"],"raft_index":3},'
+        '"founder_run_ids":["a"]}'
+    )
+    assert VoterReport.model_validate_json(text).model_dump_json() == text

@@ -34,7 +34,7 @@ async def test_rejected_cancelled_and_pruned_chunks_stay_until_the_backup_ends(s
 
     pruned = upload_updates(federation, 4)
     federation.clients["member-00"].wait_for_version(pruned[0], DEFAULT_TIMEOUT_SECONDS)
-    federation.run_round()  # A prune spares the updates that a later round can still carry.
+    federation.run_round()
     early, *late = (receipt.upload_id for receipt in upload_updates(federation, 3, base_version=2))
     held_ids = {*late, *(receipt.upload_id for receipt in pruned)}
     await run_backup_command("backup", "--output", tmp_path / "first")

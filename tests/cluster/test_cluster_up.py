@@ -32,8 +32,9 @@ def run_cluster_up(directory, *options):
             process.kill()
 
 
-@pytest.mark.parametrize(("metadata", "process_count"), [("sqlite", 3), ("etcd", 6)])
+@pytest.mark.parametrize(("metadata", "process_count"), [("sqlite", 6), ("etcd", 9)])
 def test_cluster_leaves_no_process_and_resumes_its_state(tmp_path, metadata, process_count):
+    """Each node has the process that forks its task processes, and possibly an etcd voter."""
     with run_cluster_up(tmp_path / "cluster", "--metadata", metadata) as cluster:
         status = run_json_command("cluster", "status", "--config", cluster.operator_config_path)
         assert status["coordinator"] in [node["name"] for node in status["nodes"]]

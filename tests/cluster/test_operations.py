@@ -5,6 +5,7 @@ import shutil
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import urllib3
@@ -55,9 +56,25 @@ def add_voter(cluster, host):
     cluster.add_node(cluster.bundles.get_config_path(host)).start()
 
 
-def wait_for_roster(cluster, *hosts):
+def wait_for_voter_list(cluster, *hosts):
     expected = tuple(cluster.nodes[host].config.etcd_url for host in hosts)
-    wait_until(lambda: all(cluster.nodes[host].config.load_roster().voters == expected for host in hosts))
+    wait_until(lambda: all(cluster.nodes[host].config.load_voter_list().voters == expected for host in hosts))
+
+
+def count_open_ports(config, ssl_context):
+    """Return how many of a voter's four internal ports serve the certificate of ``ssl_context``."""
+    urls = (
+        config.peer_url + "/internal/heartbeat",
+        config.etcd_url + "/version",
+        derive_peer_url(config.etcd_url) + "/version",
+        derive_admission_url(config.etcd_url) + "/report",
+    )
+    open_count = 0
+    with urllib3.PoolManager(ssl_context=ssl_context, retries=False) as pool:
+        for url in urls:
+            with suppress(urllib3.exceptions.HTTPError):
+                open_count += pool.request("GET", url).status == 200
+    return open_count
 
 
 def assert_replay_matches(federation, version):
@@ -78,16 +95,23 @@ def test_voters_are_replaced_without_losing_data(cluster, tmp_path):
     run_cluster_command(cluster, "nodes", "--wait")
     run_cluster_command(cluster, "remove-node", first)
     wait_until(lambda: cluster.nodes[first].exit_code == 0, "the removed node to exit")
-    wait_for_roster(cluster, second, third, "127.0.0.4")
+    wait_for_voter_list(cluster, second, third, "127.0.0.4")
+    removed_context, lost_context = (
+        cluster.nodes[host].config.tls.create_client_context() for host in HOSTS[:2]
+    )
+    assert count_open_ports(cluster.nodes[third].config, lost_context) == 4
+    wait_until(lambda: count_open_ports(cluster.nodes[third].config, removed_context) == 0)
 
-    cluster.wipe(second)
+    cluster.delete_disk(second)
     wait_until(lambda: try_declare_lost(cluster, second))
-    wait_for_roster(cluster, third, "127.0.0.4")
+    wait_for_voter_list(cluster, third, "127.0.0.4")
     cluster.start(second)
     wait_until(lambda: cluster.nodes[second].exit_code == 0, "the lost node to refuse to start")
     add_voter(cluster, second)
     run_cluster_command(cluster, "nodes", "--wait")
-    wait_for_roster(cluster, second, third, "127.0.0.4")
+    wait_for_voter_list(cluster, second, third, "127.0.0.4")
+    for host in (second, third):  # The name is in use again, with a new certificate.
+        wait_until(lambda host=host: count_open_ports(cluster.nodes[host].config, lost_context) == 0)
 
     cluster.kill(third)
     assert_replay_matches(federation, version)

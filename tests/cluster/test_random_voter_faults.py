@@ -37,7 +37,7 @@ async def run_episode(cluster, generator, copy_directory):
         cluster.kill(*generator.sample(names, generator.choice([0, 1, 1, 2, len(names)])))
         if step == disk_fault_step:
             if generator.random() < 0.5:
-                cluster.wipe(faulty_name)
+                cluster.delete_disk(faulty_name)
             else:
                 cluster.restore_disk(faulty_name, copy_directory)
         cluster.start(*(name for name in names if generator.random() < 0.7 and not cluster.nodes[name].pid))

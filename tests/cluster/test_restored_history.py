@@ -14,16 +14,21 @@ from tests.support.federations import start_federation
 
 
 def run_cluster_command(cluster, *arguments):
-    run_json_command("cluster", *arguments, "--config", next(iter(cluster.nodes.values())).config_path)
+    return run_json_command("cluster", *arguments, "--config", next(iter(cluster.nodes.values())).config_path)
 
 
-def restore_backup(cluster, path):
+def delete_metadata(cluster):
     cluster.kill(*cluster.nodes)
     for database_path in cluster.data_directory.rglob("*.sqlite*"):
         database_path.unlink()
     create_database(cluster.data_directory / "metadata.sqlite")
-    run_cluster_command(cluster, "restore", path)
+
+
+def restore_backup(cluster, path, *options):
+    delete_metadata(cluster)
+    document = run_cluster_command(cluster, "restore", path, *options)
     cluster.restart(*cluster.nodes)
+    return document
 
 
 def test_restore_skips_the_lost_numbers_and_refuses_updates_from_them(start_cluster, tmp_path, caplog):

@@ -10,7 +10,7 @@ import pytest
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import build_command, get_member_directory, run_member
 from fedmerge.cluster.etcd.recovery import force_single_voter
-from fedmerge.cluster.etcd.wal import read_log_position
+from fedmerge.cluster.etcd.wal import read_log_position, write_commit_index
 from fedmerge.errors import ConflictError, UnavailableError
 from fedmerge.metadata.store import KeyUnchanged, Put
 from tests.support.etcd import connect_gateway, find_leader, run_voters, wait_for_voters
@@ -27,7 +27,7 @@ KEYS = [f"acknowledged/{index:02}" for index in range(20)]
 async def cluster(tmp_path, request):
     with run_voters(tmp_path / "cluster", getattr(request, "param", 3)) as voters:
         await wait_for_voters(voters)
-        wait_until(lambda: all(node.config.roster_path.exists() for node in voters.nodes.values()))
+        wait_until(lambda: all(node.config.voter_list_path.exists() for node in voters.nodes.values()))
         yield voters
 
 
@@ -55,7 +55,7 @@ async def lose_writes_on_all_but_a(cluster, disk, tmp_path):
     await write_keys(cluster)
     cluster.kill(A, B)
     if disk == "empty":
-        cluster.wipe(B)
+        cluster.delete_disk(B)
     else:
         cluster.restore_disk(B, tmp_path / "old")
 
@@ -144,7 +144,7 @@ async def test_stale_voter_rejoins_a_running_quorum_and_votes_again(cluster, dis
     await wait_for_voters(cluster)
     await write_keys(cluster)
     if disk == "empty":
-        cluster.wipe(A)
+        cluster.delete_disk(A)
     else:
         cluster.restore_disk(A, tmp_path / "old")
     cluster.start(A)
@@ -155,7 +155,7 @@ async def test_stale_voter_rejoins_a_running_quorum_and_votes_again(cluster, dis
 
 async def test_disk_from_before_a_rejoin_is_replaced(cluster, tmp_path):
     cluster.copy_disk(A, tmp_path / "old")
-    cluster.wipe(A)
+    cluster.delete_disk(A)
     cluster.start(A)
     await wait_for_voters(cluster)
     await write_keys(cluster)
@@ -209,13 +209,31 @@ async def test_survivor_rebuilds_the_quorum_only_when_forced(cluster):
     await wait_for_voters(cluster, B, C)
     with pytest.raises(ConflictError, match="has a quorum"):
         await force_single_voter(cluster.nodes[A].config)
-    cluster.wipe(B)
-    cluster.wipe(C)
+    cluster.delete_disk(B)
+    cluster.delete_disk(C)
     await force_single_voter(cluster.nodes[A].config)
     cluster.start(A, B, C)
     await wait_for_voters(cluster)
     cluster.kill(A)
     assert await read_keys(cluster, B) == KEYS
+
+
+async def test_voters_agree_after_a_forced_quorum_whose_log_lacked_the_last_commit_index(cluster):
+    await write_keys(cluster)
+    await wait_for_voters(cluster)
+    cluster.nodes[A].stop()
+    directory = get_member_directory(cluster.nodes[A].config)
+    write_commit_index(directory, read_log_position(directory)[1] - 5)
+    cluster.delete_disk(B)
+    cluster.delete_disk(C)
+    await force_single_voter(cluster.nodes[A].config)
+    cluster.start(A, B, C)
+    await wait_for_voters(cluster)
+    async with connect_gateway(cluster) as gateway:
+        request = {"key": "AA==", "range_end": "AA=="}
+        urls = [node.config.etcd_url for node in cluster.nodes.values()]
+        first, *others = [(await gateway.call_member(url, "/v3/kv/range", request))["kvs"] for url in urls]
+    assert others == [first, first]
 
 
 async def test_log_position_equals_the_position_that_etcd_reports(cluster):

@@ -139,6 +139,7 @@ def test_base_version_must_exist_and_follow_the_last_rollback(create_federation,
 def test_upload_that_outlasts_its_round_is_rejected_and_can_enter_the_next(create_federation, importance):
     federation = create_federation(quorum=1, importance=importance)
     early, late = federation.clients.values()
+    late._max_single_request_bytes = 0  # A single request joins a round only after its last byte.
     receipt = early.upload(federation.create_update(0))
     update = federation.create_update(1)
 

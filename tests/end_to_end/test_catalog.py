@@ -72,10 +72,9 @@ def test_history_crosses_catalog_changes(create_federation, importance, tmp_path
     second = run_round(federation, [(NEW_NAMES[0], *CATALOG), CATALOG])
     assert read_model(client.download_model(second)).class_names == CATALOG + NEW_NAMES[:2]
 
-    # A carried update and a late one are now two catalogs behind.
+    # A late update is now two catalogs behind.
     operator.add_classes(NEW_NAMES[2:])
     third = run_round(federation, [NEW_NAMES[::-1], CATALOG], [second, first])
-    assert [item.member for item in third.manifest.carried_inputs] == ["member-02"]
     assert read_model(client.download_model(third)).class_names == CATALOG + NEW_NAMES
 
     restored = operator.roll_back(first.number, round_number=4)
@@ -193,7 +192,6 @@ def test_federation_without_names_can_name_its_classes(create_federation, tmp_pa
     reversed_bias = read_model(path, CATALOG[::-1], spec=client.get_spec())[BIAS]
     np.testing.assert_array_equal(reversed_bias, read_model(path)[BIAS][::-1])
     second = run_round(federation, [NEW_NAMES, CATALOG[::-1]])
-    assert len(second.manifest.carried_inputs) == 1
     for version in (first, second):
         assert_replays(federation, version, tmp_path)
 

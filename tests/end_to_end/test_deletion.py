@@ -8,6 +8,7 @@ import pytest
 from fedmerge import AuthenticationError, Client, ConflictError, NotFoundError, OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.formats.tensor_file import write_model_file
+from tests.api import federation as api
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.end_to_end.test_mean_step import publish_mean_step
 from tests.support.commands import assert_command_fails, run_json_command
@@ -16,8 +17,8 @@ from tests.support.training import TrainedFederation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
-def list_stored_ids(cluster):
-    directories = [node.config.data_directory / "chunks" for node in cluster.nodes.values()]
+def list_stored_ids(cluster, *names):
+    directories = [cluster.nodes[name].config.data_directory / "chunks" for name in names or cluster.nodes]
     return {path.stem for directory in directories for path in directory.glob("*/*")}
 
 
@@ -140,7 +141,7 @@ def test_erasure_and_deletion_in_a_sealed_round(start_cluster, tmp_path):
 
     operator.add_member("absent", tmp_path)
     seal_round([0, 1, 2, 3])
-    for member in ("member-04", "member-03"):  # One is carried, and the other has an accepted upload.
+    for member in ("member-04", "member-03"):  # One is absent, and the other has an accepted upload.
         operator.remove_member(member)
         operator.erase_member(member, confirm=member, wait_seconds=0)
     cluster.restart(*cluster.nodes)
@@ -151,15 +152,14 @@ def test_erasure_and_deletion_in_a_sealed_round(start_cluster, tmp_path):
     ]
     assert operator.replay_on_cluster(version.number) == version.model_digest
 
+    earlier_ids = list_stored_ids(cluster)
     seal_round([0, 1, 2])
+    wait_until(lambda: len(list_stored_ids(cluster) - earlier_ids) > 3, "a replica of the merged model")
     operator.delete_federation(confirm=trained.federation.name, wait_seconds=0)
     cluster.restart(*cluster.nodes)
     wait_until(lambda: {status.state for status in operator.list_deletions()} == {"complete"})
     assert list_keys(cluster, trained.federation.name) == [f"federations/{trained.federation.name}"]
-    # A merged model that was never published expires by itself.
-    assert list_stored_ids(cluster) <= {
-        key.partition("/")[2] for key in list_keys(cluster, "uncommitted-objects/")
-    }
+    assert list_stored_ids(cluster) == set()
 
 
 def test_erasure_removes_every_update_and_names_the_versions(start_cluster, tmp_path):
@@ -169,7 +169,8 @@ def test_erasure_removes_every_update_and_names_the_versions(start_cluster, tmp_
     trained.run_round([0, 1, 2])
     trained.run_round([0, 1, 2, 3])
     erased_ids = {trained.receipts[3].upload_id}
-    assert trained.run_round([0, 1, 2]).manifest.carried_inputs
+    trained.run_round([0, 1, 2, 3])
+    erased_ids.add(trained.receipts[3].upload_id)
     operator.roll_back(2)
     trained.upload(3)
     erased_ids.add(trained.receipts[3].upload_id)
@@ -204,3 +205,19 @@ def test_erasure_removes_every_update_and_names_the_versions(start_cluster, tmp_
     assert operator.erase_member("member-03", confirm="member-03").unreplayable_versions == (2, 3, 4)
     for version in (operator.get_version(1), without, with_successor):
         assert operator.replay_on_cluster(version.number) == version.model_digest
+
+
+def test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = api.Federation(cluster, tmp_path)
+    operator = federation.operator
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    federation.publish_round()
+    lost_ids = list_stored_ids(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+
+    pending_id = federation.send_chunks("a", api.create_update(7))
+    assert list_stored_ids(cluster) == {*lost_ids, pending_id}
+    operator.remove_member("c")
+    assert operator.erase_member("c", confirm="c").deletion.state == "complete"
+    assert list_stored_ids(cluster) == {pending_id}

@@ -10,12 +10,15 @@ from pathlib import Path
 
 import pytest
 
-from fedmerge import Client, IntegrityError, verify_evidence
+from fedmerge import Client, IntegrityError, UploadRejectedError, verify_evidence
 from fedmerge.client.evidence import write_evidence
 from fedmerge.cluster import certificates
-from fedmerge.formats.evidence import judge_statements
+from fedmerge.formats.evidence import compare_statements
+from fedmerge.formats.manifest import ManifestRejection
 from fedmerge.formats.signatures import Signer, Verifier
 from fedmerge.formats.statements import Evidence
+from fedmerge.protocol.messages import ErrorDetail
+from fedmerge.rounds.records import Participation
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import start_federation
@@ -42,7 +45,7 @@ def read_subjects(paths, ca_certificate):
 def assert_no_subset_has_a_violation(paths, ca_certificate):
     subjects, generator = read_subjects(paths, ca_certificate), random.Random(0)
     for _ in range(300):
-        assert not judge_statements(
+        assert not compare_statements(
             generator.sample(subjects, generator.randint(1, len(subjects)))
         ).violations
 
@@ -83,21 +86,21 @@ def test_undeclared_restore_is_evidence_against_the_operator(start_cluster, tmp_
     cluster.kill(*cluster.nodes)
     shutil.copytree(cluster.data_directory, tmp_path / "copy")
     cluster.restart(*cluster.nodes)
-    victim, other = trained.clients[3], trained.clients[0]
+    dropped_client, other = trained.clients[3], trained.clients[0]
     for index in (3, 0, 1, 2):
         trained.upload(index, base_version=1)
     trained.wait_for_version(3)
-    victim_path = export_evidence(victim, tmp_path)
+    dropped_path = export_evidence(dropped_client, tmp_path)
 
     cluster.kill(*cluster.nodes)
     shutil.rmtree(cluster.data_directory)
     (tmp_path / "copy").rename(cluster.data_directory)
     cluster.restart(*cluster.nodes)
     trained.run_round([0, 1, 2])
-    paths, ca_path = (victim_path, export_evidence(other, tmp_path)), other.evidence_directory / "ca.crt"
-    assert not verify_evidence([victim_path], [ca_path.read_text()]).violations
+    paths, ca_path = (dropped_path, export_evidence(other, tmp_path)), other.evidence_directory / "ca.crt"
+    assert not verify_evidence([dropped_path], [ca_path.read_text()]).violations
     with pytest.raises(IntegrityError, match="forked"):
-        victim.get_latest_version()
+        dropped_client.get_latest_version()
     cluster.kill(*cluster.nodes)
 
     result = run_command("evidence", "verify", *paths, "--ca", ca_path, "--json")
@@ -109,7 +112,7 @@ def test_undeclared_restore_is_evidence_against_the_operator(start_cluster, tmp_
     )
     assert (example.returncode, "VIOLATION version_forked" in example.stdout) == (1, True), example.stderr
     # The member that was refused has kept both sides by itself.
-    report = verify_evidence([export_evidence(victim, tmp_path, offline=True)], [ca_path.read_text()])
+    report = verify_evidence([export_evidence(dropped_client, tmp_path, offline=True)], [ca_path.read_text()])
     assert [violation.code for violation in report.violations] == ["version_forked", "update_not_included"]
 
 
@@ -193,3 +196,57 @@ def test_signature_outlasts_its_certificate_and_binds_the_epoch(create_federatio
     assert list_violation_codes(manifest.model_copy(update={"epoch": 1}), receipt) == ["epoch_mismatch"]
     with pytest.raises(IntegrityError, match="no trusted CA"):
         verify_evidence([path], [client.credentials.ca_certificate])
+
+
+def test_only_a_rejection_of_the_same_upload_excuses_a_receipt(shared_cluster, tmp_path):
+    trained = TrainedFederation(shared_cluster, tmp_path, 4)
+    client = trained.clients[3]
+    with pytest.raises(UploadRejectedError, match="base_version"):
+        client.upload(trained.federation.create_update(0, base_version=9))
+    for _ in range(2):
+        trained.upload(3)
+        trained.operator.reject_input("member-03", round_number=1)
+    included = client.upload(trained.updates[3])
+    with pytest.raises(UploadRejectedError, match="base_version"):
+        trained.clients[0].upload(trained.federation.create_update(0, base_version=9))
+    trained.run_round([0, 1, 2])
+    paths = [export_evidence(member, tmp_path) for member in (trained.clients[0], client)]
+    assert_no_subset_has_a_violation(paths, client.credentials.ca_certificate)
+    subjects = read_subjects(paths, client.credentials.ca_certificate)
+    receipts = [item for item in subjects if item.kind == "fedmerge receipt"]
+    statement = next(item for item in subjects if item not in receipts and item.manifest.version == 1)
+
+    def list_dropped_digests(**changes):
+        changed = statement.model_copy(update={"manifest": statement.manifest.model_copy(update=changes)})
+        outcomes = compare_statements([changed, *receipts]).receipts
+        return {item.digest for item in outcomes if item.outcome == "dropped"}
+
+    assert (len(receipts), list_dropped_digests(quorum=3)) == (4, set())
+    assert list_dropped_digests(inputs=()) == {trained.receipts[0].digest, included.digest}
+    # Earlier releases listed no digests.
+    rejections = [
+        ManifestRejection(member=i.member, code=i.code) for i in statement.manifest.rejected_uploads
+    ]
+    assert list_dropped_digests(inputs=(), rejected_uploads=tuple(rejections)) == set()
+
+
+def test_later_refusals_do_not_evict_the_rejection_of_an_accepted_upload():
+    participation = Participation(member="a").add_rejection(ErrorDetail(code="first", message=""), "0" * 64)
+    for code in ("first", *map(str, range(20))):
+        participation = participation.add_rejection(ErrorDetail(code=code, message=""))
+    assert [(item.code, item.digests) for item in participation.rejections] == [
+        ("first", ("0" * 64,)),
+        *((str(index), ()) for index in range(12, 20)),
+    ]
+
+
+def test_hidden_files_of_macos_in_an_evidence_directory_are_ignored(create_federation, tmp_path):
+    federation = create_federation()
+    federation.run_round()
+    client = federation.clients["member-00"]
+    for path in list(client.evidence_directory.iterdir()):
+        path.with_name(f"._{path.name}").write_bytes(b"\x00\x05\x16\x07\xb0")
+    for path in (client.evidence_directory, export_evidence(client, tmp_path, offline=True)):
+        assert list_outcomes(verify_evidence([path], [client.credentials.ca_certificate])) == [
+            (1, "included")
+        ]

@@ -6,7 +6,8 @@ import pytest
 from fedmerge import Update, UploadRejectedError, create_mlp_spec, merge_updates
 from fedmerge.formats.update_schema import list_expected_tensors
 from tests.support.federations import IMPORTANCE_KINDS
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.training import TrainedFederation
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
 def assert_rejected_and_corrected(federation, updates, key, factor, code):
@@ -22,12 +23,11 @@ def assert_rejected_and_corrected(federation, updates, key, factor, code):
 
 
 @pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
-def test_input_that_overflows_the_merge_is_rejected(create_federation, importance):
-    # Screening compares with the median, so it rejects neither of two inputs.
+def test_input_that_would_overflow_the_merge_is_rejected(create_federation, importance):
     federation = create_federation(2, spec=create_mlp_spec((6, 4), "F64"), importance=importance)
     updates = [federation.create_update(seed) for seed in range(2)]
 
-    assert_rejected_and_corrected(federation, updates, "weight/layers.0.weight", 1e300, "merge_overflow")
+    assert_rejected_and_corrected(federation, updates, "weight/layers.0.weight", 1e300, "outlier_norm")
 
 
 def test_exploded_class_means_are_rejected(create_federation):
@@ -40,3 +40,23 @@ def test_exploded_class_means_are_rejected(create_federation):
     updates = [Update(federation.create_update(seed).arrays | class_statistics, 40) for seed in range(3)]
 
     assert_rejected_and_corrected(federation, updates, "classifier/class_means", 1e9, "outlier_norm")
+
+
+def test_round_in_which_every_update_exploded_is_delayed_until_they_are_corrected(shared_cluster, tmp_path):
+    trained = TrainedFederation(shared_cluster, tmp_path, member_count=4)
+    base = trained.operator.get_version()
+    tensors = {name: 1e6 * array for name, array in trained.read_model(base).items()}
+    fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+    for index, client in enumerate(trained.clients):
+        update = Update.from_arrays(tensors, fisher, 100 + index, base_version=base)
+        trained.receipts[index] = client.upload(update)
+    for index in range(4):
+        with pytest.raises(UploadRejectedError, match="far larger than those of the base") as error:
+            trained.wait_for_version(index)
+        assert error.value.code == "all_inputs_rejected"
+
+    trained.end_deadline()
+    wait_until(lambda: trained.operator.get_status().state == "delayed", "the delay")
+    status = trained.operator.get_status()
+    assert (status.latest_version, len(status.rejected_uploads)) == (0, 4)
+    assert len(trained.run_round([0, 1, 2]).manifest.inputs) == 3

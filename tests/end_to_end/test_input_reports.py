@@ -9,7 +9,7 @@ from tests.support.commands import run_json_command
 from tests.support.training import TrainedFederation
 from tests.support.waiting import wait_until
 
-DIVERGED_STEP_SIZE = 2.0  # The norm stays below the limit of the screening before the seal.
+DIVERGED_STEP_SIZE = 2.0
 HIGH_STEP_SIZE = 0.08
 
 
@@ -22,14 +22,12 @@ def assert_rejected(trained, index):
 def test_rejected_input_is_left_out_of_the_version_which_replays(shared_cluster, tmp_path):
     trained = TrainedFederation(shared_cluster, tmp_path)
     trained.run_round([0, 1, 2, 3, 4])
-    carried_digest = trained.updates[4].digest
     trained.upload(4, step_size=DIVERGED_STEP_SIZE)
     version = trained.run_round([0, 1, 2, 3])
 
     code, manifest = assert_rejected(trained, 4), version.manifest
     assert [(item.member, item.code) for item in manifest.rejected_uploads] == [("member-04", code)]
     assert (len(manifest.inputs), manifest.missing_members) == (4, ("member-04",))
-    assert [item.digest for item in manifest.carried_inputs] == [carried_digest]
     assert trained.operator.replay_on_cluster(version.number) == version.model_digest
 
 

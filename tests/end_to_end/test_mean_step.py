@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from fedmerge import merge_updates
+from fedmerge import Update, merge_updates
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
@@ -39,7 +39,7 @@ def test_replay_checks_the_mean_step(shared_cluster, tmp_path):
     federation, _, version = publish_mean_step(shared_cluster, tmp_path)
     assert federation.operator.replay_on_cluster(1) == version.model_digest
     export = federation.operator.export_version(1, tmp_path / "export")
-    assert MeanStep.load(export.mean_step_path).digest == version.manifest.mean_step_digest
+    assert MeanStep.load(export.path / "mean-step.safetensors").digest == version.manifest.mean_step_digest
     command = ("replay", "--from-export", export.path)
     assert run_json_command(*command)["matches"]
 
@@ -47,5 +47,24 @@ def test_replay_checks_the_mean_step(shared_cluster, tmp_path):
         json.dumps(json.loads(version.manifest.content) | {"mean_step_digest": "0" * 64})
     )
     assert_command_fails("digest_mismatch", "mean-step.safetensors has the digest", *command)
-    export.mean_step_path.unlink()
+    (export.path / "mean-step.safetensors").unlink()
     assert_command_fails("digest_mismatch", "The replay gave the mean step", *command)
+
+
+@pytest.mark.parametrize("cause", ["frozen_layer", "rejected_input"])
+def test_round_publishes_although_a_layer_has_no_mean_step(shared_cluster, tmp_path, cause):
+    write_model_file(tmp_path / "initial", BASE)
+    federation = start_federation(shared_cluster, tmp_path, 5, quorum=3, initial_model=tmp_path / "initial")
+    arrays = [create_trained_update(seed).arrays for seed in range(5)]
+    for name, base in BASE.items():
+        key = f"weight/{name}"
+        if cause == "rejected_input":
+            arrays[-1][key] = base + 40 * (arrays[-1][key] - base)
+        elif name.startswith("layers.0."):
+            for update_arrays in arrays:
+                update_arrays[key] = base
+    updates = [Update(update_arrays, 100, 0) for update_arrays in arrays]
+    expected = merge_updates(federation.spec, updates, base_model=BASE)
+    manifest = federation.run_round(updates).manifest
+    assert len(manifest.inputs) == (4 if cause == "rejected_input" else 5)
+    assert expected.verify_replay(manifest) == manifest.model_digest

@@ -12,7 +12,7 @@ from torch import nn
 import fedmerge.torch
 from fedmerge import Client, FedmergeError, ModelSpec, Update, merge_updates
 from fedmerge.formats.tensor_file import read_tensor_file
-from fedmerge.torch.proof import permute_tensor
+from fedmerge.torch.spec.proof import permute_tensor
 from tests.support.federations import IMPORTANCE_KINDS, SMALL_SPEC
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.models import CLASS_COUNT, compute_logits, create_loader, create_model, create_samples

@@ -154,7 +154,7 @@ def test_waiting_member_learns_the_reason_of_a_rejection_and_can_correct_it(crea
     for member, update in zip(("member-01", "member-02"), updates[1:], strict=True):
         federation.clients[member].upload(update)
 
-    with pytest.raises(UploadRejectedError, match="median") as error:
+    with pytest.raises(UploadRejectedError, match="far larger") as error:
         client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
     version = federation.run_round(updates)
     assert version.model_digest == merge_updates(federation.spec, updates).model_digest

@@ -8,7 +8,7 @@ from pathlib import Path
 from benchmarks.flower.runtimes import FlowerProcesses, start_deployment
 
 APP_DIRECTORY = Path(__file__).parents[2] / "examples/flower_app"
-NODE_COUNT = 2  # Each message imports torch again, which takes most of the time.
+NODE_COUNT = 3  # The smallest quorum. Each message imports torch again, which takes most of the time.
 ROUND_COUNT = 2
 
 

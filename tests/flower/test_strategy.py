@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,8 +17,7 @@ import fedmerge.torch
 from examples.flower_app import task
 from fedmerge.flower import Member, MergeStrategy, records
 from fedmerge.formats.mean_step import MeanStep
-from fedmerge.merge.api import OldBase
-from fedmerge.torch.drift import DriftState
+from fedmerge.torch.member.drift import DriftState
 
 
 @pytest.fixture(autouse=True)
@@ -128,8 +128,22 @@ def test_rounds_equal_merge_updates_and_start_with_momentum():
     np.testing.assert_allclose(change, momentum * first.mean_step.read_change("0.weight"), atol=1e-6)
 
 
+@pytest.mark.parametrize("class_names", [None, [f"class-{index}" for index in range(task.CLASS_COUNT)]])
+def test_replies_omit_a_frozen_layer_from_the_first_round_on(class_names):
+    def create_model():
+        model = task.create_model()
+        model[0].requires_grad_(False)
+        return model
+
+    grid = LocalGrid(create_model=create_model, class_names=class_names)
+    grid.run_rounds(2)
+    assert all("0.weight" in update.omitted_names for update in grid.updates.values())
+    np.testing.assert_equal(grid.models[2], grid.merge_updates(2, range(4)).tensors)
+    np.testing.assert_array_equal(grid.models[2]["0.weight"], grid.models[0]["0.weight"])
+
+
 def test_members_without_a_mean_step_extrapolate_the_previous_model():
-    grid = LocalGrid(node_count=2)
+    grid = LocalGrid(node_count=3)
     grid.run_rounds(2)
     initial, merged, start = (
         m["0.weight"] for m in (grid.models[0], grid.models[1], grid.starting_points[2, 0])
@@ -164,13 +178,10 @@ def test_drift_correction_is_applied_only_after_a_merged_update(monkeypatch):
         (change_base_version, "invalid_base_version"),
     ],
 )
-def test_faulty_node_is_replaced_by_its_carried_update(fault, code):
+def test_faulty_node_is_left_out(fault, code):
     grid = LocalGrid(faults={(2, 3): fault})
     result = grid.run_rounds(2)
-    expected = grid.merge_updates(
-        2, range(3), carried_updates=[grid.updates[1, 3]], old_bases={0: OldBase(1, grid.models[0])}
-    )
-    np.testing.assert_equal(grid.models[2], expected.tensors)
+    np.testing.assert_equal(grid.models[2], grid.merge_updates(2, range(3)).tensors)
     report = grid.strategy.input_reports.get(3)
     assert (report and report.rejection_code) == code
     assert result.train_metrics_clientapp[2]["node-id"] == pytest.approx(1)
@@ -188,22 +199,26 @@ def test_copy_of_an_update_is_rejected():
     assert grid.strategy.input_reports[3].rejection_code == "duplicate_update"
 
 
-def test_disconnected_node_is_not_carried():
-    grid = LocalGrid()
-    grid.run_rounds(2, on_round=lambda number: number == 1 and grid.contexts.pop(3))
-    np.testing.assert_equal(grid.models[2], grid.merge_updates(2, range(3)).tensors)
-
-
-def test_round_without_an_accepted_update_keeps_the_model():
-    grid = LocalGrid(node_count=2, faults={(2, 0): lose_update, (2, 1): truncate_update})
+@pytest.mark.parametrize("accepted_count", [0, 1, 2])
+def test_round_with_fewer_than_three_accepted_updates_keeps_the_model(accepted_count):
+    faults = [lose_update, truncate_update, change_base_version][accepted_count:]
+    grid = LocalGrid(node_count=3, faults={(2, node_id): fault for node_id, fault in enumerate(faults)})
     grid.run_rounds(3)
     np.testing.assert_equal(grid.models[2], grid.models[1])
-    np.testing.assert_equal(grid.models[3], grid.merge_updates(3, range(2)).tensors)
+    np.testing.assert_equal(grid.models[3], grid.merge_updates(3, range(3)).tensors)
+
+
+def test_small_fraction_still_samples_three_nodes():
+    grid = LocalGrid()
+    grid.run_rounds(1, fraction_train=0.25)
+    node_ids = [node_id for _, node_id in grid.updates]
+    assert len(node_ids) == 3
+    np.testing.assert_equal(grid.models[1], grid.merge_updates(1, node_ids).tensors)
 
 
 def test_second_start_forgets_the_first():
     grid = LocalGrid(node_count=2, faults={(2, 1): lose_update})
-    grid.run_rounds(2, importance="diagonal")
+    grid.run_rounds(2, importance="diagonal", allow_small_quorum=True)
     grid.faults = {(1, 1): lose_update}
     grid.run_rounds(1, grid.strategy)
     assert grid.updates[1, 0].importance == "diagonal"
@@ -256,3 +271,13 @@ def test_initial_arrays_must_fit_the_spec():
 def test_each_side_loads_only_its_own_libraries(name, library):
     script = f"import sys; from fedmerge.flower import {name}; assert {library!r} not in sys.modules"
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("wrap", [torch.nn.DataParallel, partial(torch.compile, backend="eager")])
+def test_wrapped_model_gets_the_plain_models_result_under_its_own_keys(wrap, monkeypatch):
+    monkeypatch.setattr("fedmerge.flower.member.secrets", SimpleNamespace(token_hex=lambda _: "1"))
+    plain, wrapped = LocalGrid(), LocalGrid(create_model=lambda: wrap(task.create_model()))
+    for grid in (plain, wrapped):
+        grid.run_rounds(2)
+    assert list(wrapped.models[2]) == list(wrapped.model.state_dict()) != list(plain.models[2])
+    assert all(map(np.array_equal, wrapped.models[2].values(), plain.models[2].values()))

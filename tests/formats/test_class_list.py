@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedmerge import InvalidInputError
-from fedmerge.formats.class_list import read_class_list
+from fedmerge import InvalidInputError, LimitExceededError
+from fedmerge.formats.class_list import MAX_CLASS_FILE_BYTES, read_class_list
 
 CATALOG = ("00012345678905", "04006381333931")
 NAMES = ["00036000291452", "05000112637922", "96385074"]
@@ -37,14 +37,23 @@ def test_any_text_is_a_name(tmp_path):
     ("content", "code", "text"),
     [
         (f"GTIN\n{NAMES[0]}", "invalid_class_file", "Line 1 .* heading"),
-        (f"New products, week 12\n{TEXT}", "invalid_class_file", "Line 1 .* heading"),
-        (f"{TEXT}\nTotal: 3", "invalid_class_file", "Line 4 .* heading"),
+        (f"New products, week 12\n{TEXT}", "invalid_class_file", "Line 1 .* not a GTIN"),
+        (f"{TEXT}\nTotal: 3", "invalid_class_file", "Line 4 .* not a GTIN"),
+        (TEXT.replace("\n", "\ndiscontinued\n", 1), "invalid_class_file", "Line 2 .* not a GTIN"),
+        ("4011\n4062\nloose\n4065", "invalid_class_file", "Line 3 .* not a number"),
+        *(
+            (f"milk\n{cell}\nsalt", "invalid_class_file", "Line 2 .* spreadsheet")
+            for cell in ("#N/A", "#DIV/0!", "#NAME?", "#WERT!", "#####", "Err:502", "=A1", "sep=;", "NaN")
+        ),
         (f"{NAMES[0]};Milk", "invalid_class_file", "columns"),
+        ("# Exported on Monday\nmilk", "invalid_class_file", "Line 1 .* comment"),
+        ('milk\n"olive oil\n1 l"', "invalid_class_file", "Line 2 .* several lines"),
+        ("olive\xa0oil", "invalid_class_file", "00A0"),
         (",".join(NAMES), "invalid_class_file", "columns"),
         ("5.00011E+12", "invalid_class_file", "spreadsheet"),
         ("5000112637922.0", "invalid_class_file", "spreadsheet"),
         (f"'{NAMES[0]}", "invalid_class_file", "spreadsheet"),
-        ("36000291452", "invalid_class_file", "11 digits"),
+        ("36000291452", "invalid_class_file", "leading zeros"),
         ("4006381333931", "invalid_class_file", CATALOG[1]),
         (TEXT.encode("utf-16"), "invalid_class_file", "UTF-8"),
         (f"{TEXT}\n{NAMES[1]}", "duplicate_class", NAMES[1]),
@@ -58,3 +67,22 @@ def test_line_that_is_probably_no_name_is_refused(tmp_path, content, code, text)
     with pytest.raises(InvalidInputError, match=text) as error:
         read_class_list(path, CATALOG)
     assert error.value.code == code
+
+
+def test_check_digits_and_lengths_tell_stripped_gtins_from_other_numbers(tmp_path):
+    for text in ("36000291452\n12345678905\n", "71000000001\n71000000002\n810000000003\n"):
+        (path := tmp_path / "classes.csv").write_text(text)
+        with pytest.raises(InvalidInputError, match=r"Line 1 .* leading zeros"):
+            read_class_list(path)
+    article_numbers = [str(number) for number in range(36000291450, 36000291470)]
+    path.write_text("\n".join(article_numbers))
+    assert read_class_list(path) == article_numbers
+
+
+@pytest.mark.parametrize("suffix", [".txt", ".json"])
+def test_oversized_file_is_refused_before_it_is_decoded(tmp_path, suffix):
+    with (path := tmp_path / f"classes{suffix}").open("wb") as file:
+        file.write(b"\xff")
+        file.truncate(MAX_CLASS_FILE_BYTES + 1)
+    with pytest.raises(LimitExceededError, match=f"{MAX_CLASS_FILE_BYTES + 1} bytes"):
+        read_class_list(path)

@@ -35,7 +35,12 @@ def parse_arguments():
     add("mode", choices=("matrix", "random", "check"), help="check: only read the saved histories")
     add("--output-directory", type=Path, required=True, help="for the histories, and a local cluster")
     add("--seed", type=int, default=1)
-    add("--width", type=int, default=24, help="of the model; from 512 an update has several chunks")
+    add(
+        "--width",
+        type=int,
+        default=24,
+        help="of the model; from 600, it has several chunks and an early merge",
+    )
     add("--faults", type=lambda text: text.split(","), default=list(FAULTS), help="matrix: default all")
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
@@ -99,6 +104,8 @@ def run_on_local_cluster(arguments):
             start_time = time.monotonic()
             trials.run_local_trial(campaign, injector, fault)
             print(f"{fault} in four phases: {time.monotonic() - start_time:.1f} s", flush=True)
+        path_logs = cluster.control_directory.glob("*.paths")
+        print("Paths:", dict(Counter(label for path in path_logs for label in path.read_text().split())))
         return campaign.check_histories()
 
 
@@ -112,6 +119,12 @@ def summarize_histories(histories):
         "rounds": rounds,
         "events": len(events),
         "receipts": sum(len({r["upload_id"] for _, r in list_receipts(history)}) for history in histories),
+        "sdk_uploads": Counter(
+            "chunked" if event.arguments["is_chunked"] else "single_request"
+            for event in events
+            if event.operation == "sdk_upload"
+        ),
+        "reduced_updates": sum(event.arguments.get("is_reduced", False) for event in events),
         "probes": Counter(event.arguments["probe"] for event in events if "probe" in event.arguments),
         "errors": Counter(event.error for event in events if event.error),
     }

@@ -6,6 +6,7 @@ from functools import partial
 import fedmerge
 from fedmerge.client import OperatorClient
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.merge.api import OldBase
 from tests.history.checker import list_manifests, list_receipts
 from tests.history.http_client import HttpClient
@@ -27,13 +28,10 @@ def audit_federation(operator_config_path, history):
     ):
         http = HttpClient(history, OPERATOR, operator.credentials)
         status = http.repeat_request("get_status", is_final=True)
-        for upload_id in {receipt["upload_id"] for _, receipt in list_receipts(history)}:
-            http.repeat_request("get_upload", upload_id=upload_id, is_final=True)
+        read_final_uploads(http, history)
         latest_version = 0 if status.error else status.result["latest_version"] or 0
         for number in range(1, latest_version + 1):
-            http.repeat_request("get_version", version=number)
-            http.repeat_request("download_model", version=number)
-            http.repeat_request("download_mean_step", version=number)
+            read_version(http, number)
             history.record_call(
                 OPERATOR, "read_inputs", partial(_read_inputs, history, operator, number), version=number
             )
@@ -44,13 +42,33 @@ def audit_federation(operator_config_path, history):
     return history
 
 
+def read_final_uploads(http, history):
+    for upload_id in {receipt["upload_id"] for _, receipt in list_receipts(history)}:
+        http.repeat_request("get_upload", upload_id=upload_id, is_final=True)
+
+
+def read_version(http, number):
+    for route_name in ("get_version", "download_model", *(f"download_{kind}" for kind in SIDE_OUTPUT_KINDS)):
+        http.repeat_request(route_name, version=number)
+
+
+def describe_merge_result(result):
+    """Return the fields of a manifest that the merge determines."""
+    fields = {
+        name: getattr(result, name)
+        for name in ("model_digest", "objective", "unaligned_objective", "aligned")
+    }
+    outputs = {kind: getattr(result, kind) for kind in SIDE_OUTPUT_KINDS}
+    return fields | {f"{kind}_digest": output.digest if output else None for kind, output in outputs.items()}
+
+
 def _read_inputs(history, operator, version):
     with tempfile.TemporaryDirectory() as directory:
         export = operator.export_version(version, directory)
         manifest = operator.get_version(version).manifest
         old_bases = [model.version for model in export.load_request(manifest).old_bases]
         history.record_fact(OPERATOR, "read_old_bases", old_bases, version=version)
-        paths = [export.get_input_path(item.member) for item in manifest.inputs + manifest.carried_inputs]
+        paths = [export.get_input_path(item.member) for item in manifest.inputs]
         return [fedmerge.Update.load(path).digest for path in paths if path.exists()]
 
 
@@ -61,16 +79,13 @@ def _merge_offline(history):
     old_bases = {e.arguments["version"]: e.result for e in history.list_answers("read_old_bases")}
     models = {0: None}
     for number, manifest in sorted(list_manifests(history).items()):
-        inputs = [
-            created.get(item["digest"]) for item in manifest["inputs"] + manifest.get("carried_inputs", [])
-        ]
+        inputs = [created.get(item["digest"]) for item in manifest["inputs"]]
         if None in inputs:
             return  # The checker reports the unknown input.
-        updates = [settings.create_update(item["seed"], item["base_version"]) for item in inputs]
+        updates = [settings.create_update(item["seed"], item["base_version"], models.get) for item in inputs]
         result = fedmerge.merge_updates(
             settings.spec,
-            updates[: len(manifest["inputs"])],
-            carried_updates=updates[len(manifest["inputs"]) :],
+            updates,
             base_model=models.get(number - 1),
             old_bases={
                 old: OldBase(number - 1 - old, models.get(old) if old in old_bases.get(number, ()) else None)
@@ -79,8 +94,5 @@ def _merge_offline(history):
             thread_count=1,
             settings=MergeSettings(importance=settings.importance, realignment_count=REALIGNMENT_COUNT),
         )
-        fields = ("model_digest", "objective", "unaligned_objective", "aligned")
-        expected = {field: getattr(result, field) for field in fields}
-        expected["mean_step_digest"] = result.mean_step.digest if result.mean_step else None
-        history.record_fact(OPERATOR, "merge_offline", expected, version=number)
+        history.record_fact(OPERATOR, "merge_offline", describe_merge_result(result), version=number)
         models[number] = result.tensors

@@ -29,10 +29,11 @@ class Violation(NamedTuple):
     message: str
 
 
-def check_history(history):
+def check_history(history, checks=None):
+    """``checks`` maps each promise to a function that yields the messages of its violations."""
     return [
         Violation(promise, history.settings["name"], message)
-        for promise, check in _CHECKS.items()
+        for promise, check in (checks or _CHECKS).items()
         for message in dict.fromkeys(check(history))
     ]
 
@@ -56,33 +57,34 @@ def _list_observed_manifests(history):
     return [(event, version["manifest"]) for event, version in pairs if version]
 
 
-def _list_final_uploads(history):
+def list_final_uploads(history):
     events = history.list_answers("get_upload")
     return {event.result["upload_id"]: event.result for event in events if event.arguments.get("is_final")}
 
 
-def _list_inputs(manifest, field="inputs"):
+def list_inputs(manifest, field="inputs"):
     return [(item["member"], item["digest"]) for item in manifest.get(field, [])]
 
 
-def _check_durability(history):
-    final_uploads, manifests = _list_final_uploads(history), list_manifests(history)
-    rejection_requests = {e.arguments["member"] for e in history.events if e.operation == "reject_input"}
+def _is_rejection_requested(history, upload):
+    """The load has no outlier and declares no node lost, so only the operator has a reason."""
+    members = {e.arguments["member"] for e in history.events if e.operation == "reject_input"}
+    return upload["reason"]["code"] == "rejected_by_operator" and upload["member"] in members
+
+
+def check_durability(history, is_rejection_justified=_is_rejection_requested):
+    final_uploads, manifests = list_final_uploads(history), list_manifests(history)
     for event, receipt in list_receipts(history):
         upload = final_uploads.get(receipt["upload_id"])
         if upload is None:
             yield f"The acknowledged upload {receipt} is unknown at the end"
         elif upload["state"] == "rejected":
-            # The load has no outlier and declares no node lost, so only the operator has a reason.
-            if (
-                upload["reason"]["code"] != "rejected_by_operator"
-                or upload["member"] not in rejection_requests
-            ):
+            if not is_rejection_justified(history, upload):
                 yield f"The acknowledged upload {receipt} was rejected without cause: {upload['reason']}"
         elif (manifest := manifests.get(upload["version"])) is None:
             yield f"The acknowledged upload {receipt} is still {upload['state']}"
         elif manifest["round"] != receipt["round"] or (
-            (upload["member"], receipt["digest"]) not in _list_inputs(manifest)
+            (upload["member"], receipt["digest"]) not in list_inputs(manifest)
         ):
             yield f"Version {manifest['version']} does not include {receipt} in its round"
         if event.arguments.get("digest", receipt["digest"]) != receipt["digest"]:
@@ -95,15 +97,15 @@ def _check_durability(history):
                 yield f"After a power loss, a chunk of {receipt} had {replica_count} replicas; expected 2"
 
 
-def _check_counted_once(history):
+def check_counted_once(history):
     manifests = list_manifests(history).values()
-    for (member, digest), count in Counter(i for m in manifests for i in _list_inputs(m)).items():
+    for (member, digest), count in Counter(i for m in manifests for i in list_inputs(m)).items():
         if count > 1:
             yield f"The update {digest} of {member} was merged {count} times"
     for manifest in manifests:
-        if len(dict(_list_inputs(manifest))) < len(manifest["inputs"]):
+        if len(dict(list_inputs(manifest))) < len(manifest["inputs"]):
             yield f"Version {manifest['version']} has two inputs of one member"
-    final_uploads, receipts = _list_final_uploads(history), defaultdict(set)
+    final_uploads, receipts = list_final_uploads(history), defaultdict(set)
     for _, receipt in list_receipts(history):
         upload = final_uploads.get(receipt["upload_id"])
         if upload and upload["state"] != "rejected":
@@ -118,45 +120,58 @@ def _check_counted_once(history):
             yield f"Upload {upload['upload_id']} was published although it was rejected with {event.error}"
 
 
-def _check_reproducibility(history):
+def check_published_versions(history):
+    """All callers see one hash chain, whose versions equal the offline merges of what members sent."""
     manifests = list_manifests(history)
     for event, manifest in _list_observed_manifests(history):
         if manifest != manifests[manifest["version"]]:
             yield f"{event.actor} saw another manifest for version {manifest['version']}"
     created = {(event.actor, event.arguments["digest"]) for event in history.list_answers("create_update")}
     offline = {event.arguments["version"]: event.result for event in history.list_answers("merge_offline")}
-    stored = {event.arguments["version"]: event.result for event in history.list_answers("read_inputs")}
-    mean_steps = {e.arguments["version"]: e.result for e in history.list_answers("download_mean_step")}
-    for number, manifest in manifests.items():
-        parent = manifests.get(number - 1)
+    downloads = {
+        kind: {event.arguments["version"]: event.result for event in history.list_answers(f"download_{kind}")}
+        for kind in ("mean_step", "refitted_classifier")
+    }
+    for number, manifest in sorted(manifests.items()):
+        parent = manifests.get(manifest.get("first_lost_version", number) - 1)
         canonical_json = json.dumps(parent, sort_keys=True, separators=(",", ":")).encode()
         expected = {
-            "round": number,  # The load neither cancels a round nor rolls one back.
             "parent_digest": parent and hashlib.sha256(canonical_json).hexdigest(),
-            "base_digest": parent and parent["model_digest"],
             **offline.get(number, {"model_digest": "the result of an offline merge"}),
         }
+        if manifest["inputs"]:
+            expected["base_digest"] = parent and parent["model_digest"]
         for field, value in expected.items():
             if manifest.get(field) != value:
                 yield f"Version {number} has the {field} {manifest.get(field)}; expected {value}"
-        if manifest.get("mean_step_digest") != mean_steps.get(number):
-            yield f"The download of the mean step of version {number} gave {mean_steps.get(number)}"
-        if unknown_inputs := set(_list_inputs(manifest)) - created:
+        for kind, digests in downloads.items():
+            if manifest.get(f"{kind}_digest") != digests.get(number):
+                yield f"The download of the {kind} of version {number} gave {digests.get(number)}"
+        if unknown_inputs := set(list_inputs(manifest)) - created:
             yield f"Version {number} has inputs that their members did not send: {unknown_inputs}"
-        inputs = _list_inputs(manifest) + _list_inputs(manifest, "carried_inputs")
-        if stored.get(number) != [digest for _, digest in inputs]:
-            yield f"The inputs of version {number} cannot be read back unchanged"
     for event in history.list_answers("download_model", "sdk_download", "replay_on_cluster"):
         if event.result != manifests.get(event.arguments["version"], {}).get("model_digest"):
             yield f"{event.operation} of version {event.arguments['version']} gave the digest {event.result}"
 
 
-def _check_monotonic_versions(history):
+def _check_reproducibility(history):
+    """The load neither cancels a round, nor rolls one back, nor deletes an input."""
+    yield from check_published_versions(history)
+    stored = {event.arguments["version"]: event.result for event in history.list_answers("read_inputs")}
+    for number, manifest in list_manifests(history).items():
+        if manifest["round"] != number:
+            yield f"Version {number} has the round {manifest['round']}; expected {number}"
+        inputs = list_inputs(manifest) + list_inputs(manifest, "carried_inputs")
+        if stored.get(number) != [digest for _, digest in inputs]:
+            yield f"The inputs of version {number} cannot be read back unchanged"
+
+
+def check_monotonic_versions(history):
     """Linearizability: a read returns at least what any caller had seen before the read began."""
     statuses = history.list_answers("get_status")
     reads = [(event, event.result["latest_version"] or 0) for event in statuses]
     for event in history.list_answers("get_latest_version", "sdk_latest_version"):
-        version = event.result["version"] if event.status else event.result
+        version = event.result["version"] if event.operation == "get_latest_version" else event.result
         reads.append((event, version["manifest"]["version"] if version else 0))
     observations = reads + [(e, manifest["version"]) for e, manifest in _list_observed_manifests(history)]
     rounds = [(event, event.result["round"]) for event in statuses]
@@ -194,9 +209,9 @@ def _check_quorum(history):
             yield f"Version {number} has {len(manifest['inputs'])} inputs; expected at least {expected_count}"
 
 
-def _check_objective(history):
+def check_objective(history):
     for number, manifest in list_manifests(history).items():
-        if not manifest["objective"] <= manifest["unaligned_objective"]:
+        if manifest["inputs"] and not manifest["objective"] <= manifest["unaligned_objective"]:
             yield f"Version {number} has a higher objective than the unaligned merge"
 
 
@@ -204,7 +219,7 @@ def _check_missing_members(history):
     members = {event.actor for event in history.list_answers("create_update")}
     manifests = list_manifests(history)
     for number, manifest in manifests.items():
-        if set(manifest["missing_members"]) != members - dict(_list_inputs(manifest)).keys():
+        if set(manifest["missing_members"]) != members - dict(list_inputs(manifest)).keys():
             yield f"Version {number} names the missing members {manifest['missing_members']}"
     for event in history.list_answers("get_status"):
         status = event.result
@@ -222,25 +237,18 @@ def _check_missing_members(history):
         yield f"Only {len(manifests)} of {history.settings['round_count']} rounds were published"
 
 
-def _check_carried_inputs(history):
-    """Each absent member's last merged update is carried. A merge that failed may go on without it."""
-    last_digests, statuses = {}, [event.result for event in history.list_answers("get_status")]
-    failed_rounds = {
-        status["round"] for status in statuses if status["state"] == "sealed" and status["delay_reason"]
-    }
+def check_single_use(history):
+    first_numbers = {}
     for number, manifest in sorted(list_manifests(history).items()):
-        expected = sorted(item for item in last_digests.items() if item[0] in manifest["missing_members"])
-        carried = _list_inputs(manifest, "carried_inputs")
-        if carried != [
-            item for item in expected if item in carried or manifest["round"] not in failed_rounds
-        ]:
-            yield f"Version {number} carries {carried}; expected {expected}"
-        last_digests.update(_list_inputs(manifest))
+        for item in list_inputs(manifest) + list_inputs(manifest, "carried_inputs"):
+            if item in first_numbers:
+                yield f"Versions {first_numbers[item]} and {number} both merged {item}"
+            first_numbers.setdefault(item, number)
 
 
-def _check_privacy(history):
+def check_privacy(history):
     owners = {str(e.arguments["sample_count"]): e.actor for e in history.list_answers("create_update")}
-    owners |= {upload_id: upload["member"] for upload_id, upload in _list_final_uploads(history).items()}
+    owners |= {upload_id: upload["member"] for upload_id, upload in list_final_uploads(history).items()}
     for event in history.events:
         if "probe" in event.arguments:
             refusals = (401,) if event.arguments["probe"] == "revoked_token" else (401, 403, 404)
@@ -260,7 +268,7 @@ def _check_privacy(history):
             if event.actor not in ("operator", discount["member"]):
                 yield f"{event.actor} saw the discount of {discount['member']}"
     for number, manifest in list_manifests(history).items():
-        if _list_inputs(manifest) != sorted(_list_inputs(manifest)):
+        if list_inputs(manifest) != sorted(list_inputs(manifest)):
             yield f"The inputs of version {number} are not sorted by member name"
 
 
@@ -290,15 +298,15 @@ def _check_availability(history):
 
 
 _CHECKS = {
-    "durability": _check_durability,
-    "counted_once": _check_counted_once,
+    "durability": check_durability,
+    "counted_once": check_counted_once,
     "reproducibility": _check_reproducibility,
-    "monotonic_versions": _check_monotonic_versions,
+    "monotonic_versions": check_monotonic_versions,
     "quorum": _check_quorum,
-    "objective": _check_objective,
+    "objective": check_objective,
     "missing_members": _check_missing_members,
-    "carried_inputs": _check_carried_inputs,
-    "privacy": _check_privacy,
+    "single_use": check_single_use,
+    "privacy": check_privacy,
     "weekly_limit": _check_weekly_limit,
     "availability": _check_availability,
 }

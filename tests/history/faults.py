@@ -115,8 +115,10 @@ def pause_coordinator(injector, should_reopen=False):
 @contextmanager
 def isolate_coordinator(injector, directions):
     injector.cluster.network.isolate_node(injector.cluster.nodes[injector.find_coordinator()], directions)
-    yield
-    injector.cluster.network.heal()
+    try:
+        yield
+    finally:  # After a failure, the load's last calls would each wait for their timeout.
+        injector.cluster.network.heal()
 
 
 def cut_one_power_supply(injector):
@@ -135,7 +137,7 @@ def cut_all_power_supplies(injector):
 
 
 def destroy_disk(injector):
-    return _stop_nodes(injector, [injector.choose_node()], injector.cluster.wipe)
+    return _stop_nodes(injector, [injector.choose_node()], injector.cluster.delete_disk)
 
 
 @contextmanager

@@ -3,9 +3,11 @@
 It also emulates what one machine cannot do to a process. These files in ``CONTROL_DIRECTORY`` apply:
 
 ``NODE.clock-offset``  seconds added to the wall clock of the node, but not of its etcd member
+``all.clock-offset``   further seconds for every node, which simulate the days between rounds
 ``NODE.disk-full``     no free space, and every sync of a chunk fails with ENOSPC
 ``NODE.synced``        written here: the inodes and directory entries that a power loss would keep
-``bug``                the name of the planted bug that is active
+``NODE.paths``         written here: one line for each use of an optional code path
+``bug``                the names of the planted bugs that are active
 """
 
 import asyncio
@@ -39,9 +41,10 @@ def identify_content(status):
 def install_machine_faults(control_directory, node_name):
     get_time, get_disk_usage, sync_file = time.time, shutil.disk_usage, os.fsync
     full_path = control_directory / f"{node_name}.disk-full"
+    offset_paths = [control_directory / f"{name}.clock-offset" for name in (node_name, "all")]
 
     def get_skewed_time():
-        return get_time() + float(read_control(control_directory / f"{node_name}.clock-offset") or 0)
+        return get_time() + sum(float(read_control(path) or 0) for path in offset_paths)
 
     def get_limited_disk_usage(path):
         usage = get_disk_usage(path)
@@ -66,7 +69,7 @@ def install_machine_faults(control_directory, node_name):
 
 def install_holds(control_directory):
     """The seal and the publication stop between their reads and their commit; the merge after a third."""
-    from fedmerge.node.coordinator import rounds
+    from fedmerge.node.coordinator import early_merge, rounds
     from fedmerge.node.executor import channel
     from fedmerge.rounds import progression
     from fedmerge.rounds.repository import Repository
@@ -104,35 +107,65 @@ def install_holds(control_directory):
             await wait_for_release(hold)
         return message
 
-    async def run_without_cancellation(self, prepare):
+    async def run_without_cancellation(self, prepare, **options):
         """A coordinator that wakes often cancels its work in time. No promise may depend on that."""
         name = getattr(prepare, "keywords", {}).get("federation_name", "")
-        transaction = run_transaction(self, prepare)
+        transaction = run_transaction(self, prepare, **options)
         return await (
             asyncio.shield(transaction) if Hold.parse_name(name, control_directory) else transaction
         )
 
+    async def predict_without_hold(self, federation):
+        """Even these small models are merged early, except where a hold needs the merge after the seal."""
+        if not find_hold(federation.name, "merge", federation.round.number):
+            await update_prediction(self, federation)
+
+    update_prediction = early_merge.EarlyMerger.update_prediction
+    early_merge.EarlyMerger.update_prediction, early_merge.MIN_ELEMENT_COUNT = predict_without_hold, 0
     run_transaction, Repository.run_transaction = Repository.run_transaction, run_without_cancellation
     merge_on_cluster, read_message = rounds.merge_on_cluster, channel.read_message
     rounds.merge_on_cluster, channel.read_message = merge_with_hold, read_message_with_hold
-    progression.screen_and_seal_round = hold_transaction(
-        progression.screen_and_seal_round, "seal", "round_sealed"
-    )
+    progression.seal_round = hold_transaction(progression.seal_round, "seal", "round_sealed")
     progression.publish_version = hold_transaction(
         progression.publish_version, "publication", "version_published"
     )
 
 
+def install_path_log(log_path):
+    """Record the optional paths, since a run that never takes one says nothing about it."""
+    from fedmerge.node.coordinator.early_merge import _EarlyMerge
+    from fedmerge.node.executor.scheduler import Scheduler
+    from fedmerge.storage import shared_tensors
+
+    def log_calls(label, owner, name, condition=lambda *_: True):
+        function = getattr(owner, name)
+
+        def log_and_call(*arguments):
+            if condition(*arguments):
+                with suppress(OSError), log_path.open("a") as file:  # The disk may be full.
+                    print(label, file=file)
+            return function(*arguments)
+
+        setattr(owner, name, log_and_call)
+
+    log_calls("started_early_merge", _EarlyMerge, "_run_merge")
+    log_calls("sealed_early_merge", _EarlyMerge, "finish_merge")
+    log_calls("resumed_run", Scheduler, "resume_tasks", lambda _, assignments, now: assignments)
+    log_calls("shared_tensors", shared_tensors, "build_layout")
+
+
 def main():
     control_directory, arguments = Path(sys.argv[1]), sys.argv[2:]
     control_directory.mkdir(exist_ok=True)
+    node_name = Path(arguments[arguments.index("--config") + 1]).parent.name
     # Before fedmerge is imported, because it binds time.time as a default argument.
-    install_machine_faults(control_directory, Path(arguments[arguments.index("--config") + 1]).parent.name)
+    install_machine_faults(control_directory, node_name)
     from fedmerge import cli
     from tests.history.planted_bugs import install_planted_bugs
 
-    install_planted_bugs(lambda name: read_control(control_directory / "bug") == name)
+    install_planted_bugs(lambda name: name in read_control(control_directory / "bug").split())
     install_holds(control_directory)
+    install_path_log(control_directory / f"{node_name}.paths")
     cli.main(arguments)
 
 

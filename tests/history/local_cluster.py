@@ -15,9 +15,10 @@ from tests.support.etcd import find_leader
 
 
 class InstrumentedCluster(FaultCluster):
-    def __init__(self, data_directory, node_count=3):
+    def __init__(self, data_directory, node_count=3, environment=None):
         paths = [str(Path(__file__).parents[2]), *filter(None, [os.environ.get("PYTHONPATH")])]
-        super().__init__(data_directory, node_count, "etcd", environment={"PYTHONPATH": ":".join(paths)})
+        environment = {"PYTHONPATH": ":".join(paths), **(environment or {})}
+        super().__init__(data_directory, node_count, "etcd", environment=environment)
         self.control_directory = self.data_directory / "control"
 
     def prepare(self):

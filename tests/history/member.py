@@ -1,12 +1,13 @@
 """One member of the load. It takes part in every round, with the behaviour that the workload assigns."""
 
 import hashlib
+import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 
-from fedmerge import Client
+from fedmerge import Client, read_model
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.layout import plan_chunks
 from tests.history.http_client import HttpClient
@@ -30,6 +31,7 @@ class Member:
         self._random = random.Random(f"{load.settings.seed} {name}")
         self._record_call = partial(load.history.record_call, name)
         self._accepted_updates = []
+        self._load_model = cache(lambda number: read_model(self._client.download_model(number)))
         self._connect(config_path)
 
     def run_rounds(self):
@@ -45,7 +47,11 @@ class Member:
                 status.state == "sealed"
                 or self.name in status.accepted_members
                 or behaviour == "absent"
-                or (is_first_attempt and is_late and status.state != "delayed")
+                or (
+                    is_first_attempt
+                    and is_late
+                    and not (status.state == "delayed" and status.accepted_members)
+                )
             ):
                 time.sleep(_POLL_INTERVAL_SECONDS)
                 continue
@@ -71,7 +77,7 @@ class Member:
 
     def _create_update(self, status):
         seed, base_version = self._random.getrandbits(48), status.latest_version if status else None
-        update = self._settings.create_update(seed, base_version)
+        update = self._settings.create_update(seed, base_version, self._load_model)
         self._load.updates[update.digest] = (seed, base_version)
         self._load.history.record_fact(
             self.name,
@@ -80,12 +86,13 @@ class Member:
             sample_count=update.sample_count,
             seed=seed,
             base_version=base_version,
+            is_reduced=bool(update.omitted_names),
         )
         return update
 
     def _follow_receipt(self, receipt):
         """Repeat the upload while the round advances; then wait for its version and download it."""
-        update = self._settings.create_update(*self._load.updates[receipt.digest])
+        update = self._settings.create_update(*self._load.updates[receipt.digest], self._load_model)
         if self._load.wait_for_release(receipt.round) or self._random.random() < 0.2:
             self._upload_ordinary(update)
             self.http.send_request("commit_upload", upload_id=receipt.upload_id)
@@ -105,8 +112,11 @@ class Member:
         return digest
 
     def _upload_ordinary(self, update, status=None, on_progress=None):
+        """A paused upload uses chunks, so that it is pending during the fault. Half of the others do."""
+        is_chunked = bool(on_progress or int(update.digest, 16) % 2)
+        self._client._max_single_request_bytes = 0 if is_chunked else math.inf
         upload = partial(self._client.upload, update, on_progress=on_progress)
-        return self._record_call("sdk_upload", upload, digest=update.digest)
+        return self._record_call("sdk_upload", upload, digest=update.digest, is_chunked=is_chunked)
 
     def _upload_slow_link(self, update, status):
         return self._upload_ordinary(update, on_progress=lambda *_: time.sleep(self._random.uniform(0, 0.4)))

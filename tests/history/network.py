@@ -5,6 +5,7 @@ between one node and the others, as TCP does while packets are lost. Members sti
 """
 
 import asyncio
+import glob
 import multiprocessing
 import os
 import socket
@@ -13,12 +14,16 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import uvloop
+
 from fedmerge.cluster.ports import LOOPBACK_ADDRESS
 from fedmerge.cluster.provisioning import PORTS_PER_NODE
+from fedmerge.metadata.batching import ReadBatcher
 
 BIND_ADDRESS = "127.0.0.2"
 OUTBOUND, INBOUND = 1, 2
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY = 4, 20
+_POLL_INTERVAL_SECONDS = 0.025
 
 
 class Network:
@@ -42,13 +47,14 @@ class Network:
 
 def _run_relay(api_ports, partition):
     async def serve():
+        monitor = _PartitionMonitor(partition)
         for api_port in api_ports:
             for port in range(api_port, api_port + PORTS_PER_NODE):
-                handler = partial(_relay_connection, partition, api_port, port)
+                handler = partial(_relay_connection, monitor, api_port, port)
                 await asyncio.start_server(handler, LOOPBACK_ADDRESS, port, backlog=1024)
         await asyncio.to_thread(multiprocessing.parent_process().join)
 
-    asyncio.run(serve())
+    uvloop.run(serve())
 
 
 def _find_socket_inode(source, destination):
@@ -62,38 +68,55 @@ def _find_socket_inode(source, destination):
     return inode if message_type == _SOCK_DIAG_BY_FAMILY else None
 
 
-def _owns_socket(pid, inode):
-    """Whether the node ``pid`` or its etcd member has the socket open."""
+def _list_open_files(pid):
+    """Return the link targets of the descriptors of the node ``pid`` and its etcd member."""
     children = [path.read_text() for path in Path(f"/proc/{pid}/task/{pid}").glob("children")]
+    targets = set()
     for owner in (pid, *" ".join(children).split()):
-        for path in Path(f"/proc/{owner}/fd").glob("*"):
+        for path in glob.glob(f"/proc/{owner}/fd/*"):
             with suppress(OSError):
-                if os.readlink(path) == f"socket:[{inode}]":
-                    return True
-    return False
+                targets.add(os.readlink(path))
+    return targets
 
 
-async def _relay_connection(partition, api_port, port, client_reader, client_writer):
+class _PartitionMonitor:
+    """All connections share its scans and polls. One for each would saturate the relay, and cut all links."""
+
+    def __init__(self, partition):
+        self.partition = partition
+        self.scans = ReadBatcher(self._scan_processes)
+        self._poll_lock = asyncio.Lock()
+
+    async def wait_for_change(self, state):
+        async with self._poll_lock:
+            while self.partition[:] == state:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _scan_processes(self, pids):
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return {pid: _list_open_files(pid) for pid in set(pids)}
+
+
+async def _relay_connection(monitor, api_port, port, client_reader, client_writer):
     is_client_by_pid = {}
 
-    def is_blocked(is_request):
-        directions, isolated_api_port, pid = partition
+    async def is_blocked(is_request, directions, isolated_api_port, pid):
         if not directions or port == api_port:
             return False
         if pid not in is_client_by_pid:
             inode = _find_socket_inode(client_writer.get_extra_info("peername"), (LOOPBACK_ADDRESS, port))
-            is_client_by_pid[pid] = _owns_socket(pid, inode)
+            is_client_by_pid[pid] = f"socket:[{inode}]" in (await monitor.scans.submit_request(pid))[pid]
         is_client = is_client_by_pid[pid]
         if is_client == (api_port == isolated_api_port):
             return False
         return directions & (OUTBOUND if is_client == is_request else INBOUND)
 
     async def copy_bytes(reader, writer, is_request):
-        with suppress(OSError):
+        with suppress(OSError, RuntimeError):  # uvloop raises the latter for a closed transport.
             while True:
                 data = await reader.read(2**16)
-                while is_blocked(is_request):
-                    await asyncio.sleep(0.05)
+                while await is_blocked(is_request, *(state := monitor.partition[:])):
+                    await monitor.wait_for_change(state)
                 if not data:
                     break
                 writer.write(data)

@@ -6,7 +6,8 @@ import time
 from contextvars import ContextVar
 
 from fedmerge.node.api import versions
-from fedmerge.rounds import lifecycle, progression
+from fedmerge.node.coordinator import merging
+from fedmerge.rounds import lifecycle, progression, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.storage.replica_access import ReplicaAccess
 
@@ -19,6 +20,9 @@ def install_planted_bugs(is_active):
     _plant_stale_read(lambda: is_active("stale_read"))
     _plant_below_quorum(lambda: is_active("below_quorum"))
     _plant_unguarded_publication(lambda: is_active("unguarded_publication"))
+    _plant_equal_shares(lambda: is_active("equal_shares"))
+    _plant_no_weekly_limit(lambda: is_active("no_weekly_limit"))
+    _plant_skipped_erasure(lambda: is_active("skipped_erasure"))
 
 
 def _plant_early_receipt(is_active):
@@ -88,3 +92,25 @@ def _plant_unguarded_publication(is_active):
             transaction.guards.clear()
 
     progression.publish_version = publish_without_guards
+
+
+def _plant_equal_shares(is_active):
+    """The cluster's merge ignores the sample counts. Its own replays still give the published digests."""
+    create_input = merging.JobInput
+
+    def create_input_without_count(sample_count, *arguments, **options):
+        return create_input(1 if is_active() else sample_count, *arguments, **options)
+
+    merging.JobInput = create_input_without_count
+
+
+def _plant_no_weekly_limit(is_active):
+    """Rounds open and publish however many the last week had."""
+    get_earliest_time = lifecycle.get_earliest_time
+    lifecycle.get_earliest_time = lambda *arguments: 0.0 if is_active() else get_earliest_time(*arguments)
+
+
+def _plant_skipped_erasure(is_active):
+    """The chunks of a deleted upload stay on the disks."""
+    delete_data = uploads.delete_upload_data
+    uploads.delete_upload_data = lambda *arguments: None if is_active() else delete_data(*arguments)

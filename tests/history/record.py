@@ -4,6 +4,7 @@ import dataclasses
 import gzip
 import json
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -43,12 +44,21 @@ class History:
 
     def record_call(self, actor, operation, function, **arguments):
         """Record an SDK call. Return its result, or None if it raised."""
-        start, value, code = time.monotonic(), None, None
+        with suppress(FedmergeError):
+            return self.trace_call(actor, operation, function, **arguments)
+        return None
+
+    def trace_call(self, actor, operation, function, /, **arguments):
+        """Record an SDK call, and return its result or raise its error."""
+        event = Event(actor, operation, time.monotonic(), 0, arguments)
         try:
-            result = _convert_to_json(value := function())
+            event.result = _convert_to_json(value := function())
         except FedmergeError as error:
-            code, result = error.code, error.message
-        self.events.append(Event(actor, operation, start, time.monotonic(), arguments, None, code, result))
+            event.error, event.result = error.code, error.message
+            raise
+        finally:
+            event.end = time.monotonic()
+            self.events.append(event)
         return value
 
     def record_fact(self, actor, operation, result=None, **arguments):
@@ -71,7 +81,7 @@ class History:
 
 def _convert_to_json(value):
     if isinstance(value, Version):
-        return {"manifest": value.manifest.model_dump(mode="json")}
+        return {"manifest": value.manifest.model_dump(mode="json"), "status": value.status}
     if isinstance(value, BaseModel):
         return value.model_dump(mode="json")
     if dataclasses.is_dataclass(value):

@@ -7,7 +7,9 @@ from functools import cached_property
 import numpy as np
 
 from fedmerge import Update, create_mlp_spec
-from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from fedmerge.formats.omission import find_omissible_names, omit_tensors
+from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.federations import create_random_update
 
@@ -58,6 +60,11 @@ class FederationSettings:
     def has_short_deadline(self):
         return self.deadline_seconds < LONG_DEADLINE_SECONDS
 
+    @property
+    def is_fine_tuned(self):
+        """Whether updates stay near their base, so that speculation succeeds and versions share tensors."""
+        return self.seed % 7 >= 4
+
     def choose_behaviour(self, member, round_number):
         index = self.seed + round_number * self.member_count + self.members.index(member)
         behaviour = BEHAVIOURS[index % len(BEHAVIOURS)]
@@ -65,13 +72,19 @@ class FederationSettings:
         return "ordinary" if needs_deadline and not self.has_short_deadline else behaviour
 
     def list_late_members(self, round_number):
-        """In every third round, so many members wait for the state ``delayed`` that it must occur."""
+        """In every third round, so many members wait for the state ``delayed`` that it must occur.
+
+        They also wait for a first receipt, so a round that ignores its quorum always seals without them.
+        """
         if not self.has_short_deadline or (self.seed + round_number) % 3:
             return []
         return self.members[self.quorum - 1 :]
 
-    def create_update(self, seed, base_version):
-        """Sample counts spread 10x, and have nine digits so that a search of the answers finds a leak."""
+    def create_update(self, seed, base_version, load_model):
+        """Sample counts spread 10x, and have nine digits so that a search of the answers finds a leak.
+
+        ``load_model`` returns the tensors of a version number.
+        """
         generator = random.Random(seed)
         sample_count = generator.randrange(10**8, 10**9)
         if self.spec.class_names is None:
@@ -80,4 +93,17 @@ class FederationSettings:
             class_names = generator.sample(self.spec.class_names, _CLASS_COUNT - 1)
             update = create_named_update(self.spec, class_names, seed, self.importance)
         # With this key, every version that has a base also has a mean step.
-        return Update(update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}, sample_count, base_version)
+        arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
+        if not (self.is_fine_tuned and base_version):
+            return Update(arrays, sample_count, base_version)
+        base = load_model(base_version)
+        # The first layer is always frozen, and the next two alternate, so a version has several sources.
+        trained_names = self.spec.layers[1 + base_version % 2].tensor_names
+        tensors = {
+            name: base[name] + array / 100 if name in trained_names else base[name]
+            for name, array in update.tensors.items()
+            if name not in self.spec.class_tensor_names
+        }
+        arrays |= {WEIGHT_PREFIX + name: array for name, array in tensors.items()}
+        arrays = omit_tensors(self.spec, arrays, find_omissible_names(self.spec, tensors, base))
+        return Update(arrays, sample_count, base_version, compute_model_digest(base))

@@ -1,8 +1,16 @@
 import numpy as np
 import pytest
 
+from fedmerge.formats.residual_codes import decode_residuals, encode_residuals
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
-from fedmerge.importance import ClassStatistics, FeatureMixer, MomentSketch, compute_probe
+from fedmerge.formats.update_schema import (
+    FEATURE_MAP_KEYS,
+    LOGIT_SCALES,
+    MAX_FEATURE_COUNT,
+    OVERCONFIDENCE_KEY,
+)
+from fedmerge.importance import ClassStatistics, MomentSketch, OverconfidenceCurve, compute_probe
+from fedmerge.importance.feature_map import FeatureMap
 
 
 def sketch_covariance(rows, rank=31, **converters):
@@ -52,7 +60,7 @@ def test_rare_classes_leave_no_trace_if_there_are_too_few_samples_for_noise():
     assert (arrays[KEYS.classes].tolist(), arrays[KEYS.counts].tolist()) == ([0], [20])
     features[20:] += 100
     changed = ClassStatistics(features, labels, 3).compute_arrays()
-    np.testing.assert_equal(changed | {KEYS.feature_mean: 0}, arrays | {KEYS.feature_mean: 0})
+    np.testing.assert_equal(changed, arrays)
 
 
 @pytest.mark.parametrize("sample_count", [1, 2, 3, 4, 5])
@@ -81,10 +89,56 @@ def test_a_fixed_noise_seed_repeats_the_noise_when_the_features_change_slightly(
     assert np.linalg.norm(first - second) < 0.05 * np.linalg.norm(first - other)
 
 
-def test_base_features_follow_a_member_that_reordered_its_units():
+def read_feature_map(arrays):
+    base_units, *others = (arrays[key] for key in FEATURE_MAP_KEYS[:6])
+    return FeatureMap(base_units, *(array.astype(np.float32) for array in others))
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_the_feature_map_recovers_a_scale_and_a_low_rank_change_in_any_unit_order(is_reordered):
     generator = np.random.default_rng(0)
-    base = generator.normal(size=(600, 40)).astype(np.float32)
-    member = base + generator.normal(size=base.shape).astype(np.float32)
-    for order in (np.arange(40), generator.permutation(40)):
-        mixed = FeatureMixer(member[:, order], base).mix_features(member[:, order], base)
-        np.testing.assert_allclose(mixed, (0.8 * base + 0.2 * member)[:, order], atol=1e-6)
+    labels, size = np.arange(3000) % 10, 200
+    base = 5 + generator.normal(size=(len(labels), size)).astype(np.float32)
+    change = generator.normal(size=(size, 20)) @ generator.normal(size=(20, size)) / 100
+    order = generator.permutation(size) if is_reordered else np.arange(size)
+    exact = (0.5 * base + base @ change - 2)[:, order]
+    member = (exact + generator.normal(0, 0.2, base.shape)).astype(np.float32)
+    statistics = ClassStatistics(member[:500], labels[:500], 10, base[:500])
+    statistics.add_samples(member[500:], labels[500:], base[500:])
+    feature_map = read_feature_map(statistics.compute_arrays())
+    np.testing.assert_array_equal(feature_map.base_units, order)
+    assert np.sqrt(np.mean((feature_map.predict_features(base) - exact) ** 2)) < 0.06
+    np.testing.assert_allclose(feature_map.residual_diagonal, 0.04, rtol=0.2)
+
+
+def test_the_residual_of_a_single_image_is_as_noisy_as_its_mean():
+    generator = np.random.default_rng(0)
+    labels = np.concatenate([np.arange(1, 401), np.zeros(2000, int)])
+    base, member = generator.normal(size=(2, len(labels), 24)).astype(np.float32)
+    arrays = ClassStatistics(member, labels, 401, base).compute_arrays()
+    residuals = decode_residuals(*(arrays[key] for key in FEATURE_MAP_KEYS[6:]), 24)
+    assert np.corrcoef(residuals[1:].ravel(), member[:400].ravel())[0, 1] ** 2 == pytest.approx(0.2, abs=0.03)
+
+
+@pytest.mark.parametrize("column_count", [1, 7, 64])
+def test_residual_codes_are_within_half_a_step(column_count):
+    residuals = np.random.default_rng(0).normal(size=(3, column_count)) * np.array([[0], [1e-9], [1e9]])
+    decoded = decode_residuals(*encode_residuals(residuals.astype(np.float32)), column_count)
+    assert (np.abs(decoded - residuals) <= np.abs(residuals).max(axis=1, keepdims=True) / 14).all()
+
+
+def test_a_very_wide_classifier_gets_no_class_statistics():
+    features = np.ones((200, MAX_FEATURE_COUNT + 1), np.float32)
+    statistics = ClassStatistics(features, np.arange(200) % 10, 10, features)
+    assert not statistics.count_missing_samples().any()
+    assert statistics.compute_arrays() == {}
+
+
+def test_overconfidence_is_zero_at_the_scale_that_calibrates_the_logits():
+    generator = np.random.default_rng(0)
+    logits = generator.normal(0, 2, (5000, 10)).astype(np.float32)
+    curve = OverconfidenceCurve(10)
+    curve.add_samples(4 * logits, (logits + generator.gumbel(size=logits.shape)).argmax(axis=1))
+    values = curve.compute_arrays()[OVERCONFIDENCE_KEY]
+    assert LOGIT_SCALES[np.abs(values).argmin()] == 0.25
+    assert (np.diff(values) > 0).all()

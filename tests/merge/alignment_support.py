@@ -9,7 +9,6 @@ from fedmerge import ModelSpec, Update
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.algorithms import get_algorithm
-from fedmerge.merge.alignment import build_alignment
 from fedmerge.merge.api import prepare_merge
 from fedmerge.merge.graph import TaskGraph
 from fedmerge.merge.local_executor import run_task_graph
@@ -99,7 +98,7 @@ def run_alignment(spec, updates, base_model=None, realignment_count=None, thread
     plan, read_tensor = prepare_merge(
         spec, updates, base_model, realignment_count=realignment_count, **arguments
     )
-    alignment = build_alignment(plan, get_algorithm(plan.algorithm_version).parameters)
+    alignment = get_algorithm(plan.algorithm_version).rules.build_alignment(plan)
     executed_keys = []
 
     def record_task(task, context):

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedmerge import ConflictError, InvalidInputError, Update, create_mlp_spec, merge_updates
-from fedmerge.merge.algorithms import ALGORITHMS, NEWEST_ALGORITHM_VERSION
+from fedmerge.merge.algorithms import ALGORITHMS
 from fedmerge.merge.api import OldBase, prepare_merge
 from tests.merge.alignment_support import create_model, create_update
 
@@ -24,7 +24,7 @@ def test_every_algorithm_reports_on_each_input(version):
 
 def test_an_unknown_algorithm_version_is_refused():
     with pytest.raises(ConflictError, match="Upgrade fedmerge") as error:
-        merge_updates(SPEC, UPDATES, algorithm_version=NEWEST_ALGORITHM_VERSION + 1)
+        merge_updates(SPEC, UPDATES, algorithm_version=max(ALGORITHMS) + 1)
     assert error.value.code == "unsupported_algorithm_version"
 
 
@@ -39,7 +39,7 @@ def test_version_1_refuses_carried_updates_and_old_bases(arguments):
 def test_the_plan_links_each_input_to_the_model_that_it_was_trained_from():
     old_bases = {0: OldBase(3, None), 1: OldBase(2, MODELS[1]), 2: OldBase(1, MODELS[2])}
     plan, read_tensor = prepare_merge(
-        SPEC, UPDATES[2:], MODELS[3], carried_updates=UPDATES[:2], old_bases=old_bases
+        SPEC, UPDATES[2:], MODELS[3], carried_updates=UPDATES[:2], old_bases=old_bases, algorithm_version=2
     )
     assert [item.is_carried for item in plan.inputs] == [True, True, False, False]
     assert [item.age for item in plan.inputs] == [3, 2, 1, 0]

@@ -1,12 +1,13 @@
 import itertools
+import re
 
 import numpy as np
 import pytest
 
 from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.alignment import build_alignment, schedule
+from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.api import prepare_merge
 from fedmerge.merge.permutation import permute_tensor
 from tests.merge.alignment_support import (
@@ -193,6 +194,31 @@ def test_realignment_corrects_inputs_that_met_a_noisy_reference():
     assert error_counts[1] < error_counts[0] / 2
 
 
+def test_with_deferred_refinement_only_the_last_sweep_waits_for_later_groups(monkeypatch):
+    spec, generator = create_mlp_spec([8] * 5), np.random.default_rng(5)
+    updates, _ = create_permuted_updates(spec, create_model(spec, generator), "diagonal", 6, generator)
+    monkeypatch.setattr(schedule, "_TASK_SECONDS", 1e-9)
+    monkeypatch.setattr(schedule, "MAX_BATCH_SIZE", 1)
+    parameters = AlignmentParameters(defer_refinement=True)
+    tasks = build_alignment(prepare_merge(spec, updates)[0], [1 / 6] * 6, parameters).tasks
+    step_indices = {}  # Those of each task and of its ancestors.
+    for task in tasks:
+        own_indices = set(re.findall(r"/match-(\d+)", task.key))
+        step_indices[task.key] = own_indices.union(*(step_indices[key] for key in task.dependencies))
+    assert step_indices["align/sweep-1-3/match-0-0"] == {"0"}
+    assert step_indices["align/sweep-2-0/match-0-0"] > {"0"}
+
+
+def test_units_that_differ_only_in_their_outgoing_weights_are_aligned_without_a_base():
+    spec, generator = create_mlp_spec([20, 30, 30, 5]), np.random.default_rng(5)
+    model = create_model(spec, generator)
+    for name in ("layers.0.weight", "layers.0.bias"):
+        model[name][:4] = model[name][0]
+    updates, planted = create_permuted_updates(spec, model, "diagonal", 8, generator)
+    found = run_alignment(spec, updates)[0]["layers.0"]
+    assert len({tuple(item["layers.0"][row]) for item, row in zip(planted, found, strict=True)}) == 1
+
+
 def test_frozen_layer_with_dead_units_is_published_bit_for_bit():
     spec, generator = create_mlp_spec([6, 16, 16, 3]), np.random.default_rng(6)
     frozen = create_model(spec, generator)
@@ -272,7 +298,7 @@ def test_task_size_does_not_change_the_permutations(importance, monkeypatch):
 def test_a_single_input_needs_no_alignment():
     spec, generator = SPECS["mlp"], np.random.default_rng(12)
     update = create_update(spec, create_model(spec, generator), "diagonal", 9, generator)
-    assert build_alignment(prepare_merge(spec, [update])[0], get_algorithm(2).parameters).tasks == ()
+    assert build_alignment(prepare_merge(spec, [update])[0], [1.0], AlignmentParameters()).tasks == ()
 
 
 @pytest.mark.parametrize("dtype", ["F32", "BF16"])

@@ -70,7 +70,8 @@ def test_large_classifier_is_averaged_in_blocks(importance):
     )
 
 
-def test_member_with_few_classes_and_permuted_units_is_aligned(importance):
+@pytest.mark.parametrize("algorithm_version", [2, 3])
+def test_member_with_few_classes_and_permuted_units_is_aligned(importance, algorithm_version):
     names = create_class_names(400)
     spec = create_mlp_spec((6, 12, len(names)), class_names=names)
     update = create_named_update(spec, names, 0, importance)
@@ -81,7 +82,9 @@ def test_member_with_few_classes_and_permuted_units_is_aligned(importance):
         key: array.take(units, array.shape.index(12)) if 12 in array.shape else array
         for key, array in subset.arrays.items()
     }
-    merged = merge_updates(spec, [update, Update(arrays, 50)], base_model=base)
+    merged = merge_updates(
+        spec, [update, Update(arrays, 50)], base_model=base, algorithm_version=algorithm_version
+    )
     assert merged.aligned
     np.testing.assert_allclose(merged.tensors[WEIGHT], base[WEIGHT], atol=1e-4)
 

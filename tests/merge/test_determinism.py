@@ -1,8 +1,6 @@
 """One result for any thread count, argument order and CPU type."""
 
 import hashlib
-import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +10,7 @@ import pytest
 
 from fedmerge import create_mlp_spec, merge_updates
 from tests.merge.alignment_support import create_general_spec, create_model, create_update, run_alignment
+from tests.support.cpu_targets import run_on_other_target
 
 SPECS = {"general": create_general_spec(), "wide": create_mlp_spec([700, 530, 6])}
 CASES = [f"{spec_name}-{importance}" for spec_name in SPECS for importance in ("diagonal", "kronecker")]
@@ -57,17 +56,8 @@ def test_thread_count_and_argument_order_do_not_change_the_result(case):
     assert compute_merge_summary(case, thread_count=1) == compute_merge_summary(case, thread_count=7, step=-1)
 
 
-def test_avx2_kernels_give_the_same_result():
-    script = (
-        "import json; from tests.merge.test_determinism import CASES, compute_merge_summary;"
-        "from fedmerge.merge.kernels.integer_gemm import HAS_VNNI; assert not HAS_VNNI;"
-        "print(json.dumps([compute_merge_summary(case) for case in CASES]))"
-    )
-    environment = os.environ | {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": ""}
-    output = subprocess.check_output(
-        [sys.executable, "-c", script], env=environment, cwd=Path(__file__).parents[2]
-    )
-    assert json.loads(output) == [compute_merge_summary(case) for case in CASES]
+def test_other_cpu_target_gives_the_same_result():
+    assert run_on_other_target(compute_merge_summary, CASES) == list(map(compute_merge_summary, CASES))
 
 
 def test_no_kernel_is_left_to_compile_after_compile_kernels():

@@ -51,21 +51,27 @@ def test_mean_step_weights_the_changes_by_share_and_leaves_the_model_unchanged(i
             )
             for seed, count in enumerate([20, 100, 110, 300])
         ]
-        return updates, merge_updates(SMALL_SPEC, updates, base_model=BASE, thread_count=thread_count)
+        return updates, merge_updates(
+            SMALL_SPEC, updates, base_model=BASE, thread_count=thread_count, algorithm_version=3
+        )
 
     updates, result = merge(True, 1)
-    assert_mean_step(result.mean_step, [compute_changes(update) for update in updates], [1, 2, 2, 4])
+    fitted_names = SMALL_SPEC.class_tensor_names if importance == "kronecker" else ()
+    changes = [
+        compute_changes(update) | {name: 0 * BASE[name] for name in fitted_names} for update in updates
+    ]
+    assert_mean_step(result.mean_step, changes, [1, 2, 2, 4])
     assert result.mean_step.digest == merge(True, 3)[1].mean_step.digest
     assert result.model_digest == merge(False, 1)[1].model_digest
 
 
 @pytest.mark.parametrize(
     ("corrected_count", "other_count", "averaged_count"),
-    [(3, 0, 0), (3, 5, 0), (4, 0, 4), (4, 1, 5), (4, 2, 6), (4, 3, 4)],
+    [(3, 0, 0), (3, 5, 0), (4, 0, 4), (4, 1, 5), (4, 2, 6), (4, 3, 7)],
 )
 def test_no_subtraction_isolates_fewer_than_three_inputs(corrected_count, other_count, averaged_count):
     updates = [create_trained_update(i, i < corrected_count) for i in range(corrected_count + other_count)]
-    mean_step = merge_updates(SMALL_SPEC, updates, base_model=BASE).mean_step
+    mean_step = merge_updates(SMALL_SPEC, updates, base_model=BASE, algorithm_version=3).mean_step
     if averaged_count:
         assert_mean_step(mean_step, [compute_changes(update) for update in updates[:averaged_count]])
     else:
@@ -116,18 +122,17 @@ def test_frozen_tensor_is_omitted():
     assert mean_step.read_change("layers.0.bias").any()
 
 
-def test_classifier_row_has_a_step_only_if_four_inputs_hold_it():
+def test_classifier_row_that_an_input_lacks_counts_as_unchanged():
     names = create_class_names(4)
     spec = create_mlp_spec((6, 12, 10, 4), class_names=names)
     updates = [
         create_trained_update(seed, template=create_named_update(spec, names, seed)) for seed in range(5)
     ]
-    held_names = [names, names[::-1], names[:3], names[1::-1], names[:1] + names[2:3]]
+    held_names = [names, names[::-1], names[:3], names[3::-2], names[:1] + names[2:3]]
     inputs = [select_update_classes(spec, *item) for item in zip(updates, held_names, strict=True)]
-    mean_step = merge_updates(spec, inputs, base_model=BASE).mean_step
+    mean_step = merge_updates(spec, inputs, base_model=BASE, algorithm_version=3).mean_step
     assert mean_step.class_names == names
     for name in spec.class_tensor_names:
         changes = np.array([compute_changes(update)[name] for update in updates])
-        expected = [changes[:, 0].mean(0), changes[:4, 1].mean(0), changes[[0, 1, 2, 4], 2].mean(0)]
-        np.testing.assert_allclose(mean_step.read_change(name)[:3], expected, atol=2e-4)
-        assert not mean_step.read_change(name)[3].any()
+        changes[np.array([[class_name not in held for class_name in names] for held in held_names])] = 0
+        np.testing.assert_allclose(mean_step.read_change(name), changes.mean(axis=0), atol=2e-4)

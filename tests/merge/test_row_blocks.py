@@ -19,7 +19,7 @@ UNIT_AXES = {"weight/layers.0.weight": 0, "weight/layers.0.bias": 0, "weight/lay
 
 
 def create_merge_arguments(importance, moved_unit_count):
-    """Members hold subsets of the classes, one is carried, and the odd ones have some units rotated."""
+    """Members hold subsets of the classes, one is late, and the odd ones have some units rotated."""
     generator, origin = np.random.default_rng(0), create_named_update(SPEC, CATALOG, 0, importance)
     units = np.r_[np.roll(np.arange(moved_unit_count), 1), moved_unit_count:530]
     updates = []
@@ -33,8 +33,7 @@ def create_merge_arguments(importance, moved_unit_count):
         updates.append(Update(update.arrays, 100, 1 if index == 7 else 2))
     old_tensors = {name: array[:550] * np.float32(0.98) for name, array in origin.tensors.items()}
     return {
-        "updates": updates[:-1],
-        "carried_updates": updates[-1:],
+        "updates": updates,
         "base_model": ModelArrays(origin.tensors, CATALOG, SPEC.class_tensor_names),
         "old_bases": {1: OldBase(1, ModelArrays(old_tensors, CATALOG[:550], SPEC.class_tensor_names))},
     }

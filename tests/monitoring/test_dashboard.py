@@ -70,7 +70,7 @@ def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, bro
     assert browser.list_texts("#rejections td")[3].endswith(MARKUP)
     assert browser.list_texts("#rejections :is(img, script)") == []
     assert {"round_delayed", "gain_share_falling"} <= set(browser.list_texts("#alerts code"))
-    assert browser.list_texts("figcaption strong")[:2] == ["50.0%", "33.3%"]
+    assert browser.list_texts("figcaption strong")[:2] == ["50.0%", "1 of 3"]
     point_counts = [
         len(browser.list_texts(f"#{name}-plot circle")) for name in ("score", "gain", "objective")
     ]
@@ -152,6 +152,33 @@ def test_hung_node_and_lost_quorum_show_a_plain_message_with_links(start_cluster
             assert browser.list_texts("#error a") == [serving_name, other_names[1]]
             assert browser.driver.title == "(!) fedmerge"
             browser.driver.refresh()
+
+
+def test_earlier_node_is_signed_out_after_a_sign_out_on_another_node(cluster, browser, tmp_path):
+    federation, driver = Federation(cluster, tmp_path), browser.driver
+    first_url, second_url, _ = (f"{node.config.url}/dashboard/" for node in cluster.nodes.values())
+    for return_to_first_node in (driver.back, lambda: driver.get(first_url)):
+        browser.sign_in(federation.operator.credentials.token)
+        driver.get(second_url)
+        browser.sign_in(federation.operator.credentials.token)
+        browser.find_element("#sign-out").click()
+        browser.wait_for_text("#sign-in", "Sign in")
+        return_to_first_node()
+        assert driver.current_url.startswith(first_url)
+        browser.wait_for_text("#sign-in", "Sign in")
+        assert browser.list_texts("#report") == []
+
+    browser.sign_in(federation.operator.credentials.token)
+    first_name = next(iter(cluster.nodes))
+    cluster.kill(first_name)
+    browser.wait_for_text("#error", "Other nodes")
+    browser.find_element("#error a").click()
+    browser.wait_for_text("#sign-in", "Sign in")
+    driver.back()
+    cluster.restart(first_name)
+    driver.refresh()
+    browser.wait_for_text("#sign-in", "Sign in")
+    assert driver.current_url.startswith(first_url)
 
 
 def test_hidden_tab_counts_a_new_alert_in_its_title(cluster, browser, tmp_path):

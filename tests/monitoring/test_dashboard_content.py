@@ -2,6 +2,7 @@
 
 import pytest
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from tests.api.federation import Federation, create_tensors, create_update
 from tests.support.browser import open_browser
@@ -21,7 +22,7 @@ def report_score(federation, version, score, members="abc"):
         federation.members[name].report_evaluation(version, score, score)
 
 
-def test_rejection_at_the_seal_stays_visible_in_the_next_round(shared_cluster, browser, tmp_path):
+def test_rejection_by_the_merge_stays_visible_in_the_next_round(shared_cluster, browser, tmp_path):
     federation = Federation(shared_cluster, tmp_path, "abcde", quorum=3)
     browser.open_federation(federation.operator)
     federation.upload("abc")
@@ -30,7 +31,7 @@ def test_rejection_at_the_seal_stays_visible_in_the_next_round(shared_cluster, b
     federation.operator.change_round(deadline_seconds=0.001, round_number=1)
     browser.wait_for_text("#round", "Round 2")
     member, round_number, code, reason = browser.list_texts("#rejections td")
-    assert (member, round_number, code) == ("d", "1", "outlier_norm") and "norm" in reason
+    assert (member, round_number, code) == ("d", "1", "outlier_norm") and "far larger" in reason
     assert "1 rejection in round 1" in browser.list_texts("#member-legend span")
 
 
@@ -85,7 +86,8 @@ def test_selection_survives_a_new_federation_and_an_unknown_name_is_reported(sta
         browser.driver.execute_script("location.hash = 'shelfs'")
         browser.wait_for_text("#no-federation", "No federation is named shelfs.")
         assert browser.list_texts("#round") == []
-        browser.find_element("#federation").send_keys("0")
+        # The key "0" would select the other federation whenever its random name starts with that digit.
+        Select(browser.find_element("#federation")).select_by_visible_text("0")
         browser.wait_for_text("#members", "wxyz")
 
 
@@ -116,17 +118,73 @@ def test_token_is_accepted_as_it_is_copied_from_the_file(shared_cluster, browser
         browser.find_element("#sign-out").click()
 
 
-def test_carried_and_discounted_updates_and_the_catalog(shared_cluster, browser, tmp_path):
+def test_discounted_updates_and_the_catalog(shared_cluster, browser, tmp_path):
     trained = TrainedFederation(shared_cluster, tmp_path, member_count=6)
     trained.run_round(range(6))
     trained.upload(4, step_size=0.08)
     trained.run_round([0, 1, 2, 3])
     trained.operator.name_classes(["<b>milk</b>", "tea", "rice", "oats"])
     trained.operator.add_classes(["salt"])
+    trained.operator.retire_classes(["tea"])
     browser.open_federation(trained.operator)
-    browser.wait_for_text("#last-merge .names", "Carried: member-05")
+    browser.wait_for_text("#last-merge td", "member-04")
     (discount,) = trained.operator.get_status().discounts
     assert browser.list_texts("#last-merge td")[::2] == ["member-04", discount.message]
-    assert browser.list_texts("#versions td[data-label=Carried]") == ["1", "0", "0"]
-    assert browser.list_texts("#catalog dt + dd") == ["5", "1"]
-    assert browser.list_texts("#catalog .names") == ["Last added: <b>milk</b>, tea, rice, oats, salt"]
+    assert browser.list_texts("#catalog dt + dd") == ["5", "1", "1"]
+    assert browser.list_texts("#catalog .names") == [
+        "Last added: <b>milk</b>, tea, rice, oats, salt",
+        "Retired: tea",
+    ]
+
+    trained.operator.roll_back(1, round_number=3)
+    browser.wait_for_text("#last-merge .badge", "withdrawn")
+    assert browser.list_texts("#last-merge td")[::2] == ["member-04", discount.message]
+
+
+def test_rollback_over_two_versions_replaces_their_reasons(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    for seed in (0, 10, 20):
+        federation.publish_round(seed)
+    report_score(federation, 2, 0.5)
+    federation.operator.approve_version(3, "It passed the audit.")
+    browser.open_federation(federation.operator)
+    browser.wait_for_text("#versions", "It passed the audit.")
+    federation.operator.roll_back(1, "A backdoor.", round_number=4)
+    browser.wait_for_text("#alerts", f"{federation.name}Versions 2, 3 are withdrawn.")
+    details = browser.list_texts("#versions td[data-label=Details]")
+    assert [text.endswith("A backdoor.") and "audit" not in text for text in details] == [True] * 4
+
+
+def test_unreachable_quorum_and_the_cancellation_of_its_round(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, "abcd", quorum=3)
+    operator = federation.operator
+    federation.upload("a")
+    operator.change_federation(quorum=2, allow_small_quorum=True)
+    for name in "cd":
+        operator.remove_member(name)
+    browser.open_federation(operator)
+    for expected in ("The quorum is 3", "The deadline has passed"):
+        browser.wait_for_text("#round p", expected)
+        (text,) = browser.list_texts("#round")
+        assert "lower its quorum or cancel it" in text and "%" not in text
+        assert f"{federation.name}Round 1: {expected}" in browser.list_texts("#alerts")[0]
+        operator.change_round(deadline_seconds=0.001, round_number=1)
+
+    operator.cancel_round("<b>Two</b> chains left.", round_number=1)
+    browser.wait_for_text("#cancellations", "Cancelled rounds")
+    reason = "The operator cancelled round 1. Reason: <b>Two</b> chains left."
+    assert browser.list_texts("#cancellations td") == ["1", "1", f"{reason}Uploads: a"]
+
+
+def test_ties_raise_no_alert_and_a_score_in_percent_moves_no_figure(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    for seed in (0, 10):
+        version = federation.publish_round(seed)
+        report_score(federation, version, 0.83, "ab")
+        report_score(federation, version, 83, "c")
+    browser.open_federation(federation.operator)
+    assert browser.list_texts("figcaption")[:2] == [
+        "83.0%v2, 3 of 3 members; 83.0% alone",
+        "0 of 3v2; 3 equal, 0 lower",
+    ]
+    assert federation.name not in browser.list_texts("#alerts")[0]

@@ -59,9 +59,11 @@ def test_merge_continues_without_a_worker_that_fails_midway(start_cluster, tmp_p
 
 def flip_bits_in_mapped_replicas(process):
     """Corrupt the replicas that a merge has already verified. Return their number."""
-    paths = {
-        Path(region.path) for region in process.memory_maps() if Path(region.path).parent.name == "chunks"
-    }
+    paths = set()
+    for child in process.children(recursive=True):
+        with suppress(psutil.Error):
+            paths |= {Path(region.path) for region in child.memory_maps()}
+    paths = {path for path in paths if path.parent.name == "chunks"}
     for path in paths:
         with suppress(FileNotFoundError), path.open("r+b") as file:
             for offset in random.Random(0).sample(range(0, 2**20, 4), 100):

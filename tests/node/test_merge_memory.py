@@ -1,8 +1,10 @@
 """A merge that does not fit is refused, and one that runs out of memory does not stop the nodes in a loop."""
 
 import os
+import re
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -18,6 +20,18 @@ from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 WIDE_SPEC = create_mlp_spec((8, 16_000, 4))  # Its cost matrix has 1 GB.
 
 
+def list_process_tree(pid):
+    return [psutil.Process(pid), *psutil.Process(pid).children(recursive=True)]
+
+
+def measure_private_bytes(pid):
+    """Return the anonymous memory of a node and its task processes, with shared pages counted once."""
+    with suppress(psutil.NoSuchProcess, OSError):
+        text = "".join(Path(f"/proc/{item.pid}/smaps_rollup").read_text() for item in list_process_tree(pid))
+        return 1024 * sum(map(int, re.findall(r"Pss_Anon: +(\d+)", text)))
+    return 0
+
+
 @contextmanager
 def kill_large_nodes(cluster, max_bytes):
     """Act as the kernel's OOM killer and a service manager. Yield the list of killed nodes."""
@@ -26,12 +40,10 @@ def kill_large_nodes(cluster, max_bytes):
     def watch_nodes():
         while not is_finished.wait(0.01):
             for name, node in cluster.nodes.items():
-                with suppress(psutil.NoSuchProcess):
-                    memory = psutil.Process(node.pid).memory_info()
-                    if memory.rss - memory.shared > max_bytes:
-                        cluster.kill(name)
-                        cluster.start(name)
-                        killed_names.append(name)
+                if measure_private_bytes(node.pid) > max_bytes:
+                    cluster.kill(name)
+                    cluster.start(name)
+                    killed_names.append(name)
 
     thread = threading.Thread(target=watch_nodes)
     thread.start()
@@ -94,7 +106,7 @@ def test_failed_allocation_delays_the_round_and_stops_no_node(start_cluster, tmp
     cluster = start_cluster(node_count=2)
     start_federation(cluster, tmp_path, 3).run_round()
     processes = [psutil.Process(node.pid) for node in cluster.nodes.values()]
-    for process in processes:
+    for process in [*processes, *(child for node in processes for child in node.children())]:
         process.rlimit(psutil.RLIMIT_DATA, (process.memory_info().data + 2**30,) * 2)
     federation = start_federation(cluster, tmp_path, 3, spec=create_mlp_spec((8, 24_000, 4)))
     upload_similar_updates(federation)

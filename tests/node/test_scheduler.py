@@ -147,3 +147,17 @@ def test_long_tasks_are_spread_evenly_and_return_to_the_worker_that_opened_their
     runners = {int(key): name for name, key in executions}
     assert sorted(runners[index] for index in range(6)) == list("aaabbb")
     assert all(runners[index] == runners[index + 6] for index in range(6))
+
+
+def test_task_waits_for_its_absent_chunks_and_runs_where_they_arrived():
+    tasks = {
+        key: TaskInfo((), [Chunk(identity, 2**28) for identity in key], 0.1, 0) for key in ("x", "xy", "z")
+    }
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("ab", 4), dict.fromkeys("xyz", "a"), "xy")
+    assert scheduler.assign_tasks(0) == [("a", "z")]
+    assert scheduler.predict_blocked_assignments() == [("a", "x"), ("a", "xy")]
+    scheduler.add_chunks({"x": "b"})
+    assert scheduler.assign_tasks(0) + scheduler.hedge_tasks(100) == [("b", "x")]
+    scheduler.add_chunks({"y": "b"})
+    assert scheduler.assign_tasks(0) == [("b", "xy")]

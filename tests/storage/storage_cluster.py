@@ -86,6 +86,7 @@ class StorageCluster:
         self._store = SqliteStore(directory / "metadata.sqlite")
         self.nodes = {}
         self.stalled_names = set()
+        self.upload_ids = set()
 
     async def start(self):
         for name in self._hosts:
@@ -102,6 +103,8 @@ class StorageCluster:
                 await wait_until_async(lambda: name not in self.stalled_names)
             return await handler(request)
 
+        # Otherwise a heartbeat of the previous process counts as the new one's, until its next probe fails.
+        await wait_until_async(lambda: not any(node.membership.is_live(name) for node in self.nodes.values()))
         resources = AsyncExitStack()
         listener = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
@@ -112,11 +115,18 @@ class StorageCluster:
         peers = PeerClient(self._tls.create_client_context())
         membership = Membership(self._store, peers, record, directory)
         storage = StorageService(
-            name, directory, self._store, membership, peers, StorageSettings(**self._settings | settings)
+            name,
+            directory,
+            self._store,
+            membership,
+            peers,
+            self._list_upload_ids,
+            StorageSettings(**self._settings | settings),
         )
         application = web.Application(middlewares=[encode_peer_errors, stall_requests])
         membership.add_routes(application)
         storage.add_routes(application)
+        self.add_services(name, application, membership, peers, storage)
         runner = web.AppRunner(application, shutdown_timeout=0.01)
         await runner.setup()
         await web.SockSite(runner, listener, ssl_context=self._tls.create_peer_server_context()).start()
@@ -126,6 +136,9 @@ class StorageCluster:
             resources.push_async_callback(close)
         self.nodes[name] = Node(storage, membership, resources)
         await wait_until_async(self._are_views_current, "all nodes to see each other")
+
+    def add_services(self, name, application, membership, peers, storage):
+        """A subclass adds its routes to ``application`` here, before the node starts."""
 
     async def stop_node(self, name):
         await self.nodes.pop(name).resources.aclose()
@@ -146,9 +159,9 @@ class StorageCluster:
         return await self._store.commit(part.guards, part.writes) is not None
 
     async def commit_upload(self, upload):
-        confirmed = await self.get_storage(min(self.nodes)).confirm_replicas(upload.plan)
-        assert await self.apply(build_commit(confirmed.stored_object))
-        return confirmed.stored_object
+        stored_object = await self.get_storage(min(self.nodes)).confirm_replicas(upload.plan)
+        assert await self.apply(build_commit(stored_object))
+        return stored_object
 
     async def store_upload(self):
         upload = Upload(create_update())
@@ -188,6 +201,9 @@ class StorageCluster:
             first_byte = file.read(1)[0]
             file.seek(0)
             file.write(bytes([first_byte ^ 1]))
+
+    async def _list_upload_ids(self):
+        return self.upload_ids
 
     async def _are_views_current(self):
         for node in self.nodes.values():

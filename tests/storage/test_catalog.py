@@ -35,3 +35,20 @@ async def test_mirror_follows_changes_without_listing_unchanged_shards(tmp_path)
     assert (set(mirror.entries), set(mirror.tombstone_revisions)) == ({"a" * 32, "c" * 32}, {"b" * 32})
     object_prefixes = [prefix for prefix in store.listed_prefixes if prefix.startswith(OBJECT_PREFIX)]
     assert object_prefixes == ["objects/bb", "objects/cc"]
+
+
+@pytest.mark.anyio
+async def test_mirror_lists_many_changed_shards_together(tmp_path):
+    create_database(tmp_path / "metadata")
+    object_ids = {"b0-id", *(f"a{digit}-id" for digit in range(10))}
+    async with RecordingStore(tmp_path / "metadata") as store:
+        await store.commit(*build_deletion("a0-id"))
+        mirror = CatalogMirror(store)
+        await mirror.refresh()
+        for object_id in object_ids:
+            await store.commit(*build_deletion(object_id))
+        store.listed_prefixes.clear()
+        await mirror.refresh()
+
+    assert set(mirror.tombstone_revisions) == object_ids
+    assert sorted(store.listed_prefixes[1:]) == ["objects/a", "objects/b0"]

@@ -1,5 +1,6 @@
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -57,3 +58,15 @@ def test_a_write_into_the_reserved_space_is_refused_and_leaves_no_file(tmp_path)
         ChunkStore(tmp_path, 2**60).write_replica(create_replica(10))
     assert raised.value.code == "disk_full"
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+def test_no_write_outlives_the_deletion_of_its_object(tmp_path):
+    for attempt_index in range(20):
+        directory = tmp_path / str(attempt_index)
+        store = ChunkStore(directory, 0)
+        with ThreadPoolExecutor(4) as pool:
+            writes = [pool.submit(store.write_replica, create_replica(5000, index)) for index in range(40)]
+            writes[attempt_index].result()
+            store.delete_objects({"upload"})
+            assert list(directory.glob("*/*")) == []
+        assert ([write.exception() for write in writes], list(directory.glob("*/*"))) == ([None] * 40, [])

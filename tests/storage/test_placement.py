@@ -2,14 +2,19 @@ from collections import Counter
 
 import pytest
 
-from fedmerge.storage.placement import build_ring, compute_positions, list_candidates
+from fedmerge.formats.digest import TensorDescriptor, UpdateDescriptor, get_block_offsets
+from fedmerge.formats.entries import TensorEntry
+from fedmerge.formats.spec import create_mlp_spec
+from fedmerge.formats.update_schema import list_class_statistics, list_expected_tensors
+from fedmerge.storage.placement import build_ring, compute_position, compute_spans, list_candidates
+from fedmerge.storage.upload_plan import plan_upload
 
 
-def place_layers(layer_sizes, node_count, member_index):
+def place_layers(layer_sizes, node_count, member_index, seed="federation"):
     """Return the two nodes of each layer of one member."""
     ring = build_ring({f"node{index:02}": f"host{index}" for index in range(node_count)})
-    positions = compute_positions(layer_sizes, range(len(layer_sizes)), "federation", member_index)
-    return [set(list_candidates(ring, position)[:2]) for position in positions]
+    spans = compute_spans(layer_sizes, seed)
+    return [set(list_candidates(ring, compute_position(span, member_index), span)[:2]) for span in spans]
 
 
 @pytest.mark.parametrize("layer_sizes", [[100] * 24, [100], [1, 1000, 1], list(range(1, 54))])
@@ -19,7 +24,19 @@ def test_bytes_are_balanced_for_any_layer_sizes(layer_sizes, node_count):
     for member_index in range(60):
         for size, names in zip(layer_sizes, place_layers(layer_sizes, node_count, member_index), strict=True):
             stored_bytes.update(dict.fromkeys(names, size))
-    assert max(stored_bytes.values()) <= 1.2 * stored_bytes.total() / node_count
+    mean_bytes = stored_bytes.total() / node_count
+    *other_bytes, max_bytes = sorted(stored_bytes.values())
+    assert max(other_bytes) <= 1.2 * mean_bytes
+    primary_bytes = 60 * max(layer_sizes)
+    assert max_bytes <= max(1.2 * mean_bytes, 1.01 * primary_bytes if primary_bytes <= 2 * mean_bytes else 0)
+
+
+@pytest.mark.parametrize("node_count", [3, 5, 16, 20])
+def test_one_node_holds_a_large_layer_of_all_members(node_count):
+    layer_sizes = [5, 5, 10, 10] * 12 + [87]
+    for seed in map(str, range(10)):
+        placements = [place_layers(layer_sizes, node_count, index, seed) for index in range(60)]
+        assert all(set.intersection(*holders) for holders in zip(*placements, strict=True))
 
 
 @pytest.mark.parametrize("node_count", [3, 5, 16])
@@ -36,3 +53,33 @@ def test_ring_neighbours_are_on_different_hosts():
     ring = build_ring(hosts)
     assert sorted(ring) == sorted(hosts)
     assert all(hosts[ring[index - 1]] != hosts[ring[index]] for index in range(len(ring)))
+
+
+def create_descriptor(spec, stocked_class_count):
+    required = {
+        key: item for key, item in list_expected_tensors(spec, "kronecker").items() if item.is_required
+    }
+    tensors = []
+    for key, item in (required | list_class_statistics(spec, stocked_class_count, 32)).items():
+        entry = TensorEntry(key=key, dtype=item.dtypes[0], shape=item.resolve_shape(32))
+        digests = ("0" * 64,) * len(get_block_offsets(entry.byte_count))
+        tensors.append(TensorDescriptor(**entry.model_dump(), block_digests=digests))
+    return UpdateDescriptor(sample_count=1, base_version=0, tensors=tensors)
+
+
+@pytest.mark.parametrize("seed", ["a", "b", "c"])
+def test_large_classifier_is_balanced_and_each_weight_has_one_node_for_any_stocked_classes(seed):
+    spec = create_mlp_spec([1536] * 38 + [768, 20_000])
+    ring = build_ring({f"node{index:02}": f"host{index}" for index in range(16)})
+    stored_bytes, common_holders = Counter(), {}
+    for member_index in range(20):
+        descriptor = create_descriptor(spec, 500 + 1000 * member_index)
+        plan = plan_upload("id", spec, descriptor, placement_seed=seed, member_index=member_index)
+        for layout, position, span in zip(plan.layouts, plan.positions, plan.spans, strict=True):
+            names = set(list_candidates(ring, position, span)[:2])
+            stored_bytes.update(dict.fromkeys(names, layout.size))
+            for block in layout.blocks:
+                if block.key.startswith("weight/") and block.size > 2**20:
+                    common_holders[block.key] = common_holders.get(block.key, names) & names
+    assert all(common_holders.values())
+    assert max(stored_bytes.values()) <= 1.15 * stored_bytes.total() / len(ring)

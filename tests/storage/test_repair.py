@@ -4,6 +4,7 @@ import pytest
 
 from fedmerge.membership.records import NodeState
 from fedmerge.storage.health import has_lost_chunk
+from tests.storage.storage_cluster import Upload, create_update
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -159,3 +160,21 @@ async def test_no_third_replica_goes_to_a_busy_node_or_a_well_filled_disk(start_
     initial_indices = cluster.list_indices("node2", upload.object_id)
     await cluster.wait_for_maintenance()
     assert cluster.list_indices("node2", upload.object_id) == initial_indices != set(upload.indices)
+
+
+async def test_primary_node_fetches_the_chunks_that_it_missed_while_it_was_down(start_cluster):
+    cluster, upload = await start_cluster(), Upload(create_update())
+    primary = cluster.get_storage("node0").get_target_nodes(upload.plan)[0]
+    await cluster.stop_node(primary)
+    storage = cluster.get_storage(min(cluster.nodes))
+    await upload.send_chunks(storage)
+    assert (0, primary) in (await cluster.commit_upload(upload)).displaced_chunks
+    await cluster.start_node(primary)
+
+    async def is_recorded():
+        record = await storage.get_object(upload.object_id)
+        return primary in record.replicas[0] and not record.displaced_chunks
+
+    await wait_until_async(is_recorded)
+    assert primary in cluster.list_holders(upload.object_id, 0)
+    await upload.assert_readable(cluster.get_storage(primary))

@@ -8,6 +8,7 @@ from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, Una
 from fedmerge.formats.update import Update
 from fedmerge.membership.records import NodeState
 from fedmerge.storage.catalog import build_commit, build_deletion
+from fedmerge.storage.replica_access import ReplicaAccess
 from tests.storage.storage_cluster import Upload, create_stream, create_update
 from tests.support.waiting import wait_until_async
 
@@ -22,17 +23,15 @@ async def test_chunks_sent_to_any_node_are_on_two_hosts_and_readable_everywhere(
     cluster = await start_cluster(hosts=["a", "a", "a", "b"])
     upload = Upload(create_update())
     await upload.send_chunks(cluster.get_storage("node0"))
-    confirmed = await cluster.get_storage("node1").confirm_replicas(upload.plan)
-    assert await cluster.apply(build_commit(confirmed.stored_object))
+    stored_object = await cluster.get_storage("node1").confirm_replicas(upload.plan)
+    assert await cluster.apply(build_commit(stored_object))
 
     assert len(upload.plan.chunks) > 2
-    for index, names in enumerate(confirmed.stored_object.replicas):
+    for index, names in enumerate(stored_object.replicas):
         assert set(names) == cluster.list_holders(upload.object_id, index)
         assert len(names) == 2 and "node3" in names
     for name in cluster.nodes:
         await upload.assert_readable(cluster.get_storage(name))
-    for name, tensor in upload.update.tensors.items():
-        assert confirmed.sums_of_squares[f"weight/{name}"] == pytest.approx(np.sum(tensor**2), rel=1e-3)
 
 
 async def test_an_interrupted_upload_reports_its_stored_chunks_and_cannot_commit(start_cluster):
@@ -154,14 +153,14 @@ async def test_a_commit_fails_if_its_replicas_became_invalid_after_they_were_con
     cluster = await start_cluster(node_count=2)
     upload = Upload(create_update())
     await upload.send_chunks(cluster.get_storage("node0"))
-    confirmed = await cluster.get_storage("node0").confirm_replicas(upload.plan)
+    stored_object = await cluster.get_storage("node0").confirm_replicas(upload.plan)
     if race == "deletion":
         await cluster.apply(build_deletion(upload.object_id))
     elif race == "drain":
         await cluster.set_state("node1", NodeState.DRAINING)
     else:
         await cluster.replace_disk("node1")
-    assert not await cluster.apply(build_commit(confirmed.stored_object))
+    assert not await cluster.apply(build_commit(stored_object))
     with pytest.raises(NotFoundError):
         await cluster.get_storage("node0").get_object(upload.object_id)
 
@@ -212,6 +211,23 @@ async def test_concurrent_readers_share_one_fetch(start_cluster):
     assert storage.get_counters()["fetched_bytes"] == 5000
 
 
+@pytest.mark.parametrize("has_corrupt_holder", [False, True])
+async def test_small_chunks_of_a_merge_are_fetched_in_batches(start_cluster, monkeypatch, has_corrupt_holder):
+    cluster = await start_cluster(hosts=["a", "b", "c"], maintenance_interval_seconds=3600)
+    await cluster.stop_node("node2")
+    payloads = [bytes([index]) * (1000 + index) for index in range(40)]
+    stored_objects = [await cluster.get_storage("node0").store_bytes(payload) for payload in payloads]
+    await cluster.start_node("node2")
+    if has_corrupt_holder:
+        for stored_object in stored_objects[::2]:
+            cluster.corrupt_replica("node0", stored_object.object_id, 0)
+    else:
+        monkeypatch.delattr(ReplicaAccess, "fetch_chunk")
+    storage = cluster.get_storage("node2")
+    reads = (storage.open_uncached_chunk(item, 0, must_verify=False) for item in stored_objects)
+    assert await asyncio.gather(*reads) == payloads
+
+
 async def test_a_read_is_hedged_around_a_stalled_holder(start_cluster):
     cluster = await start_cluster(min_read_hedge_seconds=0.05)
     upload = await cluster.store_upload()
@@ -259,3 +275,17 @@ async def test_a_file_that_is_never_committed_is_deleted_and_then_cannot_commit(
     await cluster.start_node("node1", uncommitted_lifetime_seconds=0)
     await wait_until_async(lambda: cluster.list_object_ids() == {committed.object_id})
     assert not await cluster.apply(build_commit(orphan))
+
+
+async def test_second_replicas_pass_a_node_with_a_backlog_without_waiting_for_a_hedge(start_cluster):
+    cluster = await start_cluster(min_write_hedge_seconds=1000)
+    first, *uploads = (Upload(create_update()) for _ in range(7))
+    primary = cluster.get_storage("node0").get_target_nodes(first.plan)[0]
+    storage = cluster.get_storage(primary)
+    await first.send_chunk(storage, 0)
+    cluster.stalled_names |= cluster.list_holders(first.object_id, 0) - {primary}
+    writes = [asyncio.create_task(upload.send_chunk(storage, 0)) for upload in uploads]
+    await wait_until_async(lambda: sum(write.done() for write in writes) >= 3, timeout_seconds=100)
+    cluster.stalled_names.clear()
+    await asyncio.gather(*writes)
+    assert all(primary in cluster.list_holders(upload.object_id, 0) for upload in uploads)

@@ -9,7 +9,6 @@ from contextlib import AsyncExitStack, contextmanager
 import pytest
 
 from fedmerge import Client, OperatorClient
-from fedmerge.client.transport import RetryTimer
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import build_resume_command, derive_peer_url, run_member
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION
@@ -32,7 +31,7 @@ async def update_stored_urls(configs):
     async with AsyncExitStack() as stack:
         if config.etcd_url:
             for other in configs.values():
-                other.roster_path.unlink(missing_ok=True)
+                other.voter_list_path.unlink(missing_ok=True)
             process = await stack.enter_async_context(run_member(build_resume_command(config)))
             client = MemberClient(await stack.enter_async_context(config.create_etcd_gateway()))
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
@@ -142,25 +141,9 @@ def test_sealed_round_publishes_and_a_stored_state_directory_verifies_it(archive
         version = client.wait_for_newer_version(2, DEFAULT_TIMEOUT_SECONDS)
         assert client.verify_model(client.download_model(version)) == version
         assert [item.digest for item in version.manifest.inputs] == stored["sealed_digests"]
-        assert version.manifest.carried_inputs == operator.get_version(1).manifest.inputs[3:]
+        assert version.manifest.carried_inputs == ()
         assert operator.replay_on_cluster(3) == version.model_digest
         assert_versions_replay(operator, config_path, stored["versions"])
-
-        # The SDK of release 0.1.0 sends this header, and would hash the manifest without carried_inputs.
-        def request_version(number):
-            path, headers = (
-                {"federation": client.federation, "version": number},
-                {"User-Agent": "python-urllib3/2"},
-            )
-            with client.transport.open_response(
-                "get_version", path, RetryTimer(60), headers=headers
-            ) as response:
-                return response.status
-
-        assert request_version(1) == 200
-        with pytest.raises(FedmergeError, match="Upgrade fedmerge") as raised:
-            request_version(3)
-        assert raised.value.code == "sdk_too_old"
 
 
 def test_export_of_release_0_1_0_replays_without_a_merge_request(tmp_path):

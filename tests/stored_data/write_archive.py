@@ -1,11 +1,12 @@
 """Writes this release's archives for test_stored_data.py: ``python -m tests.stored_data.write_archive``.
 
-Run it once for each release that changes ``STORAGE_FORMAT_VERSION``. It never replaces an archive, because
-every later release must read the existing ones.
+Run it once for each release that changes ``STORAGE_FORMAT_VERSION`` or adds an algorithm. It never replaces
+an archive, because every later release must read the existing ones.
 """
 
 import itertools
 import json
+import shutil
 import tarfile
 import tempfile
 from pathlib import Path
@@ -18,14 +19,15 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from tests.stored_data.member_federation import fill_member_federation
 from tests.support.cluster import FaultCluster
-from tests.support.federations import SMALL_SPEC, create_random_update, start_federation
+from tests.support.federations import IMPORTANCE_KINDS, SMALL_SPEC, create_random_update, start_federation
 from tests.support.waiting import wait_until
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
 NODE_COUNT = 2  # etcd then has one voter, which can move to other ports without a quorum of others.
-# No key, certificate or token is stored. node.toml holds only the hash of a discarded operator token.
-_STORED_PATTERNS = ("expected.json", "metadata.sqlite*", "nodes/*/node.toml", "nodes/*/data")
+# No private key or token is stored. node.toml holds only the hash of a discarded operator token.
+_STORED_PATTERNS = ("expected.json", "metadata.sqlite*", "nodes/*/node.toml", "nodes/*/data", "members")
 _RANK = 2
 
 
@@ -85,6 +87,18 @@ def seal_federation(cluster, directory):
     return stored
 
 
+def train_federation(cluster, directory, importance):
+    """Store the state directory and the evidence of three members, and an exported version."""
+    federation, stored = fill_member_federation(cluster, directory, importance)
+    output_directory = cluster.data_directory / "members" / federation.name
+    for member in ("member-00", "member-01", "member-05"):
+        client = federation.clients[member]
+        shutil.copytree(client.evidence_directory.parent, output_directory / member)
+        client.export_evidence(output_directory / f"{member}.json")
+    federation.operator.export_version(4, output_directory / "export")
+    return describe_federation(federation, 0) | stored
+
+
 def describe_federation(federation, first_number):
     operator = federation.operator
     versions = map(operator.get_version, range(first_number, operator.get_version().number + 1))
@@ -108,28 +122,29 @@ def remove_owner(member):
     return member
 
 
-def write_archive(backend, directory, is_sealed):
+def write_archive(backend, directory, prefix):
     initial_model = directory / "initial.safetensors"
     write_model_file(initial_model, create_random_update(seed=99).tensors)
     with FaultCluster(directory / "cluster", NODE_COUNT, backend) as cluster:
-        federations = (
-            [seal_federation(cluster, directory)]
-            if is_sealed
-            else [
+        if prefix == "sealed-":
+            federations = [seal_federation(cluster, directory)]
+        elif prefix == "members-":
+            federations = [train_federation(cluster, directory, kind) for kind in IMPORTANCE_KINDS]
+        else:
+            federations = [
                 fill_federation(cluster, directory, "diagonal", initial_model),
                 fill_federation(cluster, directory, "kronecker", None),
             ]
-        )
     root = cluster.data_directory
     (root / "expected.json").write_text(json.dumps({"backend": backend, "federations": federations}))
     name = f"storage-{STORAGE_FORMAT_VERSION}-algorithm-{NEWEST_ALGORITHM_VERSION}-{backend}.tar.xz"
-    with tarfile.open(ARCHIVE_DIRECTORY / f"{'sealed-' * is_sealed}{name}", "x:xz") as archive:
+    with tarfile.open(ARCHIVE_DIRECTORY / (prefix + name), "x:xz") as archive:
         for pattern in _STORED_PATTERNS:
             for path in sorted(root.glob(pattern)):
                 archive.add(path, path.relative_to(root), filter=remove_owner)
 
 
 if __name__ == "__main__":
-    for backend, is_sealed in itertools.product(("sqlite", "etcd"), (False, True)):
+    for backend, prefix in itertools.product(("sqlite", "etcd"), ("members-", "sealed-", "")):
         with tempfile.TemporaryDirectory() as directory:
-            write_archive(backend, Path(directory), is_sealed)
+            write_archive(backend, Path(directory), prefix)

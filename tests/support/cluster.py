@@ -1,4 +1,4 @@
-"""A cluster of real processes whose nodes a test can kill, pause, restart and wipe."""
+"""A cluster of real processes whose nodes a test can kill, pause, restart and start with an empty disk."""
 
 import shutil
 import signal
@@ -44,20 +44,20 @@ class FaultCluster(LocalCluster):
         self.start(*names)
         self.wait_until_ready([node for node in self.nodes.values() if node.pid])
 
-    def wipe(self, name):
+    def delete_disk(self, name):
         """Kill the node and destroy its disk."""
         self.kill(name)
         shutil.rmtree(self.nodes[name].config.data_directory)
 
-    def copy_disk(self, name, destination):
+    def copy_disk(self, name, destination, ignore=None):
         """Copy the node's disk as a crash would leave it."""
         self.pause(name)
-        shutil.copytree(self.nodes[name].config.data_directory, destination)
+        shutil.copytree(self.nodes[name].config.data_directory, destination, ignore=ignore)
         self.resume(name)
 
     def restore_disk(self, name, source):
         """Kill the node and replace its disk with a copy."""
-        self.wipe(name)
+        self.delete_disk(name)
         shutil.copytree(source, self.nodes[name].config.data_directory)
 
     def find_etcd_process(self, name):

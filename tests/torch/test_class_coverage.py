@@ -74,7 +74,7 @@ def test_a_label_index_bounds_the_samples_that_are_read(source):
     sample_labels = LABELS if source == "argument" else None
     update = create_update(create_model(), loader, importance_sample_count=512, sample_labels=sample_labels)
     assert_every_class_is_covered(update)
-    assert dataset.read_count <= 512 + np.minimum(CLASS_SIZES, 16).sum() < len(LABELS) / 4
+    assert dataset.read_count <= 512 + np.minimum(CLASS_SIZES, 64).sum() < len(LABELS) / 2
 
 
 def test_sample_labels_of_another_length_are_refused():

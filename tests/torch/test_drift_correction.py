@@ -13,9 +13,9 @@ from fedmerge.formats.mean_step import MeanStep, quantize_change
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
 from fedmerge.torch import recipe
-from fedmerge.torch.drift import DriftState
-from fedmerge.torch.model_state import convert_to_numpy
-from fedmerge.torch.trainer import RoundTrainer, StartingPoint
+from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
+from fedmerge.torch.model.state import convert_to_numpy
 
 INPUTS, LABELS = torch.randn(24, 5, generator=torch.Generator().manual_seed(0)), torch.arange(24) % 3
 STEP_COUNT = 40
@@ -68,6 +68,21 @@ def test_correction_follows_the_learning_rate_and_totals_once(optimizer_type, dt
         assert_moved(model, start, 0.01 * rates[: step + 1].sum() / rates.sum(), tolerance)
 
 
+def test_member_with_a_loss_function_requests_the_mean_step_but_keeps_no_correction():
+    def compute_loss(model, batch):
+        return torch.nn.functional.cross_entropy(model(batch[0]), batch[1])
+
+    model, _, start = create_trainer()
+    trainer = RoundTrainer(model, [(INPUTS, LABELS)], None, loss_function=compute_loss)
+    trainer.start_round(start)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    trainer.attach_optimizer(optimizer)
+    compute_loss(model, (INPUTS, LABELS)).backward()
+    optimizer.step()
+    assert DRIFT_CORRECTED_KEY in trainer.finish_round().arrays
+    assert not trainer.state.add_mean_step(create_mean_step(start.model, 0.06)).corrections
+
+
 def test_next_correction_is_the_decayed_applied_part_plus_the_mean_step_less_the_own_change(tmp_path):
     model, trainer, start = create_trainer()
     model[0].bias.requires_grad_(False)
@@ -80,7 +95,7 @@ def test_next_correction_is_the_decayed_applied_part_plus_the_mean_step_less_the
     optimizer.step()
     update = trainer.finish_round()
     assert DRIFT_CORRECTED_KEY in update.arrays
-    np.testing.assert_array_equal(update.tensors["0.bias"], start.model["0.bias"])
+    assert update.omitted_names == {"0.bias"}
 
     trainer.state.save(tmp_path / "state")
     state = DriftState.load(tmp_path / "state")

@@ -17,7 +17,7 @@ import fedmerge
 import fedmerge.torch
 from examples import pytorch_member
 from fedmerge.torch import recipe
-from fedmerge.torch.trainer import RoundTrainer
+from fedmerge.torch.member.trainer import RoundTrainer
 from tests.support.cluster import SINGLE_THREAD_ENVIRONMENT
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -117,7 +117,11 @@ def test_residual_network_beats_fedavg_after_four_rounds(
     fedavg_accuracies = measure_fedavg(tmp_path / "initial.safetensors")
     print(f"{importance}: {np.round(accuracies, 3)}, FedAvg: {np.round(fedavg_accuracies, 3)}")
     assert accuracies[-1] > fedavg_accuracies[-1]
-    held_out_loader = [pytorch_member.create_member_data(MEMBER_SEEDS[0])[1].tensors]
+    training_set, held_out_set = pytorch_member.create_member_data(MEMBER_SEEDS[0])
+    # Personalisation starts from the version with the member's prior, and keeps no fit that adds errors.
+    counts = training_set.tensors[1].bincount(minlength=pytorch_member.CLASS_COUNT)
+    model[-1].bias.data += RoundTrainer(model, [], counts.numpy).compute_log_prior(None, len(counts))
+    held_out_loader = [held_out_set.tensors]
     scores = fedmerge.torch.score_models(model, tmp_path / "personalized.safetensors", held_out_loader)
     assert scores.published_score >= scores.own_score
 

@@ -9,7 +9,8 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 from fedmerge import InvalidInputError
-from fedmerge.torch import create_update, derive_spec, observation
+from fedmerge.torch import create_update, derive_spec
+from fedmerge.torch.importance import observation
 from tests.torch.models import MODEL_FACTORIES, Composition, create_model, create_pretrained_architecture
 from tests.torch.test_importance import IMAGES, LOADER, assert_fisher_matches_autograd
 

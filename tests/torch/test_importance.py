@@ -8,7 +8,8 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 from fedmerge.importance import compute_log_prior, compute_probe, select_sample_indices
-from fedmerge.torch import create_update, derive_spec, estimation
+from fedmerge.torch import create_update, derive_spec
+from fedmerge.torch.importance import estimation
 from tests.torch.models import (
     CLASS_COUNT,
     MODEL_FACTORIES,
@@ -191,17 +192,18 @@ def test_a_subset_of_the_positions_estimates_the_same_moments(monkeypatch):
     np.testing.assert_allclose(actual[key], expected[key], atol=0.03 * expected[key].max())
 
 
-def test_class_statistics_mix_the_features_of_the_base_and_of_the_member():
+def test_class_statistics_are_those_of_the_base():
     model, base = create_model("lenet").eval(), create_model("lenet").eval()
     with torch.no_grad():
         base[6].weight *= 2
-        features = 0.8 * base[:-1](IMAGES) + 0.2 * model[:-1](IMAGES)
+        features = base[:-1](IMAGES)
     base_model = {name: tensor.numpy() for name, tensor in base.state_dict().items()}
     update = create_update(model, LOADER, importance="kronecker", base_model=base_model, sample_count=330)
     means = torch.stack([features[label == LABELS].mean(0) for label in range(CLASS_COUNT)])
     np.testing.assert_array_equal(update.arrays["class_statistics/counts"], [7, 7, 7, 6, 6])
     np.testing.assert_allclose(update.arrays["class_statistics/means"].astype(np.float32), means, rtol=2**-8)
-    counts = LABELS.bincount()[LABELS, None]
-    variances = ((features - means[LABELS]).square() * counts / (counts - 1)).mean(0)
+    variances = (features - means[LABELS]).square().sum(0) / (len(LABELS) - CLASS_COUNT)
     basis, diagonal = (update.arrays[f"class_statistics/covariance_{part}"] for part in ("basis", "diagonal"))
-    np.testing.assert_allclose(np.square(basis).sum(0) + diagonal, variances, rtol=1e-4, atol=1e-9)
+    np.testing.assert_allclose(
+        np.square(basis, dtype=float).sum(0) + diagonal, variances, rtol=2**-7, atol=1e-9
+    )

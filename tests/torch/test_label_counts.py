@@ -1,4 +1,7 @@
-"""The label counts behind a member's prior."""
+"""The first estimate of a loader's size and label counts."""
+
+import itertools
+from functools import partial
 
 import numpy as np
 import pytest
@@ -6,7 +9,8 @@ import torch
 from torch import nn
 from torch.utils import data
 
-from fedmerge.torch.label_counts import count_labels
+from fedmerge.torch.data.batches import read_item_labels
+from fedmerge.torch.data.label_counts import summarize_loader
 
 LABELS = [0] * 150 + [2] * 40 + [-100] * 10
 
@@ -20,39 +24,57 @@ class CountingDataset(data.Dataset):
 
     def __getitem__(self, index):
         self.load_count += 1
-        return torch.zeros(2), self._labels[index]
+        return torch.randn(2) + index, self._labels[index]
 
 
-@pytest.fixture
-def count(tmp_path):
-    return lambda loader: count_labels(nn.Linear(2, 3), loader, None, tmp_path / "cache", "").tolist()
+def create_summary(loader, read_limit=1000):
+    return summarize_loader(loader, partial(read_item_labels, nn.Linear(2, 3), None), read_limit)
 
 
-def test_exposed_labels_are_counted_without_a_pass(count):
+def test_exposed_labels_are_counted_without_a_pass():
     dataset = CountingDataset(LABELS, LABELS)
-    assert count(data.DataLoader(dataset, 32, shuffle=True, drop_last=True)) == [150, 0, 40]
+    summary = create_summary(data.DataLoader(dataset, 32, shuffle=True, drop_last=True), 10)
+    assert (summary.label_counts, summary.sample_count, summary.is_searchable) == ({0: 150, 2: 40}, 190, True)
     assert dataset.load_count < len(dataset) / 2
 
 
 @pytest.mark.parametrize("targets", [None, [label + 1 for label in LABELS]])
-def test_hidden_or_transformed_labels_take_one_pass_until_the_data_changes(count, targets, tmp_path):
-    dataset = CountingDataset(LABELS, targets)
-    assert count(data.DataLoader(dataset, 32)) == [150, 0, 40]
-    dataset.load_count = 0
-    assert count(data.DataLoader(dataset, 32)) == [150, 0, 40]
-    assert dataset.load_count < len(dataset) / 2
-    assert count(data.DataLoader(CountingDataset([1] * 200), 32)) == [0, 200]
-    (tmp_path / "cache").write_text("{")
-    assert count(data.DataLoader(dataset, 32)) == [150, 0, 40]
+def test_hidden_or_transformed_labels_are_loaded(targets):
+    assert create_summary(data.DataLoader(CountingDataset(LABELS, targets), 32)).label_counts == {
+        0: 150,
+        2: 40,
+    }
+
+
+def test_large_sorted_data_set_without_labels_is_sampled_throughout():
+    dataset = CountingDataset([0] * 30_000 + [2] * 10_000)
+    summary = create_summary(data.DataLoader(dataset, 32))
+    assert (summary.sample_count, summary.is_searchable) == (40_000, False)
+    assert summary.label_counts == pytest.approx({0: 750, 2: 250}, rel=0.15)
+    assert dataset.load_count < 1100
 
 
 @pytest.mark.parametrize("targets", [None, LABELS[:190]])
-def test_counts_follow_a_balancing_sampler(count, targets):
-    torch.manual_seed(0)
-    sampler = data.WeightedRandomSampler([1 / 150] * 150 + [1 / 40] * 40, 4000)
-    counts = count(data.DataLoader(CountingDataset(LABELS[:190], targets), 32, sampler=sampler))
-    np.testing.assert_allclose(counts, [95, 0, 95], rtol=0.1)
+def test_counts_follow_an_endless_distributed_balancing_sampler(targets):
+    class BalancedSampler(data.DistributedSampler):
+        def __iter__(self):
+            return itertools.cycle([3, 170])
+
+    dataset = CountingDataset(LABELS[:190], targets)
+    summary = create_summary(data.DataLoader(dataset, 32, sampler=BalancedSampler(dataset, 2, 0)))
+    np.testing.assert_allclose(summary.label_counts[0], summary.label_counts[2], rtol=0.15)
+    assert summary.sample_count == 190
 
 
-def test_list_of_dictionaries_is_counted(count):
-    assert count([{"input": torch.zeros(3, 2), "labels": torch.tensor([1, 1, -100])}] * 2) == [0, 4]
+def test_identity_tells_shards_from_differently_augmented_copies():
+    dataset = CountingDataset([0, 1] * 100)
+    first, copy, second = (
+        create_summary(data.DataLoader(data.Subset(dataset, indices), 32, shuffle=True)).identity
+        for indices in (range(100), range(100), range(100, 200))
+    )
+    assert first == copy != second
+
+
+def test_list_of_dictionaries_is_counted_whole():
+    summary = create_summary([{"input": torch.zeros(3, 2), "labels": torch.tensor([1, 1, -100])}] * 2, 1)
+    assert (summary.label_counts, summary.sample_count) == ({1: 4}, 4)

@@ -14,8 +14,9 @@ from fedmerge import ModelSpec
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import get_kronecker_keys
 from fedmerge.torch import Member, create_update, derive_spec, save_model
-from fedmerge.torch.losses import count_batch_samples, measure_score
-from fedmerge.torch.proof import permute_tensor
+from fedmerge.torch.loss_scores import measure_score
+from fedmerge.torch.model.losses import count_batch_samples
+from fedmerge.torch.spec.proof import permute_tensor
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.test_documentation import read_code_blocks
 from tests.torch.test_examples import create_federation as create_example_federation
@@ -121,7 +122,7 @@ def test_bad_input_is_refused(options, code):
 def test_default_score_is_the_negated_mean_loss():
     model, batches = nn.Linear(4, 3), [(INPUTS[:30], TARGETS[:30]), (INPUTS[30:], TARGETS[30:])]
     expected = -compute_squared_error(model, (INPUTS, TARGETS)).item()
-    assert measure_score(model, batches, compute_squared_error, None) == (pytest.approx(expected), 40)
+    assert measure_score(model, batches, compute_squared_error, None)[:2] == (pytest.approx(expected), 40)
 
 
 @pytest.mark.parametrize("name", TASKS)
@@ -170,7 +171,7 @@ def test_members_reduce_the_loss_on_a_cluster(name, importance, create_federatio
     save_model(model, tmp_path / "initial")
     spec = derive_spec(model, next(iter(held_out_loader)), loss_function=loss_function)
     federation = create_federation(4, spec=spec, importance=importance, initial_model=tmp_path / "initial")
-    initial_score, _ = measure_score(model, held_out_loader, loss_function, None)
+    initial_score, *_ = measure_score(model, held_out_loader, loss_function, None)
     for _ in range(2):
         for seed, path in enumerate(federation.config_paths.values()):
             loader = create_loader(task, seed, 128)

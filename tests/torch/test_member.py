@@ -14,7 +14,9 @@ import fedmerge
 import fedmerge.torch
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.torch import Member
+from fedmerge.torch.recipe import ROUND_MOMENTUM
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.torch.stream_training import train_batches
 
 CLASS_NAMES = ["apple", "milk", "rice", "salt"]
 CENTERS = torch.randn(5, 6, generator=torch.Generator().manual_seed(0))
@@ -43,7 +45,7 @@ def train_model(member, model, batches):
 
 
 class Alliance:
-    def __init__(self, create_federation, directory, class_names=None, **options):
+    def __init__(self, create_federation, directory, class_names=None, importance="kronecker", **options):
         torch.manual_seed(0)
         model = create_model()
         fedmerge.torch.save_model(model, directory / "initial")
@@ -51,7 +53,7 @@ class Alliance:
         self.federation = create_federation(
             4,
             spec=spec,
-            importance="kronecker",
+            importance=importance,
             initial_model=directory / "initial",
             max_rounds_per_week=100,
             **options,
@@ -96,8 +98,7 @@ def alliance(create_federation, tmp_path):
 def test_rounds_start_with_momentum_and_corrections_that_sum_to_zero(alliance):
     version = alliance.run_round()
     mean_step = MeanStep.load(alliance.operator.download_mean_step(version))
-    step, momentum = mean_step.read_change("0.weight"), mean_step["momentum"]
-    assert 0.25 < momentum <= 1
+    step, momentum = mean_step.read_change("0.weight"), ROUND_MOMENTUM
     member, model = alliance.create_member(0)
     assert member.start_round() == version
     np.testing.assert_allclose(
@@ -110,11 +111,12 @@ def test_rounds_start_with_momentum_and_corrections_that_sum_to_zero(alliance):
     assert np.abs(corrections.mean(axis=0)).max() < np.abs(corrections).max() / 100
 
 
-def test_correction_outlasts_an_absence_but_not_a_rollback(alliance):
+def test_correction_is_halved_by_one_absence_and_reset_by_a_rollback(alliance):
     alliance.run_round()
     correction = alliance.measure_correction(3)
     second = alliance.run_round(range(3))
-    np.testing.assert_allclose(alliance.measure_correction(3), correction, atol=1e-6)
+    alliance.create_member(3)[0].start_round(restart=True)
+    np.testing.assert_allclose(alliance.measure_correction(3), correction / 2, atol=1e-6)
 
     alliance.upload(0)
     rollback = alliance.operator.roll_back(1, round_number=second.manifest.round + 1)
@@ -177,11 +179,13 @@ def test_lost_or_damaged_state_costs_only_the_correction(alliance, caplog):
 
 
 def test_member_continues_without_a_mean_step_that_no_node_serves(alliance, monkeypatch, caplog):
-    def fail_download(*_):
-        raise fedmerge.UnavailableError("chunk_unavailable", "No live node has chunk 0.")
+    def fail_download(transport, info, kind, *arguments, **options):
+        if kind == "mean_step":
+            raise fedmerge.UnavailableError("chunk_unavailable", "No live node has chunk 0.")
+        fedmerge.client.download.download_file(transport, info, kind, *arguments, **options)
 
     alliance.run_round()
-    monkeypatch.setattr("fedmerge.client.base.download_mean_step", fail_download)
+    monkeypatch.setattr("fedmerge.client.version_files.download_file", fail_download)
     assert not alliance.measure_correction(0).any()
     assert "Continuing without the mean step of version 1" in caplog.text
     assert alliance.run_round().number == 2
@@ -214,10 +218,13 @@ def test_reports_approve_the_version_that_production_loads(alliance):
     validation_loader = create_batches(0, sample_count=200)
     alliance.run_round(validation_loader=validation_loader)
     member, model = alliance.create_member(0)
-    assert member.load_version().number == 0
+    version = member.load_version()
+    assert version.status == "unreviewed"
+    assert (version.number, version.is_refitted) in [(0, True), (1, False)]
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(version.number))
     for index in range(4):
         alliance.create_member(index, validation_loader=validation_loader)[0].load_version()
-    assert member.load_version().number == 1
+    assert member.load_version().status == "approved"
     np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(1))
     report = member.client.list_evaluations()[-1].own
     assert min(report.published_score, report.own_score) > 0.5
@@ -317,3 +324,32 @@ def test_scores_have_a_result_for_each_class():
         for label in (0, 1)
     }
     assert tuple(scores) == pytest.approx((1 - labels.numpy().mean(), is_correct.numpy().mean()))
+
+
+@pytest.mark.parametrize("importance", ["kronecker", "diagonal"])
+def test_class_that_no_member_trains_keeps_its_accuracy(create_federation, tmp_path, importance):
+    alliance, accuracies = Alliance(create_federation, tmp_path, importance=importance), []
+    test_inputs = torch.cat([inputs for inputs, _ in create_batches(9, (3,), 1000)])
+    for class_count in (4, 3, 3):
+        for index, path in enumerate(alliance.paths):
+            model, batches = create_model(), create_batches(index, range(class_count), 800)
+            member = Member(path, model, batches)
+            member.start_round()
+            optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+            member.attach_optimizer(optimizer)
+            train_batches(member, model, optimizer, batches)
+            receipt = member.finish_round()
+        member.load_version(member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS))
+        accuracies.append((model(test_inputs).argmax(dim=1) == 3).float().mean().item())
+    assert accuracies[0] > 0.8
+    assert min(accuracies) > accuracies[0] - 0.1
+
+
+def test_label_with_a_given_count_of_zero_is_still_trained(create_federation, tmp_path):
+    alliance = Alliance(create_federation, tmp_path, importance="diagonal")
+    member, model = alliance.create_member(0, class_counts=[50, 50, 0, 0])
+    member.start_round()
+    for labels in (torch.tensor([2]), torch.eye(4)[[2]]):
+        model.zero_grad()
+        member.compute_loss(model(CENTERS[[2]]), labels).backward()
+        assert model[2].bias.grad.sign().tolist() == [1, 1, -1, 0]

@@ -342,3 +342,21 @@ def test_scores_are_the_accuracies_of_both_models():
     assert score_models(own_model, published_model, loader) == (0.75, 0.25)
     assert score_models(own_model, published_model, loader, class_counts=[0, 50]) == (0.75, 1.0)
     assert_refused("invalid_loader", "no samples", score_models, own_model, published_model, [])
+
+
+def test_frozen_parameter_without_a_closed_form_takes_few_single_sample_passes():
+    batch_sizes = []
+
+    def forward(model, images):
+        batch_sizes.append(len(images))
+        return model.head(images.flatten(1) + model.table.cumsum(0))
+
+    torch.manual_seed(0)
+    model = Composition(forward, head=nn.Linear(192, 5), table=nn.Parameter(torch.zeros(192)))
+    loader = [create_samples(512)]
+    expected = create_update(model, loader).arrays["fisher/table"].astype(float).sum()
+    batch_sizes.clear()
+    model.table.requires_grad_(False)
+    actual = create_update(model, loader).arrays["fisher/table"].astype(float).sum()
+    assert actual == pytest.approx(expected, rel=0.25)
+    assert batch_sizes.count(1) < 80

@@ -1,11 +1,15 @@
 """``Member`` reports on each version, loads the approved one, and recovers from a withdrawal."""
 
+import threading
+
 import numpy as np
 import pytest
+import torch
 
-from fedmerge import UploadRejectedError
+from fedmerge import UnavailableError, UploadRejectedError
 from fedmerge.torch import Member
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from fedmerge.torch.member import base_monitor
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.torch.test_member import Alliance, create_batches, create_model, train_model
 
 
@@ -31,8 +35,16 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
 
     good, bad = run_round(), run_round((1, 2, 3, 0))
     member, model = create_member(0, create_batches(0))
-    assert member.load_version() == good
-    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(good))
+    deployed = member.load_version()
+    assert alliance.operator.get_version(good).status == "approved"
+    # The task is so easy that the refitted initial model beats version 1 on the validation samples.
+    assert deployed == member.client.get_best_version() and (deployed.number, deployed.is_refitted) == (
+        0,
+        True,
+    )
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(deployed))
+    inputs, labels = map(torch.cat, zip(*create_batches(7, sample_count=4000), strict=True))
+    assert (model(inputs).argmax(dim=1) == labels).float().mean() > 0.95
 
     # Three members train from the version before the fourth report withdraws it.
     starts, receipts = zip(*map(upload_update, range(4)), strict=True)
@@ -44,4 +56,39 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
     assert [upload_update(index)[0] for index in range(3)] == [starts[3]] * 3
     recovered = alliance.clients[3].wait_for_version(receipts[3], DEFAULT_TIMEOUT_SECONDS)
     loaded = [create_member(index, create_batches(index))[0].load_version() for index in range(4)]
-    assert loaded == [starts[3]] * 3 + [recovered]
+    assert loaded == [deployed] * 3 + [recovered]
+
+
+def test_training_outlasts_an_outage_and_ends_when_its_base_is_withdrawn(
+    create_federation, tmp_path, monkeypatch
+):
+    alliance = Alliance(create_federation, tmp_path, quorum=4)
+    alliance.run_round()
+    monkeypatch.setattr(base_monitor, "POLL_INTERVAL_SECONDS", 0.0)
+    member, model = alliance.create_member(0)
+    member.start_round()
+    is_released, poll_count = threading.Event(), 0
+
+    def fail_slowly():
+        nonlocal poll_count
+        poll_count += 1
+        is_released.wait()
+        raise UnavailableError("connection_failed", "No node answers.")
+
+    def find_training_error():
+        try:
+            train_model(member, model, create_batches(0))
+        except UploadRejectedError as error:
+            return error
+
+    with monkeypatch.context() as patch:
+        patch.setattr(member.client, "list_versions", fail_slowly)
+        wait_until(lambda: train_model(member, model, create_batches(0)) or poll_count)
+        assert find_training_error() is None and poll_count == 1
+        is_released.set()
+        wait_until(lambda: train_model(member, model, create_batches(0)) or poll_count > 2)
+    assert find_training_error() is None
+    alliance.operator.roll_back(0, round_number=2)
+    assert wait_until(find_training_error).code == "base_version_too_old"
+    assert member.start_round().number == 2 and find_training_error() is None
+    assert member.finish_round().round == 3

@@ -24,13 +24,13 @@ def create_model(has_bias=True):
 
 
 def personalize(model, samples, validation_samples=None):
-    log_prior = recipe.compute_log_prior(samples[1].bincount(minlength=3))
     spec, original = fedmerge.torch.derive_spec(model, samples[0]), copy.deepcopy(model)
+    log_prior = recipe.compute_log_prior(samples[1].bincount(minlength=len([*model.parameters()][-1])))
     validation_loader = validation_samples and [validation_samples]
     arrays = personalize_model(model, spec, [samples], validation_loader, None, None, lambda *_: log_prior)
     torch.testing.assert_close(model.state_dict(), original.state_dict(), rtol=0, atol=0)
     fedmerge.torch.load_model(original, arrays)
-    return original, log_prior
+    return original, (0.96 * log_prior.exp() + 0.04 / len(log_prior)).log()
 
 
 @pytest.mark.parametrize(
@@ -50,16 +50,71 @@ def test_untrained_version_learns_the_members_classes(has_bias, dtype, is_frozen
     assert torch.equal(personalized[0].weight, model[0].weight) == is_frozen
 
 
-def test_fit_that_is_worse_on_the_held_out_data_leaves_only_the_prior():
-    model, (inputs, labels) = personalize(create_model(), create_ring_samples(0))[0], create_ring_samples(1)
+def test_fit_that_is_worse_on_the_held_out_data_leaves_only_the_prior_and_a_scale():
+    model, (inputs, labels) = create_model(), create_ring_samples(1)
+    optimizer = torch.optim.Adam(model.eval().parameters(), lr=0.03)
+    for _ in range(300):
+        optimizer.zero_grad()
+        nn.functional.cross_entropy(model(inputs), labels).backward()
+        optimizer.step()
     personalized, log_prior = personalize(model, (inputs, 1 - labels), create_ring_samples(2))
-    torch.testing.assert_close(personalized(inputs), model(inputs) + log_prior)
+    scale = personalized[3].weight.norm() / model[3].weight.norm()
+    torch.testing.assert_close(personalized(inputs), scale * (model(inputs) + log_prior))
 
 
-def test_too_few_samples_to_hold_out_leave_only_the_prior():
-    model, samples = create_model(), create_ring_samples(0, 3)
+@pytest.mark.parametrize("sample_count", [1, 3])
+def test_too_few_samples_to_hold_out_leave_only_the_prior(sample_count):
+    model, samples = create_model(), create_ring_samples(0, sample_count)
     personalized, log_prior = personalize(model, samples)
     torch.testing.assert_close(personalized(samples[0]), model(samples[0]) + log_prior)
+
+
+@pytest.mark.parametrize("has_bias", [True, False])
+@pytest.mark.parametrize("validation_samples", [None, create_ring_samples(1, 1)], ids=["alone", "validated"])
+@pytest.mark.parametrize("copy_count", [1, 8])
+def test_copies_of_one_sample_give_a_finite_model(has_bias, validation_samples, copy_count):
+    inputs, labels = (tensor.repeat_interleave(copy_count, dim=0) for tensor in create_ring_samples(0, 1))
+    personalized, _ = personalize(create_model(has_bias), (inputs, labels), validation_samples)
+    assert personalized(inputs).isfinite().all()
+
+
+@torch.no_grad()
+def test_unknown_classes_are_not_more_confident_than_in_the_version():
+    torch.manual_seed(0)
+    centers, model = 0.8 * torch.randn(400, 16), nn.Linear(16, 200)  # Half are not in the catalog.
+    model.weight.copy_(centers[:200]), model.bias.copy_(-centers[:200].square().sum(dim=1) / 2)
+
+    def draw_samples(first_class, class_count):
+        labels = first_class + torch.randint(class_count, (4000,))
+        return centers[labels] + torch.randn(4000, 16), labels
+
+    personalized, _ = personalize(model, draw_samples(0, 40))
+    (inputs, labels), unknown_inputs = draw_samples(0, 40), draw_samples(200, 200)[0]
+    accuracy, published_accuracy = (
+        (m(inputs).argmax(1) == labels).float().mean() for m in (personalized, model)
+    )
+    assert accuracy > published_accuracy + 0.1
+
+    def compute_confidences(samples):
+        return [item(samples).softmax(dim=1).amax(dim=1) for item in (personalized, model)]
+
+    actual, published = compute_confidences(inputs)
+    assert abs(actual.mean() - published.mean()) < 0.03
+    actual, published = compute_confidences(unknown_inputs)
+    assert (actual > 0.8).sum() <= (published > 0.8).sum()
+
+
+def test_retired_class_is_not_learned_again():
+    model, labels = nn.Linear(3, 3), torch.arange(300) % 3
+    inputs = torch.eye(3)[labels] + 0.1 * torch.randn(300, 3, generator=torch.Generator().manual_seed(0))
+    model.load_state_dict({"weight": torch.zeros(3, 3), "bias": torch.tensor([0, 0, -16.0])})
+    spec = fedmerge.torch.derive_spec(model, inputs, class_names=["a", "b", "c"]).replace_retired_classes(
+        ["c"]
+    )
+    arrays = personalize_model(model, spec, [(inputs, labels)], None, None, None, lambda *_: torch.zeros(3))
+    fedmerge.torch.load_model(model, arrays)
+    predictions = model(inputs).argmax(dim=1)
+    assert torch.equal(predictions == labels, labels != 2)
 
 
 def test_model_without_a_classifier_is_refused():

@@ -23,7 +23,9 @@ def copy_arrays(model):
 
 
 def test_log_prior_is_finite_for_an_absent_class():
-    np.testing.assert_allclose(recipe.compute_log_prior([0, 1, 6]).exp(), [0.1, 0.2, 0.7], rtol=1e-6)
+    np.testing.assert_allclose(
+        recipe.compute_log_prior([0, 1, 6]).exp(), np.array([0.1, 1.1, 6.1]) / 7.3, rtol=1e-6
+    )
 
 
 @pytest.mark.parametrize("label_smoothing", [0, 0.02, 0.5])

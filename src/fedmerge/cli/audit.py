@@ -152,11 +152,13 @@ def verify_model(
         "model_digest": verified.model_digest,
         "manifest_digest": verified.manifest.digest,
     }
+    subject = f"is the model of version {verified.number}, which"
+    if verified.refitted_by is not None:
+        document["refitted_by"] = verified.refitted_by
+        subject = f"is version {verified.number} as refitted by version {verified.refitted_by}; one of them"
     print_result(document, as_json)
     if verified.status == "withdrawn":
-        print_error(
-            "version_withdrawn", f"{file} is the model of version {verified.number}, which is withdrawn."
-        )
+        print_error("version_withdrawn", f"{file} {subject} is withdrawn.")
         raise typer.Exit(1)
 
 

@@ -1,8 +1,7 @@
-"""The commands that list, extend and name a federation's classes."""
+"""The commands that list, add, retire and name a federation's classes."""
 
-from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -12,8 +11,13 @@ from fedmerge.cli.output import escape_control_characters, print_document, print
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.class_list import read_class_list
 
+if TYPE_CHECKING:
+    from fedmerge.client import OperatorClient
+
 app = typer.Typer()
-catalog_app = typer.Typer(no_args_is_help=True, help="List, add and name the classes of the classifier.")
+catalog_app = typer.Typer(
+    no_args_is_help=True, help="List, add, retire and name the classes of the classifier."
+)
 app.add_typer(catalog_app, name="catalog")
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", help="Class names.")]
@@ -22,10 +26,13 @@ FileOption = Annotated[
 ]
 
 
-def _read_names(names: list[str] | None, file: Path | None, catalog: Sequence[str] = ()) -> list[str]:
+def _read_names(operator: "OperatorClient", names: list[str] | None, file: Path | None) -> list[str]:
     if not names and file is None:
         raise InvalidInputError("invalid_arguments", "Pass class names, --file or both.")
-    return [*(names or ()), *(read_class_list(file, catalog) if file else ())]
+    return [
+        *(names or ()),
+        *(read_class_list(file, operator.get_catalog().class_names or ()) if file else ()),
+    ]
 
 
 @catalog_app.command("show")
@@ -41,7 +48,11 @@ def show_catalog(
         typer.echo(f"The {catalog.class_count} classes have no names. `fedmerge catalog name` names them.")
         return
     # Rich takes seconds to lay out a table of this length.
-    rows = (f"{row:>6}  {escape_control_characters(name)}" for row, name in enumerate(catalog.class_names))
+    retired_names = set(catalog.retired_class_names)
+    rows = (
+        f"{row:>6}  {escape_control_characters(name)}{'  (retired)' if name in retired_names else ''}"
+        for row, name in enumerate(catalog.class_names)
+    )
     typer.echo("\n".join([f"{'Row':>6}  Class", *rows]))
 
 
@@ -53,10 +64,22 @@ def add_classes(
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Add classes, from the next merge on. Names that the catalog already has are skipped."""
+    """Add classes, or restore retired ones, from the next merge on. Active classes are skipped."""
     operator = create_operator_client(config, federation)
-    catalog = (operator.get_catalog().class_names or ()) if file else ()
-    print_result(operator.add_classes(_read_names(names, file, catalog)).model_dump(), as_json)
+    print_result(operator.add_classes(_read_names(operator, names, file)).model_dump(), as_json)
+
+
+@catalog_app.command("retire")
+def retire_classes(
+    config: ConfigOption,
+    names: NamesArgument = None,
+    file: FileOption = None,
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Retire classes: from the next merge on, no version predicts them. `catalog add` restores one."""
+    operator = create_operator_client(config, federation)
+    print_result(operator.retire_classes(_read_names(operator, names, file)).model_dump(), as_json)
 
 
 @catalog_app.command("name")
@@ -69,4 +92,4 @@ def name_classes(
 ) -> None:
     """Name each row of a classifier that has no class names. Later updates must name their classes."""
     operator = create_operator_client(config, federation)
-    print_result(operator.name_classes(_read_names(names, file)).model_dump(), as_json)
+    print_result(operator.name_classes(_read_names(operator, names, file)).model_dump(), as_json)

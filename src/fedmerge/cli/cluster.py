@@ -52,7 +52,7 @@ def run_node(
         config = config.model_copy(update={"thread_count": thread_count})
     lost_urls = split_names(assume_lost)
     for url in lost_urls:
-        voters = config.load_roster().voters if config.etcd_url else ()
+        voters = config.load_voter_list().voters if config.etcd_url else ()
         if url not in voters:
             message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."
             raise InvalidInputError("unknown_voter", message)

@@ -1,5 +1,6 @@
 """The commands of a member's round: status, upload, download, manifest and evaluation."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -49,7 +50,14 @@ def download_model(
         ),
     ] = False,
     approved: Annotated[
-        bool, typer.Option("--approved", help="Download the latest approved version.")
+        bool, typer.Option("--approved", help="Download the best approved version, refitted if it has been.")
+    ] = False,
+    refitted: Annotated[
+        bool,
+        typer.Option(
+            "--refitted",
+            help="Write the version with the classifier that the next round fitted to its features.",
+        ),
     ] = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
@@ -59,9 +67,9 @@ def download_model(
     if approved:
         if wait or version is not None:
             raise InvalidInputError("invalid_arguments", "--approved excludes --version and --wait.")
-        if (approved_version := client.get_approved_version()) is None:
+        if (approved_version := client.get_best_version()) is None:
             raise NotFoundError("no_version", f"Federation {client.federation!r} has no approved version.")
-        version = approved_version.number
+        version, refitted = approved_version.number, refitted or approved_version.is_refitted
     if wait:
         with show_progress("Waiting for the version"):
             if version is None:
@@ -70,8 +78,14 @@ def download_model(
                 client.wait_for_newer_version(version - 1)
     selected = client.get_version(version)
     with show_progress(f"Downloading version {selected.number}", in_bytes=True) as on_progress:
-        client.download_model(selected, output, on_progress=on_progress)
-    document = {"version": selected.number, "status": selected.status, "model_digest": selected.model_digest}
+        client.download_model(selected, output, refitted=refitted, on_progress=on_progress)
+    document: dict[str, object] = {
+        "version": selected.number,
+        "status": selected.status,
+        "model_digest": selected.model_digest,
+    }
+    if refitted:
+        document["refitted_by"] = selected.refitted_by
     print_result(document | {"path": str(output)}, as_json)
 
 
@@ -99,11 +113,23 @@ def report_evaluation(
     published_score: Annotated[float, typer.Option(help="Score of that version on your held-out data.")],
     config: ConfigOption,
     own_score: Annotated[float | None, typer.Option(help="Score of your own model on the same data.")] = None,
+    refitted_score: Annotated[
+        float | None, typer.Option(help="Score of the version's base with its refitted classifier.")
+    ] = None,
     sample_count: Annotated[int | None, typer.Option(min=1, metavar="N", help="Size of that data.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Report scores, where higher is better. A second report for a version replaces the first."""
-    create_client(config).report_evaluation(version, published_score, own_score, sample_count=sample_count)
+    client, alternatives = create_client(config), []
+    if refitted_score is not None:
+        manifest = client.get_version(version).manifest
+        if manifest.refitted_classifier_digest is None:
+            raise NotFoundError("no_refitted_classifier", f"Version {version} refitted no classifier.")
+        base = replace(client.get_version(manifest.base_version), is_refitted=True)
+        alternatives.append((base, refitted_score))
+    client.report_evaluation(
+        version, published_score, own_score, sample_count=sample_count, alternatives=alternatives
+    )
     print_result({"version": version, "published_score": published_score, "own_score": own_score}, as_json)
 
 

@@ -80,7 +80,8 @@ def create_federation(
         Path | None, typer.Option(metavar="FILE", help="UTF-8 list of names, or CSV with a name column.")
     ] = None,
     initial_model: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Safetensors model to publish as version 0.")
+        Path | None,
+        typer.Option(metavar="PATH", help="Version 0: a safetensors file or its directory."),
     ] = None,
     importance: Annotated[
         ImportanceKind, typer.Option(help="Importance kind of the updates.")

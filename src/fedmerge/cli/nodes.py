@@ -14,6 +14,7 @@ from fedmerge.cli.output import print_result, show_progress
 
 if TYPE_CHECKING:
     from fedmerge.cluster.administration import NodeAdministration
+    from fedmerge.cluster.recovery import RecoveryReport
     from fedmerge.membership.tls import TlsFiles
     from fedmerge.metadata.store import MetadataStore
 
@@ -31,7 +32,7 @@ DirectoryOption = Annotated[
 ]
 
 
-def _connect(config_path: Path) -> "NodeAdministration":
+def _create_administration(config_path: Path) -> "NodeAdministration":
     from fedmerge.cluster.administration import NodeAdministration
 
     return NodeAdministration(create_operator_client(config_path))
@@ -44,7 +45,7 @@ def list_nodes(
     as_json: JsonOption = False,
 ) -> None:
     """Show each node's etcd member, replicas and free disk space."""
-    administration = _connect(config_path)
+    administration = _create_administration(config_path)
     if wait:
         typer.echo(
             "Waiting until all nodes are healthy. Without --wait, this command shows their state.", err=True
@@ -66,7 +67,9 @@ def add_node(
     from fedmerge.cluster.provisioning import ClusterDirectory, locate_host
 
     directory, location = ClusterDirectory(cluster_directory), locate_host(host, port)
-    config_path = _connect(directory.operator_config_path).add_node(directory, location, is_voter)
+    config_path = _create_administration(directory.operator_config_path).add_node(
+        directory, location, is_voter
+    )
     print_result({"name": location.name, "config": str(config_path)}, as_json)
 
 
@@ -78,7 +81,7 @@ def drain_node(
     as_json: JsonOption = False,
 ) -> None:
     """Move a node's replicas to the others. The drain continues if this command is interrupted."""
-    administration = _connect(config_path)
+    administration = _create_administration(config_path)
     with show_progress("Moving replicas") as on_progress:
         node = (
             administration.change_state(name, "active")
@@ -91,13 +94,13 @@ def drain_node(
 @commands.command("remove-node")
 def remove_node(name: NodeArgument, config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """Remove a drained node, and its etcd member. The node then exits."""
-    print_result(_connect(config_path).change_state(name, "removed").model_dump(), as_json)
+    print_result(_create_administration(config_path).change_state(name, "removed").model_dump(), as_json)
 
 
 @commands.command("declare-lost")
 def declare_node_lost(name: NodeArgument, config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """Give up an unreachable node's data for good. Uploads with no other replica are rejected."""
-    print_result(_connect(config_path).change_state(name, "lost").model_dump(), as_json)
+    print_result(_create_administration(config_path).change_state(name, "lost").model_dump(), as_json)
 
 
 @commands.command("renew-certificates")
@@ -145,7 +148,8 @@ def back_up_cluster(
     from fedmerge.cluster.backup import back_up_metadata
 
     back_up = partial(back_up_metadata, hold_seconds=parse_duration(hold, "--hold"))
-    _transfer_records(back_up, config_path, output_path, as_json)
+    record_count = _run_on_store(back_up, config_path, output_path)
+    print_result({"backup": str(output_path), "record_count": record_count}, as_json)
 
 
 @commands.command("finish-backup")
@@ -165,12 +169,24 @@ def finish_cluster_backup(
 def restore_cluster(
     backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="The output of `cluster backup`.")],
     config_path: NodeConfigOption,
+    undo_revocations: Annotated[
+        bool,
+        typer.Option(
+            "--undo-revocations",
+            help="Keep all tokens, members, nodes and data of the backup, even revoked or deleted ones.",
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty metadata store, whose voters run with --metadata-only."""
     from fedmerge.cluster.backup import restore_metadata
+    from fedmerge.node.config import NodeConfig
 
-    _transfer_records(restore_metadata, config_path, backup_path, as_json)
+    restore = partial(
+        restore_metadata, config=NodeConfig.load(config_path), undo_revocations=undo_revocations
+    )
+    record_count, report = _run_on_store(restore, config_path, backup_path)
+    _print_recovery({"backup": str(backup_path), "record_count": record_count}, report, as_json)
 
 
 @commands.command("force-quorum")
@@ -183,14 +199,25 @@ def force_quorum(config_path: NodeConfigOption, as_json: JsonOption = False) -> 
     from fedmerge.node.config import NodeConfig
 
     config = NodeConfig.load(config_path)
-    asyncio.run(force_single_voter(config))
-    print_result({"voters": config.load_roster().voters}, as_json)
+    report = asyncio.run(force_single_voter(config))
+    _print_recovery({"voters": config.load_voter_list().voters}, report, as_json)
 
 
-def _transfer_records(
-    transfer: Callable[["MetadataStore", Path], Awaitable[int]], config_path: Path, path: Path, as_json: bool
-) -> None:
-    print_result({"backup": str(path), "record_count": _run_on_store(transfer, config_path, path)}, as_json)
+def _print_recovery(document: dict[str, object], report: "RecoveryReport", as_json: bool) -> None:
+    known_until = report.revocations_known_until
+    document |= report._asdict() | {
+        "revocations_known_until": known_until and known_until.isoformat(timespec="seconds"),
+        "federations": [loss._asdict() for loss in report.federations],
+    }
+    print_result(document, as_json)
+    if names := report.federations_without_tokens:
+        typer.echo(
+            f"No node knows what changed in {', '.join(names)} after the backup, so all their tokens and "
+            "approvals are revoked. Repeat each removal, deletion, prune, withdrawal and change of the "
+            "settings, and the catalog changes in their original order. Then approve a version, and run "
+            "`fedmerge member rotate-token` for each member.",
+            err=True,
+        )
 
 
 def _run_on_store(

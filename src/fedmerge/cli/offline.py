@@ -19,7 +19,7 @@ from fedmerge.cli.options import (
     ThreadsOption,
 )
 from fedmerge.cli.output import print_result, show_progress
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.system import raise_open_file_limit
 
@@ -80,17 +80,31 @@ def merge_files(
             help="Base of late updates, AGE merges before --base-model.",
         ),
     ] = None,
+    refitted_output: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Also write --base-model with its refitted classifier here."),
+    ] = None,
+    noise_variance: Annotated[
+        float,
+        typer.Option(metavar="X", help="The manifest's value, for a merge that replaces an undone one."),
+    ] = 0.0,
     thread_count: ThreadsOption = None,
     realignment_count: RealignmentOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Merge updates on this machine, with the same result as a cluster."""
+    from fedmerge.formats.model_file import ModelArrays
     from fedmerge.formats.spec import ModelSpec
     from fedmerge.formats.tensor_file import write_model_file
     from fedmerge.merge.api import merge_updates
 
     raise_open_file_limit()
     _check_output_path(output, [spec_path, *update_paths])
+    if refitted_output is not None:
+        if base_model is None or refitted_output.resolve() == output.resolve():
+            message = "--refitted-output needs --base-model, and must differ from --output."
+            raise InvalidInputError("invalid_arguments", message)
+        _check_output_path(refitted_output, [spec_path, base_model, *update_paths])
     spec = ModelSpec.load(spec_path)
     with show_progress("Merging") as on_progress:
         result = merge_updates(
@@ -98,13 +112,22 @@ def merge_files(
             update_paths,
             base_model=base_model,
             old_bases=dict(map(_parse_old_base, old_bases or ())),
+            noise_variance=noise_variance,
             thread_count=thread_count,
             realignment_count=realignment_count,
             on_progress=on_progress,
         )
+        if refitted_output is not None and base_model is not None:  # First, as --output may be the base.
+            if result.refitted_classifier is None:
+                message = "No update holds class statistics of --base-model; omit --refitted-output."
+                raise NotFoundError("no_refitted_classifier", message)
+            write_model_file(
+                refitted_output, result.refitted_classifier.apply_to(ModelArrays.load(base_model))
+            )
         model_digest = write_model_file(output, result.tensors)
     document: dict[str, object] = {
         "model_digest": model_digest,
+        **{f"{kind}_digest": file.digest for kind, file in result.side_outputs.items()},
         "objective": result.objective,
         "unaligned_objective": result.unaligned_objective,
         "aligned": result.aligned,

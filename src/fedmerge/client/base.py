@@ -6,11 +6,10 @@ import operator
 import os
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Self
 
-from fedmerge.client.cache import evict_unused_models, get_model_path, reserve_model_path
-from fedmerge.client.download import download_mean_step, download_model
 from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE, translate_state_errors
 from fedmerge.client.transfer import ProgressCallback
@@ -22,6 +21,7 @@ from fedmerge.client.transport import (
     Transport,
     logger,
 )
+from fedmerge.client.version_files import VersionFiles
 from fedmerge.client.versions import Version, VersionHistory
 from fedmerge.errors import (
     IntegrityError,
@@ -164,6 +164,13 @@ class BaseClient:
         info = self._fetch("get_approved_version", messages.LatestVersion).version
         return None if info is None else self._accept_version(info, info.number)
 
+    def get_best_version(self) -> Version | None:
+        """Return the approved version that the members' reports rank highest, or None. Deploy this one."""
+        best = self._fetch("get_best_version", messages.BestVersion)
+        if best.version is None:
+            return None
+        return replace(self._accept_version(best.version, best.version.number), is_refitted=best.is_refitted)
+
     def list_versions(self) -> tuple[VersionOverview, ...]:
         """Return a summary and the status of every version, the oldest first."""
         return self._fetch("list_versions", VersionList).versions
@@ -180,10 +187,7 @@ class BaseClient:
     def get_version(self, version: Version | int | None = None) -> Version:
         """Return one version, by default the latest. Raises ``NotFoundError`` if it does not exist."""
         if version is not None:
-            number = operator.index(version)
-            return self._accept_version(
-                self._fetch("get_version", messages.VersionInfo, version=number), number
-            )
+            return self._fetch_version(version)[1]
         latest = self.get_latest_version()
         if latest is None:
             raise NotFoundError("no_version", f"Federation {self.federation!r} has not published a version.")
@@ -194,24 +198,23 @@ class BaseClient:
         version: Version | int | None = None,
         output_path: str | os.PathLike[str] | None = None,
         *,
+        refitted: bool = False,
         on_progress: ProgressCallback | None = None,
     ) -> Path:
         """Download and verify a model, by default the latest, and return its path.
 
         A verified copy is not downloaded again. Without ``output_path`` the file goes to the state directory,
         which keeps the four models returned last, and any other for a day after its last return.
+
+        With ``refitted``, the file has the classifier that the next merge fitted to the model's features, and
+        that merge's classes. Only the classifier is transferred if the state directory or ``output_path``
+        holds the model. Raises ``no_refitted_classifier`` while ``Version.refitted_by`` is None.
         """
-        number = operator.index(self.get_version() if version is None else version)
-        info = self._fetch("get_version", messages.VersionInfo, version=number)
-        _warn_if_withdrawn(self._accept_version(info, number))
-        if output_path:
-            download_model(self.transport, info, Path(output_path), on_progress)
-            return Path(output_path)
-        with translate_state_errors():
-            path = reserve_model_path(self._cache_directory, info.model_digest)
-            download_model(self.transport, info, path, on_progress)
-            evict_unused_models(self._cache_directory)
-        return path
+        info, selected = self._fetch_version(self.get_version() if version is None else version)
+        _warn_if_withdrawn(selected)
+        if refitted or (isinstance(version, Version) and version.is_refitted):
+            return self._files.download_refitted_model(info, output_path, on_progress)
+        return self._files.download_file(info, "model", output_path, on_progress)
 
     def download_mean_step(
         self, version: Version | int, output_path: str | os.PathLike[str] | None = None
@@ -221,26 +224,11 @@ class BaseClient:
         Return None if the version has none. The file is auxiliary, so if no node can serve it, the call logs
         a warning and returns None too.
         """
-        number = operator.index(version)
-        info = self._fetch("get_version", messages.VersionInfo, version=number)
-        if (digest := self._accept_version(info, number).manifest.mean_step_digest) is None:
-            return None
-        try:
-            if output_path:
-                download_mean_step(self.transport, info, Path(output_path))
-                return Path(output_path)
-            with translate_state_errors():
-                path = reserve_model_path(self.get_state_path("mean-steps"), digest)
-                download_mean_step(self.transport, info, path)
-                evict_unused_models(path.parent)
-            return path
-        except (IntegrityError, UnavailableError) as error:
-            logger.warning("Continuing without the mean step of version %d: %s", number, error)
-            return None
+        return self._files.download_side_output(operator.index(version), "mean_step", output_path)
 
     def has_cached_model(self, model_digest: str) -> bool:
         """Return whether the state directory holds the model, which ``download_model`` then verifies."""
-        return get_model_path(self._cache_directory, model_digest).exists()
+        return self._files.has_cached_model(model_digest)
 
     def get_state_path(self, name: str) -> Path:
         """Return the path of a file in the part of the state directory that belongs to these credentials."""
@@ -250,13 +238,20 @@ class BaseClient:
         """Check the whole manifest chain, and return the newest version whose model is the file at ``path``.
 
         With ``version``, only that version may match. The result's ``status`` can be ``withdrawn``.
+
+        For a refitted model, and only then, the result has ``refitted_by``. It is ``withdrawn`` if either
+        version is. That check downloads the version's own model, unless the state directory holds it.
         """
         digest = compute_file_digest(path)
         chain = self._list_chain(self.get_version(), 0)
+        source = self._files.find_refitting_version(chain, path, digest)
         for candidate in chain if version is None else [self.get_version(version)]:
-            if candidate.model_digest == digest:
+            if candidate.model_digest == (digest if source is None else source.manifest.base_digest):
                 _warn_if_withdrawn(candidate)
-                return candidate
+                if source is not None and source.status == "withdrawn":
+                    _warn_if_withdrawn(source)
+                    candidate = replace(candidate, status=source.status)
+                return replace(candidate, refitted_by=None if source is None else source.number)
         expected = "any version" if version is None else f"version {operator.index(version)}"
         message = f"{path} has the SHA-256 {digest}, which is not the model_digest of {expected}."
         raise IntegrityError("digest_mismatch", message)
@@ -313,8 +308,8 @@ class BaseClient:
         )
 
     @property
-    def _cache_directory(self) -> Path:
-        return self._state_directory / "models"
+    def _files(self) -> VersionFiles:
+        return VersionFiles(self.transport, self._state_directory, lambda n: self._fetch_version(n)[0])
 
     @property
     def _history(self) -> VersionHistory:
@@ -326,6 +321,11 @@ class BaseClient:
         return self.transport.fetch_document(
             route_name, response_type, request, query=None, timer=None, federation=self.federation, **path
         )
+
+    def _fetch_version(self, version: Version | int) -> tuple[messages.VersionInfo, Version]:
+        number = operator.index(version)
+        info = self._fetch("get_version", messages.VersionInfo, version=number)
+        return info, self._accept_version(info, number)
 
     def _poll(
         self,
@@ -372,4 +372,4 @@ class BaseClient:
             raise IntegrityError("unexpected_response", f"The manifest does not describe version {number}.")
         self._evidence.keep_manifest(manifest)  # First, so that a forked manifest is kept too.
         self._history.record_manifest(manifest)
-        return Version(number, manifest.model_digest, manifest, info.status)
+        return Version(number, manifest.model_digest, manifest, info.status, info.refitted_by)

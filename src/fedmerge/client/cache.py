@@ -2,10 +2,11 @@
 
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from fedmerge.client.files import get_partial_path, lock_partial_file
+from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
 
 # A member may train for days while it holds the paths of a version and of its base, so the most recently
 # used models stay for any time. The minimum age protects a script that collects many versions' paths.
@@ -18,6 +19,15 @@ def get_model_path(directory: Path, model_digest: str) -> Path:
     return directory / f"{model_digest}.safetensors"
 
 
+@translate_state_errors()
+def write_cached_file(directory: Path, digest: str, write_file: Callable[[Path], None]) -> Path:
+    """Call ``write_file`` with the path of ``digest``, which may exist already, and return that path."""
+    path = reserve_model_path(directory, digest)
+    write_file(path)
+    evict_unused_models(directory)
+    return path
+
+
 def reserve_model_path(directory: Path, model_digest: str) -> Path:
     """Return the model's path, and record its use as the modification time."""
     path = get_model_path(directory, model_digest)
@@ -26,9 +36,14 @@ def reserve_model_path(directory: Path, model_digest: str) -> Path:
     return path
 
 
+def list_cached_models(directory: Path) -> list[Path]:
+    """Return the most recently used model first."""
+    return sorted(directory.glob(_MODEL_PATTERN), key=_get_use_time, reverse=True)
+
+
 def evict_unused_models(directory: Path) -> None:
     """Delete the old models beyond the KEPT_MODEL_COUNT most recently used, and old partial downloads."""
-    paths = sorted(directory.glob(_MODEL_PATTERN), key=_get_use_time, reverse=True)
+    paths = list_cached_models(directory)
     unfinished_paths = {path.with_suffix("") for path in directory.glob(f"{_MODEL_PATTERN}.partial")}
     expiry_time = time.time() - MIN_UNUSED_SECONDS
     for path in unfinished_paths.union(paths).difference(paths[:KEPT_MODEL_COUNT]):

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 from fedmerge.client.files import get_partial_path, lock_partial_file
@@ -23,6 +23,7 @@ from fedmerge.client.transport import RetryTimer, Transport
 from fedmerge.errors import FedmergeError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_chunk_digest, compute_file_digest
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.protocol.messages import ModelRange, VersionInfo
 
 # Each 16 KiB TLS record takes the GIL, so more streams only add contention (journal/client-transfers.md).
@@ -99,45 +100,71 @@ class _FileHasher:
 
 
 @dataclass(frozen=True)
-class _PublishedFile:
-    """``kind`` is ``model`` or ``mean_step``, as in the names of the route and of the manifest's digest."""
+class _Part:
+    """Bytes of a file that, unlike a ``ModelRange``, have no digest of their own."""
 
-    kind: str
+    offset: int
+    size: int
+    urls: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class _PublishedFile:
+    kind: FileKind
     manifest: Manifest
     digest: str
     size: int
     ranges: tuple[ModelRange, ...]
 
     def __str__(self) -> str:
-        return f"{self.kind.replace('_', ' ')} of version {self.manifest.version}"
+        return f"{describe_kind(self.kind)} of version {self.manifest.version}"
+
+    def create_writer(
+        self, transport: Transport, timer: RetryTimer, descriptor: int, part: ModelRange | _Part
+    ) -> RangeWriter:
+        parameters: dict[str, str | int] = {
+            "federation": self.manifest.federation,
+            "version": self.manifest.version,
+        }
+        route_name = f"download_{self.kind}"
+        return RangeWriter(
+            transport, timer, route_name, parameters, descriptor, part.offset, part.size, part.urls
+        )
 
 
-def download_model(
-    transport: Transport, info: VersionInfo, path: Path, on_progress: ProgressCallback | None
-) -> None:
-    file = _PublishedFile("model", info.manifest, info.manifest.model_digest, info.model_size, info.ranges)
-    _download_file(transport, file, path, on_progress)
-
-
-def download_mean_step(transport: Transport, info: VersionInfo, path: Path) -> None:
-    digest, size = str(info.manifest.mean_step_digest), sum(item.size for item in info.mean_step_ranges)
-    _download_file(
-        transport, _PublishedFile("mean_step", info.manifest, digest, size, info.mean_step_ranges), path, None
-    )
-
-
-def _download_file(
-    transport: Transport, file: _PublishedFile, path: Path, on_progress: ProgressCallback | None
-) -> None:
-    """Write ``file`` to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept."""
+def prepare_output_path(path: Path) -> None:
     if path.exists() and not path.is_file():
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
     path.parent.mkdir(parents=True, exist_ok=True)
+
+
+def download_file(
+    transport: Transport,
+    info: VersionInfo,
+    kind: FileKind,
+    on_progress: ProgressCallback | None,
+    path: Path,
+    source_path: Path | None = None,
+) -> None:
+    """Write a version's file to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept.
+
+    ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``.
+    """
+    ranges: tuple[ModelRange, ...] = info.ranges if kind == "model" else getattr(info, f"{kind}_ranges")
+    size = info.model_size if kind == "model" else sum(item.size for item in ranges)
+    file = _PublishedFile(kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges)
+    prepare_output_path(path)
     partial_path = get_partial_path(path)
     with lock_partial_file(path) as descriptor:
         if path.exists() and path.stat().st_size == file.size and compute_file_digest(path) == file.digest:
             partial_path.unlink()
             return
+        if source_path and info.unchanged_mask and os.fstat(descriptor).st_size == 0:
+            from fedmerge.client.reuse import copy_unchanged_tensors  # It imports NumPy.
+
+            header = _download_header(transport, file, descriptor)
+            copied = copy_unchanged_tensors(source_path, partial_path, header, info.unchanged_mask)
+            _download_gaps(transport, file, descriptor, [range(len(header)), *copied], on_progress)
         # The file's digest covers every range, so their own digests are needed only to locate a corrupt one.
         digest = _download_missing_ranges(transport, file, descriptor, on_progress, verifies_ranges=False)
         if digest != file.digest:
@@ -150,6 +177,49 @@ def _download_file(
                 f"{file.kind}_digest {file.digest}.",
             )
         partial_path.replace(path)
+
+
+def _download_parts(
+    transport: Transport,
+    file: _PublishedFile,
+    descriptor: int,
+    parts: list[_Part],
+    on_progress: ProgressCallback | None = None,
+) -> None:
+    """Fetch ``parts`` unverified. ``_download_missing_ranges`` later replaces every range that is wrong."""
+    timer = create_transfer_timer(transport)
+    writers = (file.create_writer(transport, timer, descriptor, part) for part in interleave_by_node(parts))
+    attempts = [partial(writer.write_range, verify=lambda: None) for writer in writers]
+    completed_bytes = file.size - sum(part.size for part in parts)
+    transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)
+
+
+def _download_header(transport: Transport, file: _PublishedFile, descriptor: int) -> bytes:
+    """Give the file its final size, and fetch its safetensors header with the 8 bytes of its length."""
+    from fedmerge.formats.tensor_file import MAX_HEADER_BYTES
+
+    os.ftruncate(descriptor, file.size)
+    _download_parts(transport, file, descriptor, [_Part(0, 8)])
+    size = min(8 + int.from_bytes(os.pread(descriptor, 8, 0), "little"), 8 + MAX_HEADER_BYTES, file.size)
+    _download_parts(transport, file, descriptor, [_Part(0, size)])
+    return os.pread(descriptor, size, 0)
+
+
+def _download_gaps(
+    transport: Transport,
+    file: _PublishedFile,
+    descriptor: int,
+    present: list[range],
+    on_progress: ProgressCallback | None,
+) -> None:
+    """Fetch the bytes between and after the ascending byte ranges ``present``."""
+    parts = [
+        _Part(start, stop - start, item.urls)
+        for before, after in pairwise([*present, range(file.size, file.size)])
+        for item in file.ranges
+        if (start := max(before.stop, item.offset)) < (stop := min(after.start, item.offset + item.size))
+    ]
+    _download_parts(transport, file, descriptor, parts, on_progress)
 
 
 def _download_missing_ranges(
@@ -166,10 +236,6 @@ def _download_missing_ranges(
     if ends != [*(item.offset for item in file.ranges), file.size]:
         raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
     timer = create_transfer_timer(transport)
-    parameters: dict[str, str | int] = {
-        "federation": file.manifest.federation,
-        "version": file.manifest.version,
-    }
     is_resumed = os.fstat(descriptor).st_size > 0
     os.ftruncate(descriptor, file.size)
     hasher = _FileHasher(descriptor, file.ranges)
@@ -192,16 +258,7 @@ def _download_missing_ranges(
                 missing_ranges.append(item)
         attempts = []
         for item in interleave_by_node(missing_ranges):
-            writer = RangeWriter(
-                transport,
-                timer,
-                f"download_{file.kind}",
-                parameters,
-                descriptor,
-                item.offset,
-                item.size,
-                item.urls,
-            )
+            writer = file.create_writer(transport, timer, descriptor, item)
             attempts.append(partial(writer.write_range, verify=partial(complete_range, item)))
         completed_bytes = file.size - sum(item.size for item in missing_ranges)
         transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)

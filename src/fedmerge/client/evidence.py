@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, TypeVar
 from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
 from fedmerge.errors import IntegrityError
-from fedmerge.formats.evidence import EvidenceReport, judge_statements
+from fedmerge.formats.evidence import EvidenceReport, compare_statements
 from fedmerge.formats.files import read_text_file, write_file_durably
 from fedmerge.formats.manifest import Manifest, compute_document_digest
 from fedmerge.formats.statements import Evidence, ManifestStatement, ReceiptStatement, SignedStatement
@@ -65,10 +65,13 @@ class EvidenceStore:
             self._save_statements({self._get_manifest_path(signed_manifest): signed})
             _check_signed(f"version {manifest.version}", signed_manifest.digest, manifest.digest)
 
-    def keep_receipt(self, receipt: Receipt, member: str | None) -> None:
+    def keep_receipt(
+        self, receipt: Receipt, member: str | None, signed: SignedStatement | None = None
+    ) -> None:
+        """Verify and save ``signed``, by default the statement that the cluster returns on request."""
         path = self.path / f"receipt-{compute_document_digest(receipt)}.json"
         if not path.exists():
-            signed = self._fetch("get_signed_receipt", SignedStatement, upload_id=receipt.upload_id)
+            signed = signed or self._fetch("get_signed_receipt", SignedStatement, upload_id=receipt.upload_id)
             statement = self._verify_statement(signed, ReceiptStatement)
             _check_signed(
                 f"upload {receipt.upload_id}",
@@ -78,7 +81,7 @@ class EvidenceStore:
             self._save_statements({path: signed})
 
     def list_statements(self) -> list[SignedStatement]:
-        return [signed for path in sorted(self.path.glob("*.json")) for signed in _read_statements(path)]
+        return [signed for path in _list_evidence_files(self.path) for signed in _read_statements(path)]
 
     def _get_manifest_path(self, manifest: Manifest) -> Path:
         return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
@@ -128,7 +131,7 @@ def verify_evidence(
     from fedmerge.formats.signatures import Verifier
 
     verifier = Verifier(ca_certificates)
-    return judge_statements([subject for path in paths for subject in _verify_path(Path(path), verifier)])
+    return compare_statements([subject for path in paths for subject in _verify_path(Path(path), verifier)])
 
 
 def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement | ReceiptStatement]:
@@ -136,7 +139,7 @@ def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement
 
     export = ExportDirectory(path)
     is_export = export.manifest_path.exists()
-    files = [export.evidence_path] if is_export else sorted(path.glob("*.json")) if path.is_dir() else [path]
+    files = [export.evidence_path] if is_export else _list_evidence_files(path) if path.is_dir() else [path]
     subjects = [
         verifier.verify_statement(signed, str(file)) for file in files for signed in _read_statements(file)
     ]
@@ -152,6 +155,11 @@ def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement
             )
         export.check_model(manifest)
     yield from subjects
+
+
+def _list_evidence_files(directory: Path) -> list[Path]:
+    """Omit hidden files: macOS adds a binary ``._NAME`` beside each file that it archives."""
+    return sorted(directory.glob("[!.]*.json"))
 
 
 def _read_statements(path: Path) -> tuple[SignedStatement, ...]:

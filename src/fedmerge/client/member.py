@@ -4,17 +4,25 @@ import math
 import operator
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedmerge.client.base import BaseClient, iterate_long_polls
+from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import RetryTimer, logger
 from fedmerge.client.versions import Version
-from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, UploadRejectedError
+from fedmerge.errors import (
+    ConflictError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+    UploadRejectedError,
+)
 from fedmerge.protocol.messages import (
-    MAX_SCORE,
     Evaluation,
     Receipt,
     RejectedUpload,
@@ -34,6 +42,8 @@ class Client(BaseClient):
     Every call fails over between the nodes and is safe to repeat. ``BaseClient`` describes the arguments.
     """
 
+    _max_single_request_bytes = 2**20  # A larger update is sent in chunks, which resume after a failure.
+
     def upload(
         self,
         update: "Update | str | os.PathLike[str]",
@@ -46,7 +56,7 @@ class Client(BaseClient):
         A repeated call resumes the transfer, or returns the original receipt. Between two rounds the call
         raises ``ConflictError`` with the code ``round_not_open``, or with ``wait`` waits for the next round.
         """
-        from fedmerge.client.upload import upload_update
+        from fedmerge.client.upload import upload_small_update, upload_update
         from fedmerge.formats.tensor_file import CREATE_UPDATE_HINT
         from fedmerge.formats.update import Update
 
@@ -57,11 +67,24 @@ class Client(BaseClient):
                 "not_an_update",
                 f"update is a {type(update).__name__}; expected an Update or its path. {CREATE_UPDATE_HINT}",
             )
-        refused_round_number = None
+        is_small = sum(array.nbytes for array in update.arrays.values()) < self._max_single_request_bytes
+        refused_round_number = signed = None
         while True:
             try:
-                receipt = upload_update(self.transport, self.federation, self.get_spec, update, on_progress)
+                if is_small:
+                    receipt, signed = upload_small_update(
+                        self.transport, self.federation, update, on_progress
+                    )
+                else:
+                    receipt = upload_update(
+                        self.transport, self.federation, self.get_spec, update, on_progress
+                    )
                 break
+            except InvalidInputError as error:
+                if not is_small or error.code != "digest_mismatch":
+                    raise
+                is_small = False  # The error of a chunk names the tensor.
+                continue
             except (ConflictError, UploadRejectedError) as error:
                 if error.code not in ("round_not_open", "round_closed"):
                     raise
@@ -74,7 +97,7 @@ class Client(BaseClient):
             if round_number == refused_round_number:  # A new member is refused until the next round.
                 time.sleep(_STATUS_POLL_SECONDS)
             refused_round_number = round_number
-        self._evidence.keep_receipt(receipt, self.credentials.member)
+        self._evidence.keep_receipt(receipt, self.credentials.member, signed)
         # The cluster accepts a base that is one version behind, so it cannot refuse an omitted base_version.
         if update.is_base_omitted and receipt.round > 1:
             logger.warning(
@@ -143,18 +166,81 @@ class Client(BaseClient):
         *,
         reference: tuple[Version | int, float] | None = None,
         sample_count: int | None = None,
+        alternatives: Iterable[tuple[Version | int, float]] = (),
     ) -> None:
         """Report the scores of ``version`` and the member's own model on ``sample_count`` held-out samples.
 
         Higher is better. ``reference`` is the last approved version with its score on the same samples; the
-        default is the member's earlier report on it. Other members see only aggregates and the status.
+        default is the member's earlier report on it. ``alternatives`` are such pairs for the other candidates
+        for production. Other members see only aggregates and the status.
         """
+        measurement = Measurement(float(published_score), sample_count)
+        self._send_report(version, measurement, own_score, reference, alternatives)
+
+    def review_version(
+        self,
+        version: Version | int,
+        score_model: Callable[[Path], float | Measurement],
+        *,
+        own_score: float | None = None,
+        sample_count: int | Callable[[], int] | None = None,
+    ) -> Version:
+        """Score ``version`` and the models that it competes with, report, and return it with its status.
+
+        ``score_model`` scores a model file on the member's held-out data; NaN counts as the lowest score. An
+        earlier model is scored only if the state directory has it, so the call downloads no second model. A
+        callable ``sample_count`` is called after the scoring.
+        """
+        version, approved, scores = self.get_version(version), self.get_approved_version(), []
+        for item in self._list_competitors(version, approved):  # The download of version can evict them.
+            try:
+                path = self.download_model(item)
+            except (IntegrityError, NotFoundError, UnavailableError) as error:
+                logger.warning("The report omits a score of version %d: %s", item.number, error)
+            else:
+                scores.append((item, normalize_measurement(score_model(path)).score))
+        measurement = normalize_measurement(score_model(self.download_model(version)))
+        if sample_count is not None:
+            measurement = measurement._replace(
+                sample_count=sample_count() if callable(sample_count) else sample_count
+            )
+        reference = scores.pop(0) if scores and scores[0][0] is approved else None
+        self._send_report(version, measurement, own_score, reference, scores)
+        return self.get_version(version)
+
+    def _list_competitors(self, version: Version, approved: Version | None) -> list[Version]:
+        """Return the cached ones of ``approved``, the best version and the refitted base, in this order."""
+        candidates = [approved, self.get_best_version()]
+        if version.manifest.refitted_classifier_digest is not None:
+            base = self.get_version(version.manifest.base_version)
+            candidates.append(replace(base, is_refitted=True) if base.refitted_by == version.number else None)
+        competitors: dict[tuple[str, bool], Version] = {}
+        for item in candidates:
+            if item is not None and item.number < version.number and self.has_cached_model(item.model_digest):
+                competitors.setdefault((item.model_digest, item.is_refitted), item)
+        return list(competitors.values())
+
+    def _send_report(
+        self,
+        version: Version | int,
+        measurement: Measurement,
+        own_score: float | None,
+        reference: tuple[Version | int, float] | None,
+        alternatives: Iterable[tuple[Version | int, float]],
+    ) -> None:
+        def describe_score(scored: Version | int, score: float) -> dict[str, object]:
+            is_refitted = isinstance(scored, Version) and scored.is_refitted
+            return {"version": operator.index(scored), "score": float(score), "is_refitted": is_refitted}
+
+        sample_count = measurement.sample_count
         document = {
-            "published_score": float(published_score),
+            "published_score": measurement.score,
             "own_score": None if own_score is None else float(own_score),
-            "reference": reference
-            and {"version": operator.index(reference[0]), "score": float(reference[1])},
+            "adjusted_score": measurement.adjusted_score,
+            "reference": reference and describe_score(*reference),
+            "alternatives": [describe_score(*item) for item in alternatives],
             "sample_count": None if sample_count is None else operator.index(sample_count),
+            "metric": measurement.metric,
         }
         self.transport.send_request(
             "report_evaluation",
@@ -162,41 +248,6 @@ class Client(BaseClient):
             federation=self.federation,
             version=operator.index(version),
         )
-
-    def review_version(
-        self,
-        version: Version | int,
-        score_model: Callable[[Path], float],
-        *,
-        own_score: float | None = None,
-        sample_count: int | Callable[[], int] | None = None,
-    ) -> Version:
-        """Score ``version`` and the last approved one, report both, and return ``version`` with its status.
-
-        ``score_model`` scores a model file on the member's held-out data; NaN counts as the lowest score. The
-        approved model is scored only if the state directory has it, so the call adds no download. A callable
-        ``sample_count`` is called after the scoring.
-        """
-
-        def score_version(scored: Version) -> float:
-            score = float(score_model(self.download_model(scored)))
-            return -MAX_SCORE if math.isnan(score) else min(max(score, -MAX_SCORE), MAX_SCORE)
-
-        version, approved, reference = self.get_version(version), self.get_approved_version(), None
-        if (
-            approved is not None
-            and approved.number < version.number
-            and self.has_cached_model(approved.model_digest)
-        ):
-            reference = approved, score_version(approved)  # Before a download can evict it.
-        self.report_evaluation(
-            version,
-            score_version(version),
-            own_score,
-            reference=reference,
-            sample_count=sample_count() if callable(sample_count) else sample_count,
-        )
-        return self.get_version(version)
 
     def _check_inclusion(self, receipt: Receipt, version: Version) -> None:
         if all(item.digest != receipt.digest for item in version.manifest.inputs):

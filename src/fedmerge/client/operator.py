@@ -19,6 +19,7 @@ from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError, Not
 from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
@@ -173,9 +174,14 @@ class OperatorClient(BaseClient):
         return self._fetch("change_federation", FederationInfo, request)
 
     def add_classes(self, class_names: Sequence[str]) -> CatalogChange:
-        """Append the classes that the catalog lacks. Updates may hold them at once."""
+        """Append new classes, and restore retired ones. Updates may hold them at once."""
         request = ClassList(class_names=parse_class_names(class_names, "The list of classes"))
         return self._fetch("add_classes", CatalogChange, request)
+
+    def retire_classes(self, class_names: Sequence[str]) -> CatalogChange:
+        """From the next merge on, no version predicts these classes. ``add_classes`` restores one."""
+        request = ClassList(class_names=parse_class_names(class_names, "The list of classes"))
+        return self._fetch("retire_classes", CatalogChange, request)
 
     def name_classes(self, class_names: Sequence[str]) -> CatalogChange:
         """Name each row of a classifier that has no class names. Later updates must name their classes."""
@@ -298,7 +304,8 @@ class OperatorClient(BaseClient):
         for model in request.models:
             self.download_model(model.version, export.get_base_path(request, model))
         self.download_model(exported, export.model_path)
-        self.download_mean_step(exported, export.mean_step_path)
+        for kind in SIDE_OUTPUT_KINDS:
+            self._files.download_side_output(exported.number, kind, export.get_file_path(kind))
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
         download_updates(self.transport, self.federation, inputs_by_path, on_progress)
         self.export_evidence(export.evidence_path)

@@ -1,6 +1,6 @@
 """Uploads of updates, which resume, and of initial models. Both send the caller's memory without a copy."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -16,9 +16,17 @@ from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.formats.initial_model import serialize_initial_model
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.update import Update
+from fedmerge.formats.statements import SignedStatement
+from fedmerge.formats.tensor_file import serialize_tensors
+from fedmerge.formats.update import Update, build_update_metadata
 from fedmerge.formats.update_schema import CLASS_NAMES_KEY
-from fedmerge.protocol.messages import ChunkTarget, Receipt, UploadStatus
+from fedmerge.protocol.messages import (
+    INCLUDING_VERSION_HEADER,
+    SIGNED_RECEIPT_HEADER,
+    ChunkTarget,
+    Receipt,
+    UploadStatus,
+)
 from fedmerge.protocol.operator_messages import StagedModel
 
 _MAX_RESTART_COUNT = 20
@@ -42,6 +50,52 @@ def _iterate_slices(
             yield body_slice
 
 
+def _warn_if_published(version: int | str | None) -> None:
+    if version is not None:
+        logger.warning(
+            "Version %s already includes this update; it does not count in the current round.", version
+        )
+
+
+def _send_file(
+    transport: Transport,
+    route_name: str,
+    path_parameters: Mapping[str, str],
+    parts: Sequence[memoryview],
+    on_progress: ProgressCallback | None,
+    query: Mapping[str, str] | None = None,
+) -> tuple[bytes, Mapping[str, str]]:
+    """Send the concatenated ``parts`` in one request, and return the response's body and headers."""
+    byte_count = sum(map(len, parts))
+    timer = RetryTimer(transport.retry_timeout_seconds)
+    responses = []
+
+    def send_body(report_amount: Callable[[int], None]) -> None:
+        headers, body = _create_binary_headers(byte_count), _iterate_slices(parts, report_amount)
+        with transport.open_response(
+            route_name, path_parameters, timer, query=query, headers=headers, body=body
+        ) as response:
+            responses.append((response.read(), response.headers))
+
+    transfer_parts([send_body], timer, on_progress, 0, byte_count, max_stream_count=1)
+    return responses[-1]
+
+
+def upload_small_update(
+    transport: Transport, federation: str, update: Update, on_progress: ProgressCallback | None
+) -> tuple[Receipt, SignedStatement | None]:
+    """Use one request and one connection. A node of an earlier release returns no signed statement."""
+    body = memoryview(b"".join(serialize_tensors(update.arrays, build_update_metadata(update))))
+    content, headers = _send_file(
+        transport, "upload_file", {"federation": federation}, [body], on_progress, {"digest": update.digest}
+    )
+    _warn_if_published(headers.get(INCLUDING_VERSION_HEADER))
+    signed = headers.get(SIGNED_RECEIPT_HEADER)
+    return parse_response(content, Receipt), parse_response(
+        signed.encode(), SignedStatement
+    ) if signed else None
+
+
 def upload_update(
     transport: Transport,
     federation: str,
@@ -60,11 +114,7 @@ def upload_update(
         )
         status.raise_if_rejected()
         if status.receipt is not None:
-            if status.version is not None:
-                logger.warning(
-                    "Version %d already includes this update; it does not count in the current round.",
-                    status.version,
-                )
+            _warn_if_published(status.version)
             return status.receipt
         try:
             _send_chunks(transport, federation, get_spec(), update, status, on_progress)
@@ -110,7 +160,8 @@ def _send_chunks(
         ) as response:
             response.read()
 
-    missing_chunks = interleave_by_node(chunk for chunk in status.chunks if not chunk.is_stored)
+    # The last chunks hold the classifier, whose merge takes longest.
+    missing_chunks = interleave_by_node(chunk for chunk in reversed(status.chunks) if not chunk.is_stored)
     transfer_parts(
         [partial(send_chunk, chunk) for chunk in missing_chunks],
         timer,
@@ -126,15 +177,5 @@ def upload_initial_model(
 ) -> str:
     """Send a model file in one request, and return the id under which a new federation can adopt it."""
     # The cluster validates the tensors too, but only after the whole transfer.
-    parts = serialize_initial_model(spec, path)
-    byte_count = sum(map(len, parts))
-    timer = RetryTimer(transport.retry_timeout_seconds)
-    responses = []
-
-    def send_model(report_amount: Callable[[int], None]) -> None:
-        headers, body = _create_binary_headers(byte_count), _iterate_slices(parts, report_amount)
-        with transport.open_response("stage_model", {}, timer, headers=headers, body=body) as response:
-            responses.append(response.read())
-
-    transfer_parts([send_model], timer, on_progress, 0, byte_count, max_stream_count=1)
-    return parse_response(responses[-1], StagedModel).model_id
+    content, _ = _send_file(transport, "stage_model", {}, serialize_initial_model(spec, path), on_progress)
+    return parse_response(content, StagedModel).model_id

@@ -13,22 +13,34 @@ from fedmerge.errors import IntegrityError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.protocol.messages import VersionStatus
+from fedmerge.protocol.operator_messages import VersionOverview
 
 
 @dataclass(frozen=True)
 class Version:
     """A published model. It converts to its ``number`` wherever an integer index is expected.
 
-    ``status`` is as of the call that returned the version, and is ignored by ``==``.
+    ``refitted_by`` is the later version whose merge refitted this model's classifier, if there is one. It and
+    ``status`` are as of the call that returned the version, and are ignored by ``==``. So is
+    ``is_refitted``, with which ``download_model`` gives the refitted model; a version for production has it.
     """
 
     number: int
     model_digest: str
     manifest: Manifest = field(repr=False)
     status: VersionStatus = field(default="unreviewed", compare=False)
+    refitted_by: int | None = field(default=None, compare=False)
+    is_refitted: bool = field(default=False, compare=False)
 
     def __index__(self) -> int:
         return self.number
+
+
+def is_base_revoked(versions: Sequence[VersionOverview], number: int) -> bool:
+    """Whether a rollback has undone version ``number``, which is then withdrawn or lost in a restore."""
+    return all(item.status == "withdrawn" for item in versions if item.version == number) and any(
+        item.version > number and item.restores_version is not None for item in versions
+    )
 
 
 class _HistoryFile(StoredRecord):

@@ -5,11 +5,14 @@ import hashlib
 import time
 import zlib
 from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
 from pydantic import ConfigDict
 
+from fedmerge.cluster import recovery
+from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Schema
@@ -26,8 +29,10 @@ from fedmerge.metadata.store import (
     ValueEquals,
     Write,
 )
+from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.recovery import recover_federations
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.revocations import revoke_tokens_and_approvals
 from fedmerge.storage.holds import HOLD_PREFIX, create_hold, release_hold
 
 # Holds the digest of the backup file until the restore has finished. No node serves meanwhile.
@@ -64,8 +69,13 @@ async def finish_backup(store: MetadataStore, path: Path) -> None:
     await release_hold(store, str(path.resolve()))
 
 
-async def restore_metadata(store: MetadataStore, path: Path) -> int:
-    """Fill an empty store from ``path``, or finish an interrupted restore of the same file."""
+async def restore_metadata(
+    store: MetadataStore, path: Path, config: NodeConfig, undo_revocations: bool = False
+) -> tuple[int, recovery.RecoveryReport]:
+    """Fill an empty store from ``path``, or finish an interrupted restore of the same file.
+
+    Return the number of records, and what is known about the revocations after the backup.
+    """
     content = path.read_bytes()
     try:
         backup = _Backup.parse_document(gzip.decompress(content), "invalid_backup", f"The backup {path}")
@@ -84,15 +94,26 @@ async def restore_metadata(store: MetadataStore, path: Path) -> int:
                 "--metadata-only and without etcd data.",
             )
 
-    # The recovery changes the records, so a repeated call must not load them again after it has begun.
-    loaded_marker = Put(marker.key, marker.value + b" loaded")
-    entry = await store.get(marker.key)
-    if entry is None or entry.value != loaded_marker.value:
+    # Each phase changes what the one before it reads, so a repeated call continues with the marker's phase.
+    loaded_marker, revoked_marker = (
+        Put(marker.key, marker.value + phase) for phase in (b" loaded", b" revoked")
+    )
+    entry, repository = await store.get(marker.key), Repository(store, time.time)
+    stored_value = entry.value if entry else None
+    if stored_value not in (loaded_marker.value, revoked_marker.value):
         for batch in (*_split_batches(backup.records), [loaded_marker]):
             await commit_writes(marker, batch)
-    await recover_federations(Repository(store, time.time), "metadata_restored", backup_digest=digest)
-    await commit_writes(loaded_marker, [Delete(marker.key)])
-    return len(backup.records)
+    await ensure_formats(store, config)
+    records = [] if undo_revocations else await recovery.collect_records(config, repository)
+    if stored_value != revoked_marker.value:
+        for name in [] if undo_revocations else await recovery.repeat_revocations(repository, records):
+            await repository.run_transaction(partial(revoke_tokens_and_approvals, name=name))
+        await commit_writes(loaded_marker, [revoked_marker])
+    await recover_federations(
+        repository, recovery.select_snapshots(records), "metadata_restored", backup_digest=digest
+    )
+    await commit_writes(revoked_marker, [Delete(marker.key)])
+    return len(backup.records), await recovery.create_report(repository, records)
 
 
 async def _list_records(store: MetadataStore) -> list[Entry]:

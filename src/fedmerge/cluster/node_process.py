@@ -16,8 +16,10 @@ import uvloop
 
 from fedmerge.cluster.backup import RESTORE_MARKER_KEY
 from fedmerge.cluster.etcd.supervisor import supervise_etcd
+from fedmerge.cluster.etcd.voter_api import is_certificate_revoked
 from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.logs import configure_logging
+from fedmerge.cluster.recovery import serve_record
 from fedmerge.cluster.storage_format import check_directory_format, ensure_formats
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
@@ -46,6 +48,8 @@ def run_node_process(
         except NodeRetiredError as error:
             # A successful exit, so that a service manager does not restart the node.
             logger.warning("%s", error)
+            with suppress(OSError):
+                config.revocation_file.unlink()  # It would miss every later revocation.
 
 
 def exit_with_supervisor() -> None:
@@ -70,7 +74,9 @@ async def _run_services(config: NodeConfig, lost_urls: Collection[str], metadata
     tasks: list[asyncio.Task[object]] = [asyncio.create_task(stop_requested.wait())]
     if isinstance(config.metadata, EtcdConfig):
         tasks.append(asyncio.create_task(supervise_etcd(config, lost_urls)))
-    if not metadata_only:
+    if metadata_only:
+        tasks.append(asyncio.create_task(serve_record(config)))
+    else:
         tasks += [asyncio.create_task(_watch_retirement(config)), asyncio.create_task(_run_server(config))]
     finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     # In reverse, so that the server's last requests still have their etcd member.
@@ -98,8 +104,12 @@ async def _run_server(config: NodeConfig) -> None:
 
 
 async def _watch_retirement(config: NodeConfig) -> None:
+    serial = config.tls.read_serial()
     async with config.create_store() as store:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            with suppress(UnavailableError):
-                await check_not_retired(store, config.name)
+            try:
+                await check_not_retired(store, config.name, serial)
+            except UnavailableError:
+                if isinstance(config.metadata, EtcdConfig) and await is_certificate_revoked(config):
+                    raise NodeRetiredError(config.name) from None

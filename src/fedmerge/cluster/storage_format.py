@@ -7,6 +7,7 @@ data directory carry their own marker, because they are restored separately.
 
 import asyncio
 import json
+import time
 from pathlib import Path
 from typing import get_args
 
@@ -22,7 +23,9 @@ from fedmerge.node.monitoring.webhooks import get_webhook_key, read_subscription
 from fedmerge.protocol.monitoring_messages import WebhookEventKind
 from fedmerge.rounds import version_status
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
+from fedmerge.rounds.name_reuse import record_reused_names
 from fedmerge.rounds.records import Federation, Version
+from fedmerge.rounds.repository import Repository
 
 FORMAT_MARKER_NAME = "format-version"
 _MARKER = str(STORAGE_FORMAT_VERSION).encode()
@@ -55,6 +58,7 @@ async def ensure_formats(store: MetadataStore, config: NodeConfig) -> None:
             await _convert_federations(store)
             await _convert_webhooks(store)
         await store.commit([guard], [Put(FORMAT_MARKER_NAME, _MARKER)])
+    await record_reused_names(Repository(store, time.time))
     path = config.data_directory / FORMAT_MARKER_NAME
     if not path.exists() or path.read_bytes() != _MARKER:
         write_file_durably(path, _MARKER)
@@ -98,8 +102,8 @@ async def _start_conversion(store: MetadataStore, guard: KeyUnchanged) -> None:
     It does not start with the new marker, and exits when it reads a lease with an unknown field.
     """
     entry = await store.get(LEASE_PATH)
-    time = json.loads(entry.value)["time"] if entry else 0.0
-    lease = json.dumps({"time": time, "storage_format_version": STORAGE_FORMAT_VERSION}).encode()
+    lease_time = json.loads(entry.value)["time"] if entry else 0.0
+    lease = json.dumps({"time": lease_time, "storage_format_version": STORAGE_FORMAT_VERSION}).encode()
     await store.commit([guard], [Put(FORMAT_MARKER_NAME, _CONVERSION_MARKER), Put(LEASE_PATH, lease)])
 
 
@@ -134,7 +138,8 @@ async def _convert_rollbacks(store: MetadataStore, federation: Federation) -> Fe
             federation = version_status.apply_rollback(
                 federation, manifest.version, manifest.restores_version
             )
-            federation = version_status.assign_status(federation, [manifest.version], "approved")
+            if manifest.first_lost_version is None:  # A recovery's rollback is no decision of the operator.
+                federation = version_status.assign_status(federation, [manifest.version], "approved")
     return federation
 
 

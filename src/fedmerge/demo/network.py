@@ -22,7 +22,6 @@ EPOCHS_PER_ROUND = 10
 BATCH_SIZE = 64
 LEARNING_RATE = 0.1
 SGD_MOMENTUM = 0.9
-LABEL_SMOOTHING = 0.02
 MAX_GRADIENT_NORM = 2.0
 ROUND_MOMENTUM = 0.5
 
@@ -77,8 +76,8 @@ def train_model(model: Model, samples: Samples, epoch_count: int, generator: np.
         activations = compute_activations(model, samples.inputs[indices])
         logits = activations[-1] + log_prior
         errors = np.exp(logits - logits.max(axis=1, keepdims=True))
-        errors = errors / errors.sum(axis=1, keepdims=True) - LABEL_SMOOTHING * np.exp(log_prior)
-        errors[np.arange(len(indices)), samples.labels[indices]] -= 1 - LABEL_SMOOTHING
+        errors /= errors.sum(axis=1, keepdims=True)
+        errors[np.arange(len(indices)), samples.labels[indices]] -= 1
         output_gradients = backpropagate_gradients(model, activations, errors / len(indices))
         gradients = sum_parameter_gradients(activations, output_gradients)
         norm = math.sqrt(sum(float(np.vdot(gradient, gradient)) for gradient in gradients.values()))

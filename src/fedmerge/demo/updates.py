@@ -9,8 +9,8 @@ from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.importance import (
     ClassStatistics,
-    FeatureMixer,
     KroneckerFactors,
+    OverconfidenceCurve,
     compute_accuracy_gain,
     compute_probe,
 )
@@ -43,12 +43,14 @@ def create_update(
         factors.inputs.add_rows(inputs)
         factors.output_gradients.add_rows(gradients)
         arrays |= factors.compute_arrays(name)
-    features = activations[-2]
+    base_features = None
     if base_model:
         *_, base_features, base_logits = network.compute_activations(base_model, samples.inputs)
         predictions = (activations[-1] + log_prior).argmax(axis=1)
         arrays |= compute_accuracy_gain(predictions, base_logits.argmax(axis=1), samples.labels)
-        features = FeatureMixer(features, base_features).mix_features(features, base_features)
-    statistics = ClassStatistics(features, samples.labels, network.CLASS_COUNT)
+        curve = OverconfidenceCurve(network.CLASS_COUNT)
+        curve.add_samples(base_logits, samples.labels)
+        arrays |= curve.compute_arrays()
+    statistics = ClassStatistics(activations[-2], samples.labels, network.CLASS_COUNT, base_features)
     arrays |= statistics.compute_arrays(noise_seed=int(generator.integers(2**63)))
     return Update(arrays, sample_count, base_version)

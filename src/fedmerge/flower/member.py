@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterable
-from functools import cached_property
+from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -14,21 +14,26 @@ from torch.optim import Optimizer
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.flower import records
-from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.importance.probe import validate_class_counts
-from fedmerge.torch.batches import BatchUnpacker, check_reiterable
-from fedmerge.torch.drift import DriftState
-from fedmerge.torch.inference import convert_class_counts
-from fedmerge.torch.label_counts import count_labels
-from fedmerge.torch.model_state import isolate_model
-from fedmerge.torch.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.torch.data.batches import BatchUnpacker
+from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.trainer import LARGE_DISCOUNT, StartingPoint
+from fedmerge.torch.member.training import LocalTraining, RoundSettings
+from fedmerge.torch.model.losses import LossFunction
 
 # Records of ``context.state``, which stays on the SuperNode.
 _DRIFT_RECORD_KEY = "fedmerge-drift"
 _SECRETS_RECORD_KEY = "fedmerge-secrets"
+
+
+@dataclass(frozen=True)
+class _BaseVersion:
+    number: int
+    model_digest: str
 
 
 class Member:
@@ -48,8 +53,9 @@ class Member:
         class_names: Iterable[str] | None = None,
         class_counts: ArrayLike | Tensor | None = None,
         unpack_batch: BatchUnpacker | None = None,
+        loss_function: LossFunction | None = None,
+        check_inputs: bool = True,
     ) -> None:
-        check_reiterable(loader, "loader")
         if records.CONFIG_RECORD_KEY not in message.content:
             raise InvalidInputError(
                 "invalid_argument",
@@ -60,49 +66,53 @@ class Member:
             dict(message.content.config_records[records.CONFIG_RECORD_KEY]), "invalid_argument", "message"
         )
         self._files = message.content.array_records[records.FILES_RECORD_KEY]
-        self._state, self._class_counts, self._unpack_batch = context.state, class_counts, unpack_batch
-        self._trainer = RoundTrainer(model, loader, lambda: self._label_counts, class_names)
+        self._state = context.state
+        ranks = RankGroup(is_local=True)
+        self._training = LocalTraining(
+            model, loader, ranks, class_names, class_counts, unpack_batch, loss_function, check_inputs
+        )
+        self._trainer = self._training.trainer
         self._trainer.state = self._read_drift_state()
         spec = records.decode_file(self._files[records.SPEC_KEY], ModelSpec.load)
-        if spec.classifier is not None:  # Counting later would restart the loader inside the training loop.
-            _ = self._label_counts
+        self._trainer.check_class_names(spec)
+        self._training.inspect_data(spec, {})
+        base_model = records.decode_model(message.content.array_records[self._config.arrayrecord_key], spec)
         start = StartingPoint(
             spec,
-            self._config.base_version,
-            records.decode_model(message.content.array_records[self._config.arrayrecord_key], spec),
+            _BaseVersion(self._config.base_version, compute_model_digest(base_model)),
+            base_model,
             self._read_file(records.MEAN_STEP_KEY, MeanStep.load),
             self._read_file(records.PREVIOUS_MODEL_KEY, ModelArrays.load),
         )
-        self._trainer.start_round(start)
+        self._sample_directory = TemporaryDirectory()
+        self._training.start_round(
+            start, RoundSettings(self._config.importance, Path(self._sample_directory.name, "samples"))
+        )
+
+    @property
+    def label_rows(self) -> Tensor | None:
+        """The index of each label's logit, if the spec has a catalog."""
+        return self._training.get_label_rows()
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Make each ``optimizer.step()`` clip the gradients and add a part of the drift correction."""
-        self._trainer.attach_optimizer(optimizer)
+        self._training.attach_optimizer(optimizer)
 
     def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own label indices."""
-        return self._trainer.compute_loss(logits, labels)
+        return self._training.compute_loss(logits, labels)
 
     def finish_round(self, **update_options: Any) -> ArrayRecord:
         """Return the update as the reply's ``ArrayRecord``. ``update_options`` go to ``create_update``."""
         if _SECRETS_RECORD_KEY not in self._state:
             self._state[_SECRETS_RECORD_KEY] = ConfigRecord({"noise_seed": secrets.token_hex(16)})
-        defaults = {
-            "importance": self._config.importance,
-            "unpack_batch": self._unpack_batch,
-            "noise_seed": int(str(self._state[_SECRETS_RECORD_KEY]["noise_seed"]), 16),
-        }
-        update = self._trainer.finish_round(**defaults | update_options)
+        if (create_update := self._training.prepare_update(update_options)) is None:
+            raise InvalidInputError("round_not_started", "finish_round was already called for this message.")
+        update = create_update(None, noise_seed=int(str(self._state[_SECRETS_RECORD_KEY]["noise_seed"]), 16))
+        self._training.complete_round()
+        self._sample_directory.cleanup()
         self._state[_DRIFT_RECORD_KEY] = ArrayRecord({"file": records.encode_file(self._trainer.state.save)})
         return ArrayRecord({records.UPDATE_KEY: records.encode_file(update.save)})
-
-    @cached_property
-    def _label_counts(self) -> Array:
-        if self._class_counts is not None:
-            return validate_class_counts(convert_class_counts(self._class_counts))
-        loader = self._trainer.loader
-        with TemporaryDirectory() as directory, isolate_model(self._trainer.model, loader) as root:
-            return count_labels(root, loader, self._unpack_batch, Path(directory, "label-counts.json"), "")
 
     def _read_file(self, key: str, load: Callable[[Path], records.Content]) -> records.Content | None:
         return records.decode_file(self._files[key], load) if key in self._files else None

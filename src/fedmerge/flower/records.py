@@ -4,7 +4,8 @@ Each of fedmerge's files travels as one ``Array`` of bytes. That keeps its metad
 which Flower's NumPy serialisation loses.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import product
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TypeVar
@@ -25,6 +26,8 @@ MEAN_STEP_KEY = "mean-step"
 PREVIOUS_MODEL_KEY = "previous-model"
 MERGED_MEAN_STEP_KEY = "merged-mean-step"
 UPDATE_KEY = "fedmerge-update"
+
+_WRAPPER_ATTRIBUTES = ("module", "_module", "_orig_mod")  # DataParallel, Opacus and torch.compile
 
 Content = TypeVar("Content")
 
@@ -56,6 +59,17 @@ def decode_file(array: Array, load: Callable[[Path], Content]) -> Content:
         return load(path)
 
 
+def map_tensor_names(keys: Iterable[str], spec: ModelSpec) -> dict[str, str]:
+    """Return the spec's name for each key of a state dictionary, which may be that of a wrapped model."""
+
+    def list_candidates(key: str) -> Iterator[str]:
+        choices = [(part, "") if part in _WRAPPER_ATTRIBUTES else (part,) for part in key.split(".")]
+        return (".".join(filter(None, parts)) for parts in product(*choices))
+
+    return {key: next(filter(spec.tensors_by_name.__contains__, list_candidates(key)), key) for key in keys}
+
+
 def decode_model(record: ArrayRecord, spec: ModelSpec) -> ModelArrays:
     """Return the model in Flower's own record, whose classifier rows follow the catalog, if there is one."""
-    return ModelArrays({name: array.numpy() for name, array in record.items()}).apply_catalog(spec)
+    names = map_tensor_names(record, spec)
+    return ModelArrays({names[key]: array.numpy() for key, array in record.items()}).apply_catalog(spec)

@@ -1,9 +1,9 @@
 """The merge as a strategy of Flower's Message API."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from flwr.app import Array, ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
 from flwr.serverapp import Grid
@@ -15,13 +15,22 @@ from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind, MergeSettings
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import ArraysWithMetadata, write_tensor_file
+from fedmerge.formats.tensor_file import ArraysWithMetadata, compute_model_digest, write_tensor_file
 from fedmerge.formats.update import Update
 from fedmerge.formats.values import validate_model
 from fedmerge.merge.graph import InputReport
-from fedmerge.rounds.in_memory import MergedUpdate, merge_round
+from fedmerge.protocol.operator_messages import MIN_PRIVATE_QUORUM
+from fedmerge.rounds.in_memory import merge_round
 
 logger = logging.getLogger("flwr")  # Flower streams this logger to `flwr run` and `flwr log`.
+
+
+class _MergedUpdate(NamedTuple):
+    """A node's last merged update, with the mean step of that merge."""
+
+    digest: str
+    weight_factor: float
+    mean_step: MeanStep | None
 
 
 class MergeStrategy(FedAvg):
@@ -30,11 +39,13 @@ class MergeStrategy(FedAvg):
     Args:
         spec: The model's spec, from ``fedmerge.torch.derive_spec``.
         importance: The importance kind that the members estimate.
+        allow_small_quorum: Also merge one or two updates, from which a node can compute another's weights.
         thread_count: The merge's threads; by default one per core.
         fedavg_options: The arguments of ``FedAvg``. They govern sampling, evaluation and metrics.
 
     Attributes:
         input_reports: The weight factor or the rejection of each update of the last round, by node id.
+        refitted_arrays: The last merge's base with the classifier that was fitted to its features, or None.
     """
 
     def __init__(
@@ -42,6 +53,7 @@ class MergeStrategy(FedAvg):
         spec: ModelSpec,
         *,
         importance: ImportanceKind = DEFAULT_IMPORTANCE,
+        allow_small_quorum: bool = False,
         thread_count: int | None = None,
         **fedavg_options: Any,
     ) -> None:
@@ -53,14 +65,19 @@ class MergeStrategy(FedAvg):
             )
         settings = MergeSettings.parse_document({"importance": importance}, "wrong_importance", "A setting")
         self.spec, self.importance, self.thread_count = spec, settings.importance, thread_count
+        self.quorum = 1 if allow_small_quorum else MIN_PRIVATE_QUORUM
+        self.min_train_nodes: int = max(self.min_train_nodes, self.quorum)
         self.input_reports: dict[int, InputReport] = {}
         self._reset_state()
 
     def _reset_state(self) -> None:
+        self.refitted_arrays: ArrayRecord | None = None
         self._base_version = 0
+        self._base_digest: str | None = None
+        self._tensor_names: dict[str, str] = {}
         self._models: dict[int, ModelArrays] = {}
         self._mean_step: MeanStep | None = None
-        self._merged_updates: dict[int, MergedUpdate] = {}
+        self._merged_updates: dict[int, _MergedUpdate] = {}
 
     def configure_train(
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
@@ -70,9 +87,10 @@ class MergeStrategy(FedAvg):
             self._reset_state()
         model = records.decode_model(arrays, self.spec)
         validate_model(self.spec, model)
-        self._models[self._base_version] = model
+        self._models[self._base_version], self._base_digest = model, compute_model_digest(model)
+        self._tensor_names = records.map_tensor_names(arrays, self.spec)
         messages = list(super().configure_train(server_round, arrays, config, grid))
-        # A restarted SuperNode can return under a new id, and its member would then count twice.
+        # A restarted SuperNode returns under a new id, so its old entry would only hold memory.
         node_ids = set(grid.get_node_ids())
         self._merged_updates = {key: item for key, item in self._merged_updates.items() if key in node_ids}
 
@@ -97,12 +115,12 @@ class MergeStrategy(FedAvg):
             message.content[records.CONFIG_RECORD_KEY] = self._create_round_config(merged)
         return messages
 
-    def _create_round_config(self, merged: MergedUpdate | None) -> ConfigRecord:
+    def _create_round_config(self, merged: _MergedUpdate | None) -> ConfigRecord:
         config = records.RoundConfig(
             base_version=self._base_version,
             importance=self.importance,
             arrayrecord_key=self.arrayrecord_key,
-            merged_digest=merged.update.digest if merged else None,
+            merged_digest=merged.digest if merged else None,
             weight_factor=merged.weight_factor if merged else 1.0,
         )
         return ConfigRecord(config.model_dump(exclude_none=True))
@@ -110,7 +128,7 @@ class MergeStrategy(FedAvg):
     def aggregate_train(
         self, server_round: int, replies: Iterable[Message]
     ) -> tuple[ArrayRecord | None, MetricRecord | None]:
-        """Return the merged model and the accepted nodes' metrics; or None, if no update is accepted."""
+        """Return the merged model and the accepted nodes' metrics; or None, without the quorum."""
         valid_replies, _ = self._check_and_log_replies(list(replies), is_train=True)
         contents = {reply.metadata.src_node_id: reply.content for reply in valid_replies}
         updates, self.input_reports = {}, {}
@@ -125,21 +143,32 @@ class MergeStrategy(FedAvg):
             updates,
             self._base_version,
             self._models,
-            self._merged_updates,
+            merged_updates={},
             thread_count=self.thread_count,
         )
         self.input_reports |= outcome.reports
         self._log_reports()
-        if outcome.result is None:
-            logger.warning("Round %d has no accepted update, so the model is unchanged.", server_round)
+        accepted = {key: report for key, report in outcome.reports.items() if not report.rejection_code}
+        if outcome.result is None or len(accepted) < self.quorum:
+            message = "Round %d has %d accepted updates and needs %d, so the model is unchanged."
+            logger.warning(message, server_round, len(accepted), self.quorum)
             return None, None
         base_model = self._models[self._base_version]
         self._models = {self._base_version: base_model}
         self._base_version += 1
-        self._mean_step, self._merged_updates = outcome.result.mean_step, outcome.merged_updates
-        accepted = [contents[key] for key, report in outcome.reports.items() if not report.rejection_code]
-        arrays = ArrayRecord({name: Array(outcome.result.tensors[name]) for name in base_model})
-        return arrays, self.train_metrics_aggr_fn(accepted, self.weighted_by_key)
+        self._mean_step = outcome.result.mean_step
+        for key, report in accepted.items():
+            self._merged_updates[key] = _MergedUpdate(
+                updates[key].digest, report.weight_factor, self._mean_step
+            )
+        classifier = outcome.result.refitted_classifier
+        self.refitted_arrays = self._encode_model(classifier.apply_to(base_model)) if classifier else None
+        metrics = self.train_metrics_aggr_fn([contents[key] for key in accepted], self.weighted_by_key)
+        return self._encode_model(outcome.result.tensors), metrics
+
+    def _encode_model(self, tensors: Mapping[str, Any]) -> ArrayRecord:
+        """Return ``tensors`` under the keys of the app's own state dictionary."""
+        return ArrayRecord({key: Array(tensors[name]) for key, name in self._tensor_names.items()})
 
     def _decode_update(self, array: Array) -> Update:
         update = records.decode_file(array, partial(Update.load, source="The update"))
@@ -148,6 +177,11 @@ class MergeStrategy(FedAvg):
             raise InvalidInputError(
                 "invalid_base_version",
                 f"The update has base_version {update.base_version}; expected {self._base_version}.",
+            )
+        if update.base_digest not in (None, self._base_digest):
+            raise InvalidInputError(
+                "wrong_base_digest",
+                f"The update has base_digest {update.base_digest}; expected {self._base_digest}.",
             )
         return update
 

@@ -20,3 +20,10 @@ def join_parts(parts: Sequence[memoryview]) -> memoryview:
     if len(parts) == 1:
         return parts[0]
     return np.concatenate([np.frombuffer(part, np.uint8) for part in parts or [memoryview(b"")]]).data
+
+
+def read_range(parts: Sequence[memoryview], start: int, stop: int) -> memoryview:
+    """Return the bytes in [start, stop) of the concatenated ``parts``."""
+    return join_parts(
+        [parts[index][overlap] for index, overlap in locate_range(map(len, parts), start, stop)]
+    )

@@ -6,9 +6,12 @@ statements can hide a violation, but cannot cause one.
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
+from operator import attrgetter
 from typing import Literal
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, Identifier, Schema
 from fedmerge.formats.statements import ManifestStatement, ReceiptStatement
 
@@ -21,7 +24,7 @@ class Violation(Schema):
 
 
 class ReceiptOutcome(Schema):
-    """``version`` decides the outcome. ``rejection_codes`` are the member's in that version's manifest."""
+    """``version`` decides the outcome. ``rejection_codes`` are the update's in that version's manifest."""
 
     member: Identifier
     round: int
@@ -45,7 +48,7 @@ class EvidenceReport(Schema):
     violations: tuple[Violation, ...]
 
 
-def judge_statements(statements: Sequence[ManifestStatement | ReceiptStatement]) -> EvidenceReport:
+def compare_statements(statements: Sequence[ManifestStatement | ReceiptStatement]) -> EvidenceReport:
     federation_ids = sorted({statement.federation_id for statement in statements})
     if not federation_ids:
         raise InvalidInputError("invalid_evidence", "The evidence holds no manifest and no receipt.")
@@ -66,9 +69,10 @@ def judge_statements(statements: Sequence[ManifestStatement | ReceiptStatement])
     restores = [item.manifest for item in manifests if item.manifest.first_lost_version]
     lost_versions = {n for n in versions for m in restores if m.parent_version < n < m.version}
     parents = {item.manifest.parent_version for item in manifests if item.manifest.parent_digest}
+    get_update_key = attrgetter("epoch", "round", "member", "digest")
     outcomes = dict.fromkeys(
-        _judge_receipt(receipt, manifests, lost_versions)
-        for receipt in sorted(receipts, key=lambda item: (item.epoch, item.round, item.member, item.digest))
+        _resolve_receipts(list(group), manifests, lost_versions)
+        for _, group in groupby(sorted(receipts, key=get_update_key), get_update_key)
     )
     return EvidenceReport(
         federation=manifests[0].manifest.federation if manifests else next(iter(receipts)).federation,
@@ -124,9 +128,27 @@ def _find_dropped_updates(outcomes: Iterable[ReceiptOutcome]) -> Iterator[Violat
             )
 
 
-def _judge_receipt(
-    receipt: ReceiptStatement, manifests: Sequence[ManifestStatement], lost_versions: set[int]
+def _list_rejection_codes(receipts: Sequence[ReceiptStatement], manifest: Manifest) -> list[str]:
+    """Return the codes that reject all ``receipts`` of one update, or none if a receipt has no rejection.
+
+    A rejection without ``digests`` can stand for any number of the member's uploads.
+    """
+    member, digest = receipts[0].member, receipts[0].digest
+    upload_counts = {
+        item.code: len(receipts) if item.digests is None else item.digests.count(digest)
+        for item in manifest.rejected_uploads
+        if item.member == member
+    }
+    codes = [code for code, count in upload_counts.items() if count]
+    return codes if sum(upload_counts.values()) >= len(receipts) else []
+
+
+def _resolve_receipts(
+    receipts: Sequence[ReceiptStatement], manifests: Sequence[ManifestStatement], lost_versions: set[int]
 ) -> ReceiptOutcome:
+    """``receipts`` differ only in ``upload_id``: a member can send a rejected update again."""
+    receipt = receipts[0]
+
     def describe_outcome(outcome: Outcome, version: int | None, codes: Sequence[str] = ()) -> ReceiptOutcome:
         fields = receipt.model_dump(include={"member", "round", "digest"})
         return ReceiptOutcome(**fields, outcome=outcome, version=version, rejection_codes=tuple(codes))
@@ -144,7 +166,7 @@ def _judge_receipt(
         if item.epoch != receipt.epoch or manifest.round < receipt.round or item in including:
             continue
         if manifest.round == receipt.round and manifest.restores_version is None:
-            codes = [entry.code for entry in manifest.rejected_uploads if entry.member == receipt.member]
+            codes = _list_rejection_codes(receipts, manifest)
             return describe_outcome("rejected" if codes else "dropped", manifest.version, codes)
         parent_round = rounds.get(manifest.parent_digest, receipt.round) if manifest.parent_digest else 0
         if (

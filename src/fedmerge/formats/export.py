@@ -12,6 +12,7 @@ from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.schema import StoredDocument
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind, get_file_stem
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 
@@ -32,9 +33,11 @@ class ExportDirectory:
         self.evidence_path = self.path / "evidence.json"
         self.request_path = self.path / "request.json"
         self.spec_path = self.path / "spec.json"
-        self.model_path = self.path / "model.safetensors"
-        self.mean_step_path = self.path / "mean-step.safetensors"
+        self.model_path = self.get_file_path("model")
         self.base_path = self.path / "base.safetensors"
+
+    def get_file_path(self, kind: FileKind) -> Path:
+        return self.path / f"{get_file_stem(kind)}.safetensors"
 
     def get_input_path(self, member: str) -> Path:
         return self.path / "inputs" / f"{member}.safetensors"
@@ -125,9 +128,9 @@ class ExportDirectory:
 
     def check_model(self, manifest: Manifest) -> None:
         _check_digest(self.model_path, compute_file_digest(self.model_path), manifest.model_digest)
-        if self.mean_step_path.exists():  # A replay recomputes it, so an export is complete without it.
-            path = self.mean_step_path
-            _check_digest(path, compute_file_digest(path), manifest.mean_step_digest)
+        for kind in SIDE_OUTPUT_KINDS:  # A replay recomputes them, so an export is complete without them.
+            if (path := self.get_file_path(kind)).exists():
+                _check_digest(path, compute_file_digest(path), manifest.get_file_digest(kind))
 
     def _get_spec_path(self, request: MergeRequest, digest: str) -> Path:
         return self.spec_path if digest == request.spec_digest else self.path / f"spec-{digest}.json"

@@ -7,6 +7,7 @@ from pydantic import AwareDatetime, Field, NonNegativeInt, PositiveInt
 
 from fedmerge.formats.schema import Digest, Identifier, Schema, StoredDocument, encode_canonical_json
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.side_outputs import FileKind
 
 
 class ManifestInput(Schema):
@@ -15,10 +16,15 @@ class ManifestInput(Schema):
 
 
 class ManifestRejection(Schema):
-    """Only the code is public: the message of a rejection can describe the member's model."""
+    """The message of a rejection is not public, because it can describe the member's model.
+
+    ``digests`` has one entry per upload that got a receipt and was then rejected with ``code``. It is absent
+    if an earlier release recorded the rejection.
+    """
 
     member: Identifier
     code: str
+    digests: tuple[Digest, ...] | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class Manifest(StoredDocument):
@@ -27,7 +33,9 @@ class Manifest(StoredDocument):
     ``parent_digest`` is the ``digest`` of the previous manifest, and ``base_digest`` the model digest of
     ``base_version``. The initial model (version 0, round 0) and a rollback (``restores_version``) have no
     inputs and no objectives. ``carried_inputs`` are earlier updates of absent members that the merge used.
-    ``mean_step_digest`` is the SHA-256 of the version's mean step, if it has one.
+    ``mean_step_digest`` and ``refitted_classifier_digest`` are the SHA-256 of the merge's side outputs, if it
+    has them. The refitted classifier belongs to the model ``base_digest``, not to ``model_digest``.
+    ``noise_variance`` is that of the merge request.
 
     The first version after a loss of metadata has ``first_lost_version``. The numbers from there to its own
     belong to no version of this chain.
@@ -43,6 +51,7 @@ class Manifest(StoredDocument):
     published_at: AwareDatetime
     model_digest: Digest
     mean_step_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
+    refitted_classifier_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     spec_digest: Digest
     parent_digest: Digest | None = None
     base_version: NonNegativeInt | None = None
@@ -52,6 +61,7 @@ class Manifest(StoredDocument):
     quorum: NonNegativeInt = 0
     inputs: tuple[ManifestInput, ...] = ()
     carried_inputs: tuple[ManifestInput, ...] = Field(default=(), exclude_if=lambda inputs: not inputs)
+    noise_variance: float = Field(default=0.0, ge=0, exclude_if=lambda value: not value)
     missing_members: tuple[Identifier, ...] = ()
     rejected_uploads: tuple[ManifestRejection, ...] = ()
     objective: float | None = None
@@ -64,6 +74,10 @@ class Manifest(StoredDocument):
     def parent_version(self) -> int:
         """The number of the previous manifest, if there is a ``parent_digest``."""
         return (self.first_lost_version or self.version) - 1
+
+    def get_file_digest(self, kind: FileKind) -> str | None:
+        digest: str | None = getattr(self, f"{kind}_digest")
+        return digest
 
 
 def compute_document_digest(document: Schema) -> str:

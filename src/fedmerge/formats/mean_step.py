@@ -6,19 +6,19 @@ the first axis. A row with the scale 0 has no step. The float32 scalar ``momentu
 multiple of the step that members add to the model at the start of the next round.
 """
 
-import os
 from functools import cached_property
-from typing import Self
 
 import numpy as np
 
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import read_class_names
-from fedmerge.formats.tensor_file import ArraysWithMetadata, compute_model_digest, read_tensor_file
+from fedmerge.formats.tensor_file import TensorFile
 
 VALUES_PREFIX = "values/"
 SCALES_PREFIX = "scales/"
+LOGIT_SCALE_KEY = "training/logit_scale"
+"""A float32 scalar, by default 1, with which members multiply the logits in the next round's loss."""
 MOMENTUM_KEY = "momentum"
 _MAX_VALUE = 127
 
@@ -43,18 +43,16 @@ def quantize_change(name: str, change: Array) -> dict[str, Array]:
     }
 
 
-class MeanStep(ArraysWithMetadata):
+def encode_missing_step(name: str, shape: tuple[int, ...]) -> dict[str, Array]:
+    """Return the file's tensors for a parameter that changed, but none of whose rows has a step."""
+    return {
+        VALUES_PREFIX + name: np.zeros(shape, np.int8),
+        SCALES_PREFIX + name: np.zeros(shape[:1], np.float32),
+    }
+
+
+class MeanStep(TensorFile):
     """The tensors of the file, by key."""
-
-    @classmethod
-    def load(cls, path: str | os.PathLike[str]) -> Self:
-        metadata, arrays = read_tensor_file(path)
-        return cls(arrays, metadata)
-
-    @cached_property
-    def digest(self) -> str:
-        """The SHA-256 of the file."""
-        return compute_model_digest(self)
 
     @cached_property
     def class_names(self) -> RowNames | None:

@@ -5,7 +5,7 @@ Only the operator and the nodes read it. It holds no sample count, and its input
 
 from typing import Literal, Self
 
-from pydantic import NonNegativeInt
+from pydantic import Field, NonNegativeInt
 
 from fedmerge.formats.manifest import Manifest, ManifestInput
 from fedmerge.formats.schema import Digest, Identifier, StoredDocument, StoredRecord
@@ -41,7 +41,8 @@ class RequestInput(StoredRecord):
 
 class MergeRequest(StoredDocument):
     """``spec_digest`` is that of the output. ``old_bases`` are the models, other than ``base``, that inputs
-    were trained from; an input whose model is not listed is merged without it.
+    were trained from; an input whose model is not listed is merged without it. ``noise_variance`` is that of
+    the secret noise in a merge that replaces an undone one, in units of one input's squared change.
     """
 
     format_version: Literal[1] = 1
@@ -51,6 +52,7 @@ class MergeRequest(StoredDocument):
     base: ModelReference | None
     old_bases: tuple[ModelReference, ...] = ()
     inputs: tuple[RequestInput, ...]
+    noise_variance: float = Field(default=0.0, ge=0, exclude_if=lambda value: not value)
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -103,4 +105,5 @@ class MergeRequest(StoredDocument):
             "base_digest": self.base and self.base.model_digest,
             "inputs": describe_inputs("current"),
             "carried_inputs": describe_inputs("carried"),
+            "noise_variance": self.noise_variance,
         }

@@ -1,6 +1,7 @@
 """A model file's tensors with the names of its classes, and their conversion to another class order."""
 
 import os
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
 
@@ -25,16 +26,38 @@ SAVE_MODEL_HINT = (
 )
 _CLASS_NAMES_FIELD = "class_names"
 _CLASS_TENSORS_FIELD = "class_tensors"
+_RETIRED_ROWS_FIELD = "retired_rows"  # Their names would not fit the header beside the largest catalog.
+_ROW_LIST = re.compile(r"\[([0-9]{1,9}(,[0-9]{1,9})*+)?\]")
 
 
-def build_model_metadata(class_names: RowNames | None, class_tensor_names: Sequence[str]) -> dict[str, str]:
-    """Return the safetensors metadata of a model file. Without class names it is empty."""
+def build_model_metadata(spec: ModelSpec) -> dict[str, str]:
+    """Return the safetensors metadata of a model file of ``spec``. Without class names it is empty."""
+    return _encode_metadata(spec.class_names, spec.class_tensor_names, spec.retired_class_names)
+
+
+def _encode_metadata(
+    class_names: RowNames | None, class_tensor_names: Sequence[str], retired_class_names: Sequence[str]
+) -> dict[str, str]:
     if class_names is None:
         return {}
-    return {
+    metadata = {
         _CLASS_NAMES_FIELD: encode_class_names(class_names),
         _CLASS_TENSORS_FIELD: encode_class_names(class_tensor_names),
     }
+    if retired_class_names:
+        metadata[_RETIRED_ROWS_FIELD] = encode_class_names(find_rows(retired_class_names, class_names))
+    return metadata
+
+
+def _read_retired_names(metadata: Mapping[str, str], class_names: RowNames, subject: str) -> tuple[str, ...]:
+    text = metadata.get(_RETIRED_ROWS_FIELD, "[]")
+    rows = [*map(int, re.findall("[0-9]+", text))] if _ROW_LIST.fullmatch(text) else None
+    if rows is None or any(row >= len(class_names) for row in rows):
+        raise InvalidInputError(
+            "invalid_class_names",
+            f"{subject} has an invalid {_RETIRED_ROWS_FIELD}; expected indices below {len(class_names)}.",
+        )
+    return tuple(filter(None, (class_names[row] for row in rows)))
 
 
 def read_class_names(metadata: Mapping[str, str], source: str) -> RowNames | None:
@@ -44,16 +67,21 @@ def read_class_names(metadata: Mapping[str, str], source: str) -> RowNames | Non
 
 
 class ModelArrays(ArraysWithMetadata):
-    """A model's arrays by name. Row i of each of ``class_tensor_names`` belongs to ``class_names[i]``."""
+    """A model's arrays by name. Row i of each of ``class_tensor_names`` belongs to ``class_names[i]``.
+
+    The model never predicts ``retired_class_names``.
+    """
 
     def __init__(
         self,
         arrays: Mapping[str, Array],
         class_names: RowNames | None = None,
         class_tensor_names: tuple[str, ...] = (),
+        retired_class_names: tuple[str, ...] = (),
     ) -> None:
-        super().__init__(arrays, build_model_metadata(class_names, class_tensor_names))
+        super().__init__(arrays, _encode_metadata(class_names, class_tensor_names, retired_class_names))
         self.class_names, self.class_tensor_names = class_names, class_tensor_names
+        self.retired_class_names = retired_class_names
 
     @classmethod
     def load(cls, path: str | os.PathLike[str], source: str | None = None) -> Self:
@@ -83,7 +111,7 @@ class ModelArrays(ArraysWithMetadata):
                     "invalid_class_names",
                     f"{subject} names {len(class_names)} classes; expected one per row of tensor {name!r}.",
                 )
-        return cls(arrays, class_names, tensor_names)
+        return cls(arrays, class_names, tensor_names, _read_retired_names(metadata, class_names, subject))
 
     def apply_catalog(self, spec: ModelSpec | None) -> "ModelArrays":
         """Name the rows of a model without class names as the first classes of ``spec``, if that has any."""
@@ -126,7 +154,8 @@ class ModelArrays(ArraysWithMetadata):
             arrays[name] = source[rows]
             if (rows < 0).any():
                 arrays[name][rows < 0] = source.mean(axis=0, dtype=np.float64)
-        return ModelArrays(arrays, class_names, self.class_tensor_names)
+        retired_names = tuple(filter(set(class_names).__contains__, self.retired_class_names))
+        return ModelArrays(arrays, class_names, self.class_tensor_names, retired_names)
 
     def arrange_classes(self, class_names: Iterable[str] | None, spec: ModelSpec | None) -> "ModelArrays":
         """Return the model in the order of ``class_names``, or else in that of the catalog."""

@@ -3,7 +3,7 @@
 import math
 import os
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
@@ -12,7 +12,7 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, model_validator
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import parse_class_names, validate_class_names
+from fedmerge.formats.catalog import check_known_classes, find_rows, parse_class_names, validate_class_names
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
 from fedmerge.formats.files import read_text_file
 from fedmerge.formats.schema import Schema, StoredDocument
@@ -115,6 +115,7 @@ class ModelSpec(StoredDocument):
     ``layers`` is in execution order, and ``groups`` in the order of their first producing layer. Every
     tensor with importance belongs to exactly one layer. ``classifier`` names the linear layer whose
     output is the logits, if there is one. ``class_names`` is the catalog: the class of each of its rows.
+    ``retired_class_names`` are those of them that a model of this spec never predicts, in the same order.
     """
 
     format_version: Literal[1] = 1
@@ -124,6 +125,7 @@ class ModelSpec(StoredDocument):
     frozen_groups: tuple[FrozenGroup, ...] = ()
     classifier: Name | None = None
     class_names: tuple[str, ...] | None = Field(default=None, exclude_if=lambda names: names is None)
+    retired_class_names: tuple[str, ...] = Field(default=(), exclude_if=lambda names: not names)
     spectral_norms: tuple[SpectralNorm, ...] = Field(default=(), exclude_if=lambda value: not value)
 
     @cached_property
@@ -148,6 +150,20 @@ class ModelSpec(StoredDocument):
     def class_count(self) -> int:
         return self.tensors_by_name[self.class_tensor_names[0]].shape[0] if self.classifier else 0
 
+    @cached_property
+    def retired_rows(self) -> tuple[int, ...]:
+        return tuple(find_rows(self.retired_class_names, self.class_names or ()))
+
+    def replace_retired_classes(self, class_names: Collection[str]) -> Self:
+        """Return this spec with exactly ``class_names`` retired."""
+        check_known_classes(class_names, self.class_names or (), "The catalog")
+        retired_names = tuple(filter(set(class_names).__contains__, self.class_names or ()))
+        if retired_names == self.retired_class_names:
+            return self
+        if retired_names == self.class_names:
+            raise InvalidInputError("invalid_class_names", "At least one class must stay active.")
+        return self._replace_fields(retired_class_names=retired_names)
+
     def name_classes(self, class_names: Iterable[str]) -> Self:
         """Return this spec with a catalog. ``class_names[i]`` names row i of the classifier."""
         names = parse_class_names(class_names)
@@ -171,9 +187,15 @@ class ModelSpec(StoredDocument):
             else tensor
             for tensor in self.tensors
         )
+        retired_names = tuple(filter(set(class_names or ()).__contains__, self.retired_class_names))
+        return self._replace_fields(
+            tensors=tensors, class_names=class_names, retired_class_names=retired_names
+        )
+
+    def _replace_fields(self, **changes: object) -> Self:
+        """Unlike ``model_copy``, this validates the result."""
         fields = {name: getattr(self, name) for name in type(self).model_fields} | (self.model_extra or {})
-        document = fields | {"tensors": tensors, "class_names": class_names}
-        return self.parse_document(document, "invalid_spec", "The spec")
+        return self.parse_document(fields | changes, "invalid_spec", "The spec")
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -203,6 +225,11 @@ class ModelSpec(StoredDocument):
                 raise ValueError(f"classifier {self.classifier!r} is not a linear layer")
         if self.class_names is not None:
             self._check_catalog(self.class_names)
+        if self.retired_class_names and (
+            self.retired_class_names == self.class_names
+            or any(row <= previous for previous, row in pairwise((-1, *self.retired_rows)))
+        ):
+            raise ValueError("retired_class_names must be some, but not all, of class_names, in their order")
         return self
 
     def _check_catalog(self, class_names: tuple[str, ...]) -> None:

@@ -5,7 +5,8 @@ import json
 import mmap
 import os
 from collections.abc import Iterator, Mapping
-from typing import Any
+from functools import cached_property
+from typing import Any, Self
 
 import numpy as np
 import safetensors
@@ -27,6 +28,20 @@ class ArraysWithMetadata(dict[str, Array]):
     def __init__(self, arrays: Mapping[str, Array], metadata: Mapping[str, str]) -> None:
         super().__init__(arrays)
         self.metadata = metadata
+
+
+class TensorFile(ArraysWithMetadata):
+    """The content of a published file, which must not be modified."""
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        metadata, arrays = read_tensor_file(path)
+        return cls(arrays, metadata)
+
+    @cached_property
+    def digest(self) -> str:
+        """The SHA-256 of the file."""
+        return compute_model_digest(self)
 
 
 def describe_array(key: str, array: Array) -> TensorEntry:

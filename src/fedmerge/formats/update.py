@@ -1,13 +1,11 @@
 """An update: one member's weights and importance, as one safetensors file."""
 
 import hashlib
-import operator
 import os
 import re
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from typing import Any, Self, SupportsIndex
+from typing import Self, SupportsIndex
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -22,12 +20,15 @@ from fedmerge.formats.catalog import (
 )
 from fedmerge.formats.digest import (
     BLOCK_BYTES,
-    MAX_SAMPLE_COUNT,
     TensorDescriptor,
     UpdateDescriptor,
+    compute_file_digest,
     get_block_offsets,
 )
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.integers import parse_integer, parse_sample_count
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.omission import find_omissible_names, omit_tensors
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import (
@@ -42,6 +43,7 @@ from fedmerge.formats.update_schema import (
     FISHER_PREFIX,
     WEIGHT_PREFIX,
     detect_importance,
+    find_omitted_names,
     require_class_names,
     validate_descriptor,
 )
@@ -67,8 +69,8 @@ class Update:
         base_digest: str | None = None,
     ) -> None:
         self.arrays = {key: np.asarray(array, order="C") for key, array in arrays.items()}
-        self.sample_count = _parse_integer("sample_count", sample_count, 1, MAX_SAMPLE_COUNT)
-        self.base_version = _parse_integer(
+        self.sample_count = parse_sample_count(sample_count)
+        self.base_version = parse_integer(
             "base_version", 0 if base_version is None else base_version, 0, 2**31 - 1
         )
         self.is_base_omitted = base_version is None
@@ -124,8 +126,8 @@ class Update:
             )
         return cls(
             arrays,
-            _parse_integer("sample_count", metadata["sample_count"], 1, MAX_SAMPLE_COUNT),
-            _parse_integer("base_version", metadata["base_version"], 0, 2**31 - 1)
+            parse_sample_count(metadata["sample_count"]),
+            parse_integer("base_version", metadata["base_version"], 0, 2**31 - 1)
             if "base_version" in metadata
             else None,
             metadata.get("base_digest"),
@@ -136,12 +138,34 @@ class Update:
 
     @property
     def tensors(self) -> dict[str, Array]:
-        """The model's own tensors, by name."""
+        """The model's own tensors, by name, without ``omitted_names``."""
         return {
             key.removeprefix(WEIGHT_PREFIX): array
             for key, array in self.arrays.items()
             if key.startswith(WEIGHT_PREFIX)
         }
+
+    @property
+    def omitted_names(self) -> frozenset[str]:
+        """The names of the tensors that are those of the base, and that the update does not hold."""
+        return find_omitted_names(self.arrays)
+
+    def resolve_tensors(self, base_tensors: Mapping[str, Array]) -> dict[str, Array]:
+        """Return the whole model: ``tensors``, and the omitted ones from ``base_tensors``."""
+        return self.tensors | {name: base_tensors[name] for name in self.omitted_names}
+
+    def omit_unchanged_tensors(self, spec: ModelSpec, base_model: str | os.PathLike[str]) -> Self:
+        """Return this update without what is bit-identical in ``base_model``, the file of its base."""
+        self.validate(spec)
+        digest = compute_file_digest(base_model)
+        if self.base_digest not in (None, digest):
+            raise InvalidInputError(
+                "wrong_base_model",
+                f"{base_model} has the digest {digest}; base_digest is {self.base_digest}.",
+            )
+        names = find_omissible_names(spec, self.tensors, ModelArrays.load(base_model))
+        version = None if self.is_base_omitted else self.base_version
+        return type(self)(omit_tensors(spec, self.arrays, names), self.sample_count, version, digest)
 
     @property
     def class_names(self) -> RowNames | None:
@@ -225,18 +249,6 @@ def _parse_base_digest(value: object) -> str | None:
         return value
     raise InvalidInputError(
         "invalid_base_version", f"base_digest is {value!r:.80}; expected 64 lowercase hexadecimal digits."
-    )
-
-
-def _parse_integer(field: str, value: Any, minimum: int, maximum: int) -> int:
-    if isinstance(value, str) and re.fullmatch(r"-?[0-9]{1,18}", value):
-        value = int(value)
-    with suppress(TypeError):
-        number = operator.index(value)
-        if minimum <= number <= maximum and not isinstance(value, bool):
-            return number
-    raise InvalidInputError(
-        f"invalid_{field}", f"{field} is {value!r:.40}; expected an integer from {minimum} to {maximum}."
     )
 
 

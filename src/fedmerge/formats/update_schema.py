@@ -9,9 +9,10 @@ from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName, TensorEntry
 from fedmerge.formats.settings import ImportanceKind
-from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.spec import LayerSpec, ModelSpec
 
 WEIGHT_PREFIX = "weight/"
+OMITTED_PREFIX = "omitted/"
 FISHER_PREFIX = "fisher/"
 KRONECKER_PREFIX = "kronecker/"
 CLASSIFIER_PREFIX = "classifier/"
@@ -24,7 +25,15 @@ CLASSIFIER_KEYS = (CLASS_COUNTS_KEY, *_DENSE_KEYS)
 CLASS_NAMES_KEY = "catalog/class_names"
 CLASS_STATISTICS_PREFIX = "class_statistics/"
 ACCURACY_GAIN_KEY = "training/accuracy_gain"
+STEP_COUNT_KEY = "training/step_count"
+LEARNING_RATE_KEY = "training/mean_learning_rate"
 DRIFT_CORRECTED_KEY = "training/drift_corrected"
+SCALES_LOGITS_KEY = "training/scales_logits"
+OVERCONFIDENCE_KEY = "training/base_overconfidence"
+LOGIT_SCALES = tuple(2.0 ** (step // 2) * (math.sqrt(2) if step % 2 else 1) for step in range(-8, 7))
+"""The multiples of the base's logits, from 1/16 to 8, at which a member measures the overconfidence."""
+MAX_FEATURE_COUNT = 4096
+"""A classifier with more inputs is merged without class statistics, which need (D, D) matrices."""
 MAX_RANK = 128
 _RANK = -1
 
@@ -64,13 +73,31 @@ CLASS_STATISTIC_KEYS = ClassStatisticKeys(
 )
 
 
+class FeatureMapKeys(NamedTuple):
+    """How the member's features follow from the base's. With it, the class statistics are the base's."""
+
+    base_units: str
+    slopes: str
+    input_basis: str
+    output_basis: str
+    offset: str
+    residual_diagonal: str
+    residual_codes: str
+    residual_scales: str
+
+
+FEATURE_MAP_KEYS = FeatureMapKeys(*(f"feature_map/{field}" for field in FeatureMapKeys._fields))
+
+
 def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
     return KroneckerKeys(*(f"{KRONECKER_PREFIX}{layer_name}/{field}" for field in KroneckerKeys._fields))
 
 
 def is_nonnegative_statistic(key: str) -> bool:
     """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
-    return key.startswith(FISHER_PREFIX) or key.endswith(("_diagonal", "counts"))
+    return key.startswith(FISHER_PREFIX) or key.endswith(
+        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY)
+    )
 
 
 def detect_importance(keys: Iterable[str]) -> ImportanceKind:
@@ -79,6 +106,30 @@ def detect_importance(keys: Iterable[str]) -> ImportanceKind:
 
 def get_base_gradient_key(layer_name: str) -> str:
     return f"{KRONECKER_PREFIX}{layer_name}/base_gradient"
+
+
+def find_omitted_names(keys: Iterable[str]) -> frozenset[str]:
+    """Return the names of the tensors that an update with ``keys`` takes from its base."""
+    return frozenset(key.removeprefix(OMITTED_PREFIX) for key in keys if key.startswith(OMITTED_PREFIX))
+
+
+def list_weighted_names(spec: ModelSpec, layer: LayerSpec, importance: ImportanceKind) -> list[str]:
+    """Return the parameters of which one must change for the merge to need the importance of ``layer``."""
+    if importance == "kronecker" and layer.supports_kronecker:
+        return [str(layer.weight)]
+    return [name for name in layer.tensor_names if spec.tensors_by_name[name].has_importance]
+
+
+def list_omitted_keys(spec: ModelSpec, omitted_names: Collection[str]) -> frozenset[str]:
+    """Return the keys of the weights ``omitted_names``, and of both kinds of their layers' importance."""
+    keys = {WEIGHT_PREFIX + name for name in omitted_names}
+    for layer in spec.layers if omitted_names else ():
+        if layer.supports_kronecker and layer.weight in omitted_names:
+            keys.update([*get_kronecker_keys(layer.name), get_base_gradient_key(layer.name)])
+        names = list_weighted_names(spec, layer, "diagonal")
+        if all(name in omitted_names for name in names):
+            keys.update(FISHER_PREFIX + name for name in names)
+    return frozenset(keys)
 
 
 def list_expected_tensors(spec: ModelSpec, importance: ImportanceKind) -> dict[str, ExpectedTensor]:
@@ -110,8 +161,9 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
         yield keys.input_mean, ExpectedTensor((input_count,))
         yield keys.input_basis, ExpectedTensor((_RANK, input_count))
         yield keys.input_diagonal, ExpectedTensor((input_count,))
-        yield keys.output_basis, ExpectedTensor((_RANK, output_count))
-        yield keys.output_diagonal, ExpectedTensor((output_count,))
+        output_dtypes: tuple[DtypeName, ...] = ("F32", "BF16") if layer.name == spec.classifier else ("F32",)
+        yield keys.output_basis, ExpectedTensor((_RANK, output_count), output_dtypes)
+        yield keys.output_diagonal, ExpectedTensor((output_count,), output_dtypes)
         gradient = ExpectedTensor((_RANK, output_count + input_count + 1), ("BF16", "F32"), is_required=False)
         yield get_base_gradient_key(layer.name), gradient
         if layer.name == spec.classifier:
@@ -124,20 +176,33 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
                 yield key, ExpectedTensor(statistic_shape, is_required=False)
 
 
-def _list_class_statistics(spec: ModelSpec, entries: Sequence[TensorEntry]) -> dict[str, ExpectedTensor]:
-    """The length of ``classes`` among ``entries``, at most the class count, sets the number of rows."""
-    keys = CLASS_STATISTIC_KEYS
+def list_class_statistics(
+    spec: ModelSpec, row_count: int, rank: int, has_feature_map: bool = True
+) -> dict[str, ExpectedTensor]:
+    """Return the statistics of ``row_count`` stocked classes. Both lengths are clamped to their limits."""
+    keys, map_keys = CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS
     class_count, input_count = spec.tensors_by_name[spec.class_tensor_names[0]].shape
-    lengths = (entry.shape[0] for entry in entries if entry.key == keys.classes and entry.shape)
-    row_count = max(1, min(next(lengths, 1), class_count))
-    return {
+    row_count = max(1, min(row_count, class_count))
+    rank = max(1, min(rank, max(input_count, MAX_RANK), MAX_FEATURE_COUNT))
+    statistics = {
         keys.classes: ExpectedTensor((row_count,), ("I32",)),
         keys.counts: ExpectedTensor((row_count,)),
         keys.means: ExpectedTensor((row_count, input_count), ("BF16", "F32")),
         keys.feature_mean: ExpectedTensor((input_count,)),
-        keys.covariance_basis: ExpectedTensor((_RANK, input_count)),
+        keys.covariance_basis: ExpectedTensor((rank, input_count), ("BF16", "F32")),
         keys.covariance_diagonal: ExpectedTensor((input_count,)),
     }
+    feature_map = {
+        map_keys.base_units: ExpectedTensor((input_count,), ("I32",)),
+        map_keys.slopes: ExpectedTensor((input_count,)),
+        map_keys.input_basis: ExpectedTensor((rank, input_count), ("BF16",)),
+        map_keys.output_basis: ExpectedTensor((rank, input_count), ("BF16",)),
+        map_keys.offset: ExpectedTensor((input_count,)),
+        map_keys.residual_diagonal: ExpectedTensor((input_count,)),
+        map_keys.residual_codes: ExpectedTensor((row_count, (input_count + 1) // 2), ("U8",)),
+        map_keys.residual_scales: ExpectedTensor((row_count,), ("BF16",)),
+    }
+    return statistics | feature_map if has_feature_map else statistics
 
 
 def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Sequence[TensorEntry]) -> None:
@@ -146,27 +211,49 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
         _validate_class_names_entry(spec, names_entry)
         entries = [entry for entry in entries if entry is not names_entry]
     spec = fit_classifier(spec, entries, WEIGHT_PREFIX)
-    expected = list_expected_tensors(spec, importance)
     keys = {entry.key for entry in entries}
+    expected = _apply_omissions(spec, list_expected_tensors(spec, importance), find_omitted_names(keys))
     actual_importance = detect_importance(keys)
     if actual_importance != detect_importance(expected) and any(
-        not key.startswith(WEIGHT_PREFIX) for key in keys
+        not key.startswith((WEIGHT_PREFIX, OMITTED_PREFIX)) for key in keys
     ):
         raise InvalidInputError(
             "wrong_importance",
             f"The update holds {actual_importance} importance; expected importance={importance!r}.",
         )
+    expected[STEP_COUNT_KEY] = expected[LEARNING_RATE_KEY] = ExpectedTensor((), is_required=False)
+    expected[SCALES_LOGITS_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     expected[DRIFT_CORRECTED_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     if importance == "kronecker":
         expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
+        expected[OVERCONFIDENCE_KEY] = ExpectedTensor((len(LOGIT_SCALES),), is_required=False)
     if CLASS_MEANS_KEY in expected and not keys.isdisjoint(CLASS_STATISTIC_KEYS):
         expected = {key: tensor for key, tensor in expected.items() if key not in _DENSE_KEYS}
-        expected |= _list_class_statistics(spec, entries)
+        lengths = {entry.key: entry.shape[0] for entry in entries if entry.shape}
+        expected |= list_class_statistics(
+            spec,
+            lengths.get(CLASS_STATISTIC_KEYS.classes, 1),
+            lengths.get(CLASS_STATISTIC_KEYS.covariance_basis, 1),
+            has_feature_map=not keys.isdisjoint(FEATURE_MAP_KEYS),
+        )
     elif any(key.startswith(CLASSIFIER_PREFIX) for key in keys):
         for key in expected:
             if key.startswith(CLASSIFIER_PREFIX):
                 expected[key] = expected[key]._replace(is_required=True)
     _compare_entries("update", expected, entries)
+
+
+def _apply_omissions(
+    spec: ModelSpec, expected: dict[str, ExpectedTensor], declared_names: frozenset[str]
+) -> dict[str, ExpectedTensor]:
+    """An update cannot omit a class tensor, so that stays required."""
+    names = declared_names.intersection(spec.tensors_by_name).difference(spec.class_tensor_names)
+    omitted_keys = list_omitted_keys(spec, names)
+    return {key: tensor for key, tensor in expected.items() if key not in omitted_keys} | {
+        OMITTED_PREFIX + tensor.name: ExpectedTensor((0, *tensor.shape), (tensor.dtype,))
+        for tensor in spec.tensors
+        if tensor.name in names
+    }
 
 
 def _validate_class_names_entry(spec: ModelSpec, entry: TensorEntry) -> None:
@@ -213,10 +300,19 @@ def validate_model_entries(spec: ModelSpec, entries: Sequence[TensorEntry]) -> N
 def validate_descriptor(spec: ModelSpec, importance: ImportanceKind, descriptor: UpdateDescriptor) -> None:
     """Apply every check that needs no tensor values."""
     validate_entries(spec, importance, descriptor.tensors)
+    tensors = descriptor.tensors_by_key
+    if find_omitted_names(tensors):
+        if descriptor.base_digest is None:
+            raise InvalidInputError(
+                "missing_base_model", "The update omits tensors, but has no base_digest to name their model."
+            )
+        if not any(key.startswith(WEIGHT_PREFIX) and tensor.byte_count for key, tensor in tensors.items()):
+            raise InvalidInputError("missing_tensor", "The update omits every tensor; expected at least one.")
     for tensor in spec.tensors:
         if tensor.tied_to is not None:
             alias, target = (
-                descriptor.tensors_by_key[WEIGHT_PREFIX + name] for name in (tensor.name, tensor.tied_to)
+                tensors.get(WEIGHT_PREFIX + name) or tensors[OMITTED_PREFIX + name]
+                for name in (tensor.name, tensor.tied_to)
             )
             if alias.block_digests != target.block_digests:
                 raise InvalidInputError(

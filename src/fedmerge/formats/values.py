@@ -13,6 +13,7 @@ from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update_schema import (
     CLASS_MEANS_KEY,
     CLASS_STATISTIC_KEYS,
+    FEATURE_MAP_KEYS,
     WEIGHT_PREFIX,
     is_nonnegative_statistic,
     validate_model_entries,
@@ -29,7 +30,7 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     A buffer other than a running statistic may hold infinity, as an attention mask does.
 
     Return the sum of squares of a floating-point parameter, running statistic or the class means, and 0 for
-    any other tensor. The sum serves outlier screening only: its rounding depends on the CPU.
+    any other tensor. It goes into the chunk header, and its rounding depends on the CPU.
     """
     dtype = DTYPE_NAMES[array.dtype]
     if (
@@ -39,6 +40,10 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
         raise InvalidInputError(
             "invalid_labels",
             f"Tensor {key!r} must hold ascending class indices from 0 to {spec.class_count - 1}.",
+        )
+    if key == FEATURE_MAP_KEYS.base_units and (np.sort(array) != np.arange(array.size)).any():
+        raise InvalidInputError(
+            "invalid_file", f"Tensor {key!r} must hold each index from 0 to {array.size - 1} once."
         )
     if dtype not in FLOAT_DTYPES:
         return 0.0

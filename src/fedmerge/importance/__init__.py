@@ -1,6 +1,6 @@
 """The parts of importance estimation that do not depend on a training framework."""
 
-from fedmerge.importance.base_comparison import FeatureMixer, compute_accuracy_gain
+from fedmerge.importance.base_comparison import OverconfidenceCurve, compute_accuracy_gain
 from fedmerge.importance.class_statistics import CLASS_SAMPLE_COUNT, ClassStatistics
 from fedmerge.importance.factors import KroneckerFactors, MomentSketch
 from fedmerge.importance.probe import (
@@ -14,9 +14,9 @@ __all__ = [
     "CLASS_SAMPLE_COUNT",
     "IMPORTANCE_SAMPLE_COUNT",
     "ClassStatistics",
-    "FeatureMixer",
     "KroneckerFactors",
     "MomentSketch",
+    "OverconfidenceCurve",
     "compute_accuracy_gain",
     "compute_log_prior",
     "compute_probe",

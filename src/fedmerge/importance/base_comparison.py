@@ -1,37 +1,11 @@
-"""What a member learns from running the base model beside its own, on the same samples."""
+"""What a member learns from the base model's predictions on its own samples."""
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY
+from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY, LOGIT_SCALES, OVERCONFIDENCE_KEY
 
-BASE_FEATURE_WEIGHT = 0.8
-_CORRELATION_ROW_COUNT = 256
-_MIN_ORDER_Z_SCORE = 3.0
-
-
-class FeatureMixer:
-    """Estimates the merged model's features [N, D] as 0.8 h_base + 0.2 h_member, in the member's unit order.
-
-    The first samples tell whether the member reordered its units: the order counts as kept if units of
-    equal index correlate significantly more than arbitrary pairs do.
-    """
-
-    def __init__(self, member_features: Array, base_features: Array) -> None:
-        step = -(-len(member_features) // _CORRELATION_ROW_COUNT)
-        centered = [rows[::step] - rows[::step].mean(axis=0) for rows in (member_features, base_features)]
-        member, base = (rows / np.maximum(np.linalg.norm(rows, axis=0), 1e-30) for rows in centered)
-        correlations = member.T @ base
-        excess = correlations.diagonal().mean() - correlations.mean()
-        self._base_units: Array | slice = slice(None)
-        if excess < _MIN_ORDER_Z_SCORE * correlations.std() / np.sqrt(len(correlations)):
-            from scipy.optimize import linear_sum_assignment  # Rarely needed, and large for 1,000 processes.
-
-            self._base_units = linear_sum_assignment(correlations, maximize=True)[1]
-
-    def mix_features(self, member_features: Array, base_features: Array) -> Array:
-        base_features = base_features[:, self._base_units]
-        return BASE_FEATURE_WEIGHT * base_features + (1 - BASE_FEATURE_WEIGHT) * member_features
+_MIN_EXPONENT = -80.0  # Lower ones give subnormal numbers, which are slow.
 
 
 def compute_accuracy_gain(
@@ -43,3 +17,31 @@ def compute_accuracy_gain(
     """
     gain = np.mean(member_predictions == labels) - np.mean(base_predictions == labels)
     return {ACCURACY_GAIN_KEY: np.array(gain, np.float32)}
+
+
+class OverconfidenceCurve:
+    """The base's mean top-1 confidence less its accuracy, at each of ``LOGIT_SCALES``, balanced by class."""
+
+    def __init__(self, class_count: int) -> None:
+        self.counts = np.zeros(class_count, np.int64)
+        self._sums = np.zeros((class_count, len(LOGIT_SCALES)))
+
+    def add_samples(self, base_logits: Array, labels: Array) -> None:
+        """Add float32 ``base_logits`` [N, C], without a log prior, and integer ``labels`` [N]."""
+        offsets = base_logits - base_logits.max(axis=1, keepdims=True)
+        confidences = np.column_stack(
+            [1 / np.exp(np.maximum(scale * offsets, _MIN_EXPONENT)).sum(axis=1) for scale in LOGIT_SCALES]
+        )
+        np.add.at(self._sums, labels, confidences - (base_logits.argmax(axis=1) == labels)[:, None])
+        np.add.at(self.counts, labels, 1)
+
+    def compute_arrays(self) -> dict[str, Array]:
+        """Return the ``training/base_overconfidence`` array of an update.
+
+        It counts one more error, as in Laplace's rule. Without any error, no scale would be overconfident,
+        and the logits would grow in every round.
+        """
+        classes = np.flatnonzero(self.counts)
+        effective_count = classes.size / np.mean(1 / self.counts[classes])
+        curve = (self._sums[classes] / self.counts[classes, None]).mean(axis=0) + 1 / (effective_count + 2)
+        return {OVERCONFIDENCE_KEY: curve.astype(np.float32)}

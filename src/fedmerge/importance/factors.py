@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from fedmerge.formats.dtypes import Array
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.update_schema import get_kronecker_keys
 
 SKETCH_COLUMN_COUNT = 64
@@ -114,10 +114,15 @@ class KroneckerFactors:
         output_count: int,
         from_numpy: Converter = np.asarray,
         to_numpy: Converter = np.asarray,
+        *,
+        is_classifier: bool = False,
     ) -> None:
-        # The output basis of a very wide layer, such as a large classifier, is at most 1/32 of its weight.
+        # The output basis of a very wide layer is at most 1/32 of its weight. That of a classifier is read
+        # only by a merge without a base or without class statistics.
+        max_wide_rank = 1 if is_classifier else max(input_count // 32, 1)
         is_wide = output_count > MAX_FULL_RANK_OUTPUT_COUNT
-        self._output_rank = min(OUTPUT_RANK, max(input_count // 32, 1)) if is_wide else OUTPUT_RANK
+        self._output_rank = min(OUTPUT_RANK, max_wide_rank) if is_wide else OUTPUT_RANK
+        self._output_dtype = NUMPY_DTYPES["BF16" if is_wide and is_classifier else "F32"]
         self.inputs = MomentSketch(input_count, is_centered=True, from_numpy=from_numpy, to_numpy=to_numpy)
         self.output_gradients = MomentSketch(
             output_count, is_centered=False, from_numpy=from_numpy, to_numpy=to_numpy
@@ -132,6 +137,6 @@ class KroneckerFactors:
             keys.input_mean: input_mean,
             keys.input_basis: input_basis,
             keys.input_diagonal: input_diagonal,
-            keys.output_basis: output_basis,
-            keys.output_diagonal: output_diagonal,
+            keys.output_basis: output_basis.astype(self._output_dtype),
+            keys.output_diagonal: output_diagonal.astype(self._output_dtype),
         }

@@ -19,11 +19,13 @@ class NodeState(StrEnum):
 
 
 class NodeRetiredError(ConflictError):
-    """A lost or removed node tried to start."""
+    """A node has the certificate of a lost or removed node."""
 
-    def __init__(self, name: str, state: NodeState) -> None:
+    def __init__(self, name: str) -> None:
         super().__init__(
-            "node_retired", f"Node {name} is {state}. To use it again, run `fedmerge cluster add-node`."
+            "node_retired",
+            f"Node {name} was removed or declared lost, which revoked its certificate. To use it again, "
+            "install the bundle that `fedmerge cluster add-node` writes.",
         )
 
 
@@ -34,6 +36,9 @@ class NodeRecord(StoredRecord):
     with an empty data directory, which invalidates every replica recorded with the previous id.
     ``etcd_url`` is the client URL of the node's etcd member, if it is a voter. ``algorithm_version`` is the
     newest that the node's release implements, as of its last start.
+
+    ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
+    ``certificate_serials``: those of every certificate with which a node has started.
     """
 
     name: str
@@ -44,11 +49,22 @@ class NodeRecord(StoredRecord):
     state: NodeState = NodeState.ACTIVE
     etcd_url: str | None = None
     algorithm_version: int | None = None
+    generation: int = 0
+    certificate_serials: tuple[str, ...] = ()
+    revoked_serials: tuple[str, ...] = ()
 
     @property
     def is_member(self) -> bool:
         """Whether the node still belongs to the cluster, so that its replicas count."""
         return self.state in (NodeState.ACTIVE, NodeState.DRAINING)
+
+    @property
+    def membership_change_count(self) -> int:
+        """How often the name was retired or added again."""
+        return 2 * self.generation + (not self.is_member)
+
+    def accepts_certificate(self, serial: str) -> bool:
+        return self.is_member and serial not in self.revoked_serials
 
 
 def require_active_node(name: str, disk_id: str) -> Guard:
@@ -72,7 +88,7 @@ async def read_node_records(store: MetadataStore) -> list[NodeRecord]:
     return decode_records(await store.list_prefix(NODE_PREFIX))
 
 
-async def check_not_retired(store: MetadataStore, name: str) -> None:
+async def check_not_retired(store: MetadataStore, name: str, serial: str) -> None:
     for node in await read_node_records(store):
-        if node.name == name and not node.is_member:
-            raise NodeRetiredError(name, node.state)
+        if node.name == name and not node.accepts_certificate(serial):
+            raise NodeRetiredError(name)

@@ -4,9 +4,23 @@ import ssl
 from datetime import datetime
 from pathlib import Path
 
+from aiohttp import web
 from cryptography import x509
 
 from fedmerge.formats.schema import Schema
+
+
+def format_serial(serial_number: int) -> str:
+    return f"{serial_number:x}"
+
+
+def get_peer_identity(request: web.Request) -> tuple[str, str]:
+    """Return the node name and the serial of the client's certificate."""
+    certificate = request.get_extra_info("peercert")
+    if certificate is None:
+        raise ConnectionResetError("The client closed the connection.")
+    name = dict(attributes[0] for attributes in certificate["subject"])["commonName"]
+    return name, format_serial(int(certificate["serialNumber"], 16))
 
 
 class TlsFiles(Schema):
@@ -18,9 +32,14 @@ class TlsFiles(Schema):
     def read_expiry_time(self) -> datetime:
         return x509.load_pem_x509_certificate(self.identity_file.read_bytes()).not_valid_after_utc
 
+    def read_serial(self) -> str:
+        return format_serial(x509.load_pem_x509_certificate(self.identity_file.read_bytes()).serial_number)
+
     def create_api_context(self) -> ssl.SSLContext:
         """For the public API, whose callers authenticate with tokens."""
-        return self._create_context(ssl.Purpose.CLIENT_AUTH)
+        context = self._create_context(ssl.Purpose.CLIENT_AUTH)
+        context.num_tickets = 0  # The SDK resumes no session, and tickets are a third of a handshake's time.
+        return context
 
     def create_peer_server_context(self) -> ssl.SSLContext:
         """For the internal API, which only holders of a certificate from the cluster CA can reach."""

@@ -15,6 +15,7 @@ from datetime import datetime
 from pathlib import Path
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from pydantic import BaseModel
 
 from fedmerge.concurrency import cancel_tasks
@@ -28,6 +29,7 @@ from fedmerge.membership.records import (
     build_record_writes,
     decode_records,
 )
+from fedmerge.membership.tls import get_peer_identity
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore
 from fedmerge.system import get_memory_limit
 
@@ -78,6 +80,20 @@ class Membership:
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_get(HEARTBEAT_PATH, self._handle_heartbeat)
+
+    @web.middleware
+    async def authenticate_peer(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Admit only the certificates of the current nodes. The CA has also signed those of retired ones."""
+        name, serial = get_peer_identity(request)
+
+        def is_accepted() -> bool:
+            return name in self._nodes and self._nodes[name].accepts_certificate(serial)
+
+        if not is_accepted():
+            await self.refresh()  # The node may have joined since the last refresh.
+            if not is_accepted():
+                raise NodeRetiredError(name)
+        return await handler(request)
 
     async def start(self) -> None:
         """Register this node, waiting for the metadata store. The internal API should already listen."""
@@ -145,9 +161,11 @@ class Membership:
         entry = await self._store.get(key)
         if entry is not None:
             stored = NodeRecord.decode_stored(entry.value)
-            if not stored.is_member:
-                raise NodeRetiredError(stored.name, stored.state)
-            record = stored.model_copy(update=record.model_dump(exclude={"state"}))
+            if not (stored.is_member and all(map(stored.accepts_certificate, record.certificate_serials))):
+                raise NodeRetiredError(stored.name)
+            changes = record.model_dump(exclude={"state", "generation", "revoked_serials"})
+            serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))
+            record = stored.model_copy(update=changes | {"certificate_serials": serials})
             if record == stored:
                 return True
         guard = KeyUnchanged(key, entry.revision if entry else 0)

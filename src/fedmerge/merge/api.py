@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from itertools import compress
 from typing import Any
 
 from fedmerge.errors import IntegrityError, InvalidInputError
@@ -11,9 +12,11 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.refitted_classifier import RefittedClassifier
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind, SideOutputKind, describe_kind
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.formats.tensor_file import TensorFile, compute_model_digest
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.graph import (
     Arrays,
@@ -57,7 +60,9 @@ class OldBase:
 class MergeResult:
     """The merged model. ``aligned`` says whether the aligned candidate had the lower objective.
 
-    ``input_reports`` has an entry for the digest of each update. ``mean_step`` is None if the merge has none.
+    ``input_reports`` has an entry for the digest of each update. ``mean_step`` and ``refitted_classifier``
+    are None if the merge has none. ``refitted_classifier.apply_to(base_model)`` gives the refitted base.
+    ``omitted_names`` are the tensors that every update omitted.
     """
 
     tensors: ModelArrays
@@ -66,6 +71,17 @@ class MergeResult:
     aligned: bool
     input_reports: dict[str, InputReport]
     mean_step: MeanStep | None = None
+    refitted_classifier: RefittedClassifier | None = None
+    omitted_names: frozenset[str] = frozenset()
+
+    @property
+    def side_outputs(self) -> dict[SideOutputKind, TensorFile]:
+        return {kind: output for kind in SIDE_OUTPUT_KINDS if (output := getattr(self, kind))}
+
+    @property
+    def files(self) -> dict[FileKind, Arrays]:
+        """The content of each file that a cluster publishes."""
+        return dict([("model", self.tensors), *self.side_outputs.items()])
 
     @cached_property
     def model_digest(self) -> str:
@@ -73,13 +89,12 @@ class MergeResult:
         return compute_model_digest(self.tensors)
 
     def verify_replay(self, manifest: Manifest) -> str:
-        """Return ``model_digest``. Raise ``IntegrityError`` if the model matches, but not the mean step."""
-        digest = None if self.mean_step is None else self.mean_step.digest
-        if self.model_digest == manifest.model_digest and digest != manifest.mean_step_digest:
-            raise IntegrityError(
-                "digest_mismatch",
-                f"The replay gave the mean step {digest}; the manifest has {manifest.mean_step_digest}.",
-            )
+        """Return ``model_digest``. Raise ``IntegrityError`` if the model matches, but not a side output."""
+        digests = {kind: output.digest for kind, output in self.side_outputs.items()}
+        for kind in SIDE_OUTPUT_KINDS if self.model_digest == manifest.model_digest else ():
+            if (digest := digests.get(kind)) != (expected := manifest.get_file_digest(kind)):
+                message = f"The replay gave the {describe_kind(kind)} {digest}; the manifest has {expected}."
+                raise IntegrityError("digest_mismatch", message)
         return self.model_digest
 
 
@@ -88,6 +103,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
     summary = results[graph.summary_key]
     arrays = {name: results[key][name] for name, key in graph.output_keys.items()}
     steps = {name: array for key in graph.mean_step_keys for name, array in results[key].items()}
+    refitted = {name: array for key in graph.refit_keys for name, array in results[key].items()}
     return MergeResult(
         tensors=ModelArrays.from_metadata(arrays, graph.metadata, "the merged model"),
         objective=float(summary["objective"]),
@@ -95,6 +111,8 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         aligned=bool(summary["aligned"]),
         input_reports=graph.read_reports(summary),
         mean_step=MeanStep(steps, graph.metadata) if steps else None,
+        refitted_classifier=RefittedClassifier(refitted, graph.metadata) if refitted else None,
+        omitted_names=frozenset(compress(graph.output_keys, summary.get("is_omitted", ()))),
     )
 
 
@@ -110,6 +128,7 @@ def merge_updates(
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     carried_updates: Iterable[UpdateSource] = (),
     old_bases: Mapping[int, OldBase] | None = None,
+    noise_variance: float = 0.0,
 ) -> MergeResult:
     """Align and merge ``updates``, which are ``Update`` objects or paths, in any order.
 
@@ -120,6 +139,7 @@ def merge_updates(
 
     ``carried_updates`` are earlier updates of absent members. An update whose ``base_version`` is a key of
     ``old_bases`` was trained from that entry, and every other update from ``base_model``.
+    ``noise_variance`` is that of the manifest, for a merge that replaces an undone one.
 
     A faulty update is discounted or left out; ``MergeResult.input_reports`` says which, and why.
 
@@ -127,6 +147,9 @@ def merge_updates(
     or its declared base is not the given one. Raise ``IntegrityError`` if an input changes during the call.
     """
     thread_count = _resolve_thread_count(thread_count)
+    if not 0 <= noise_variance < float("inf"):
+        message = f"noise_variance is {noise_variance}; expected a finite number of at least 0."
+        raise InvalidInputError("invalid_argument", message)
     plan, reader = prepare_merge(
         spec,
         updates,
@@ -138,6 +161,7 @@ def merge_updates(
         carried_updates=carried_updates,
         old_bases=old_bases,
     )
+    plan = replace(plan, noise_variance=noise_variance)
     reports: dict[str, InputReport] = {}
     while True:  # A cluster also revokes rejected inputs and merges again, so that the manifest lists none.
         result = _run_plan(plan, reader, thread_count, on_progress)
@@ -194,12 +218,12 @@ def prepare_merge(
         raise InvalidInputError("invalid_argument", "updates is empty; expected at least one update.")
     carried = load_updates("carried_updates", carried_updates)
     old_bases = old_bases or {}
-    _check_algorithm(algorithm_version, bool(carried), old_bases)
+    _check_algorithm(algorithm_version, spec, bool(carried), old_bases)
     first_carried_index = len(loaded_updates)
     loaded_updates += carried
     is_replay = settings is not None
     document: dict[str, Any] = (
-        settings.model_dump() if settings else {"importance": loaded_updates[0].update.importance}
+        settings.model_dump() if settings else {"importance": _detect_common_importance(loaded_updates)}
     )
     if realignment_count is not None:
         document["realignment_count"] = realignment_count
@@ -248,6 +272,16 @@ def prepare_merge(
     return _plan_request(request, spec, loaded_updates, summaries, bases)
 
 
+def _detect_common_importance(updates: Sequence[LoadedUpdate]) -> ImportanceKind:
+    """A reduced update without Kronecker factors may fit both kinds, so the first other update decides."""
+    kinds = (
+        i.update.importance
+        for i in updates
+        if i.update.importance == "kronecker" or not i.update.omitted_names
+    )
+    return next(kinds, "diagonal")
+
+
 def _plan_request(
     request: MergeRequest,
     spec: ModelSpec,
@@ -255,7 +289,7 @@ def _plan_request(
     summaries: Sequence[InputSummary],
     bases: Mapping[int, LoadedModel],
 ) -> tuple[MergePlan, LoadedInputReader]:
-    plan, order = create_plan(request, spec, summaries)
+    plan, order = create_plan(request, spec, summaries, {i: model.tensors for i, model in bases.items()})
     inputs: dict[int, LoadedInput] = {**bases, **dict(enumerate(updates[position] for position in order))}
     return plan, LoadedInputReader(inputs)
 
@@ -275,11 +309,14 @@ def _resolve_thread_count(thread_count: int | None) -> int:
     return thread_count or get_core_count()
 
 
-def _check_algorithm(version: int, has_carried_updates: bool, old_bases: Mapping[int, OldBase]) -> None:
+def _check_algorithm(
+    version: int, spec: ModelSpec, has_carried_updates: bool, old_bases: Mapping[int, OldBase]
+) -> None:
     algorithm = get_algorithm(version)
     for parameter, is_unsupported in (
         ("carried_updates", has_carried_updates and not algorithm.accepts_carried_inputs),
         ("old_bases", old_bases and not algorithm.accepts_old_bases),
+        ("retired_class_names", spec.retired_class_names and not algorithm.retires_classes),
     ):
         if is_unsupported:
             raise InvalidInputError("invalid_argument", f"algorithm_version {version} takes no {parameter}.")

@@ -1,48 +1,37 @@
 """The whole merge as a task graph: alignment, two candidates per component, and the guard.
 
-    align/*  ->  influence  -+->  aligned/<component>  --+->  guard  ->  choice  ->  publish/<component>
+    align/*  ->  outliers  --+->  aligned/<component>  --+->  guard  ->  choice  ->  publish/<component>
                              +-> unaligned/<component> --+                         mean_step/<component>
 
-Without a base, or without influence bounds, the unaligned tasks do not wait for alignment, and use the cores
-that it leaves idle.
+Unless the outlier tasks wait for alignment, the unaligned tasks use the cores that it leaves idle. A layer
+that every input omits has no candidates: its publish task copies the base.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import chain
 
 import numpy as np
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.alignment import Alignment, build_alignment
+from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.alignment.tasks import MOVED_KEY
-from fedmerge.merge.averaging.adaptation import adapt_parameters, build_adaptation_tasks, build_momentum_task
 from fedmerge.merge.averaging.components import (
     Component,
-    list_component_reads,
-    list_components,
-    merge_component,
-    needs_equal_shares,
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebased_inputs
-from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext, TaskGraph
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors
-from fedmerge.merge.influence.tasks import (
-    INFLUENCE_KEY,
-    SubsetContext,
-    accept_all_inputs,
-    build_influence_tasks,
-    read_input_reports,
-    select_inputs,
-)
-from fedmerge.merge.mean_step import compute_mean_step, list_mean_step_reads, select_mean_step
+from fedmerge.merge.mean_step import select_mean_step
 from fedmerge.merge.memory import estimate_component_bytes
+from fedmerge.merge.omission import is_omitted_by_all, resolve_omissions
 from fedmerge.merge.permutation import get_tensor_groups, is_identity
-from fedmerge.merge.shares import compute_size_weights, normalize_weights
+from fedmerge.merge.rules import REFIT_PREFIX, MergeRules
+from fedmerge.merge.shares import normalize_weights
+from fedmerge.merge.subset import SubsetContext, select_inputs
 
 GUARD_KEY = "guard"
 CHOICE_KEY = "choice"
@@ -52,106 +41,141 @@ CHOICE_KEY = "choice"
 DIAGONAL_COST = 1e-9
 KRONECKER_COST = 5e-8
 
+_InputPreparer = Callable[[TaskContext], AlignedInputs | None]
 
-def build_guarded_graph(plan: MergePlan, parameters: AveragingParameters) -> TaskGraph:
-    alignment = build_alignment(plan, parameters) if parameters.align else None
-    parameters = parameters if plan.has_base else parameters.adapt_to_missing_base()
-    components = list_components(plan.spec, parameters)
-    influence_tasks = []
-    if parameters.bound_influence:
-        influence_tasks = build_influence_tasks(plan, parameters, alignment, components)
-    influence_keys = tuple(task.key for task in influence_tasks[-1:])
-    adaptation_tasks = build_adaptation_tasks(plan, parameters)
-    parameters = replace(parameters, adapt_to_training=bool(adaptation_tasks))
-    shared_keys = (*influence_keys, *(task.key for task in adaptation_tasks))
+
+def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
+    if not plan.has_base:
+        rules = replace(rules, parameters=rules.parameters.adapt_to_missing_base())
+    alignment = rules.build_alignment(plan) if rules.parameters.align else None
+    outlier_tasks, round_tasks = rules.build_outlier_tasks(plan, alignment), rules.build_round_tasks(plan)
+    outlier_keys = tuple(task.key for task in outlier_tasks[-1:])
+    shared_keys = (*outlier_keys, *(task.key for task in round_tasks))
     moved_keys = (MOVED_KEY,) if alignment and alignment.tasks else ()
     # These candidates wait for the whole alignment anyway, so they can be skipped if it moved no unit.
-    condition_keys = moved_keys if influence_keys and plan.has_base else ()
-    candidate_tasks, publish_tasks, mean_step_tasks = [], [], []
+    condition_keys = moved_keys if outlier_keys and plan.has_base else ()
+    candidate_tasks, publish_tasks, mean_step_tasks, refit_tasks = [], [], [], []
     objective_keys: list[str] = []
     output_keys: dict[str, str] = {}
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
-    for component in components:
+    for component in rules.list_components(plan.spec):
+        aliases = {t.name: t.tied_to for t in tied_tensors if t.tied_to in component.tensor_names}
+        sources = {name: aliases.get(name) or name for name in (*component.tensor_names, *aliases)}
+        publish_key = f"publish/{component.name}"
+        output_keys |= dict.fromkeys(sources, publish_key)
+        if component.layers and is_omitted_by_all(plan, component.tensor_names):
+            reads = tuple(TensorReference(BASE_INDEX, WEIGHT_PREFIX + n) for n in component.tensor_names)
+            publish_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
+            continue
         tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
         is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
         element_cost = KRONECKER_COST if is_kronecker else DIAGONAL_COST
-        merge = partial(_merge_candidate, plan, parameters, component)
-        mean_step_reads = list_mean_step_reads(plan, parameters, component)
+        mean_step_reads = rules.list_mean_step_reads(plan, component)
+        prepare = partial(_prepare_inputs, plan, rules, outlier_keys, component)
         unaligned = Task(
             f"unaligned/{component.name}",
-            partial(merge, None),
-            tuple(dict.fromkeys([*list_component_reads(plan, parameters, component), *mean_step_reads])),
+            lambda context: {},  # ``_build_candidate`` sets it.
+            tuple(dict.fromkeys([*rules.list_reads(plan, component), *mean_step_reads])),
             shared_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
             memory_bytes=estimate_component_bytes(
-                plan.spec, plan.settings.importance, len(plan.inputs), component, parameters
+                plan.spec, plan.settings.importance, len(plan.inputs), component, rules.kronecker_bytes
             ),
         )
-        candidates = [unaligned]
+        candidates = [_build_candidate(plan, rules, component, partial(prepare, None), unaligned)]
         if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):
             aligned = replace(
                 unaligned,
                 key=f"aligned/{component.name}",
-                function=partial(merge, alignment),
                 dependencies=(*dependencies, *shared_keys, *condition_keys),
                 condition_key=MOVED_KEY if condition_keys else None,
             )
-            candidates.append(aligned)
-        keys = tuple(task.key for task in candidates)
+            candidates.append(_build_candidate(plan, rules, component, partial(prepare, alignment), aligned))
+        keys = tuple(tasks[-1].key for tasks in candidates)
         # The guard reads objectives through small results, so that candidates stay on their nodes.
         objectives = Task(f"objectives/{component.name}", partial(_read_objectives, keys), dependencies=keys)
-        candidate_tasks += [*candidates, objectives]
+        candidate_tasks += [*chain(*candidates), objectives]
         objective_keys.append(objectives.key)
-        aliases = {t.name: t.tied_to for t in tied_tensors if t.tied_to in component.tensor_names}
-        sources = {name: aliases.get(name) or name for name in (*component.tensor_names, *aliases)}
         publish = Task(
-            f"publish/{component.name}",
+            publish_key,
             partial(_select_tensors, keys, sources),
             dependencies=(CHOICE_KEY, *keys),
         )
         publish_tasks.append(publish)
-        output_keys |= dict.fromkeys(sources, publish.key)
         if mean_step_reads:
             key = f"mean_step/{component.name}"
             mean_step_tasks.append(replace(publish, key=key, function=partial(_select_mean_step, keys)))
-    if mean_step_tasks and adaptation_tasks:
-        mean_step_tasks.append(build_momentum_task(parameters))
+        if rules.can_refit(plan, component):
+            key = f"refit/{component.name}"
+            refit_tasks.append(replace(publish, key=key, function=partial(_select_refit, keys)))
     guard = Task(
         GUARD_KEY,
-        partial(_apply_guard, plan, parameters, objective_keys),
-        dependencies=(*objective_keys, *influence_keys),
+        partial(_apply_guard, plan, outlier_keys, objective_keys),
+        dependencies=(*objective_keys, *outlier_keys),
     )
     choice = Task(CHOICE_KEY, lambda context: {})
     if moved_keys:
         choice = Task(CHOICE_KEY, _read_choice, dependencies=(GUARD_KEY, MOVED_KEY), condition_key=MOVED_KEY)
     tasks = (
         *(alignment.tasks if alignment else ()),
-        *influence_tasks,
-        *adaptation_tasks,
+        *outlier_tasks,
+        *round_tasks,
         *candidate_tasks,
         guard,
         choice,
         *publish_tasks,
         *mean_step_tasks,
+        *refit_tasks,
     )
-    return TaskGraph(
+    graph = TaskGraph(
         {task.key: task for task in tasks},
         GUARD_KEY,
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
-        partial(read_input_reports, plan),
+        partial(rules.read_reports, plan),
         mean_step_keys=tuple(task.key for task in mean_step_tasks),
+        refit_keys=tuple(task.key for task in refit_tasks),
     )
+    return resolve_omissions(plan, rules.complete_graph(plan, graph))
 
 
-def _merge_candidate(
+def _build_candidate(
+    plan: MergePlan, rules: MergeRules, component: Component, prepare: _InputPreparer, template: Task
+) -> list[Task]:
+    """Return the tasks of the component's parts, and last ``template`` with its function."""
+    parts = rules.list_parts(plan, component)
+    tasks = [
+        replace(
+            template,
+            key=f"{template.key}/{part.name}",
+            function=partial(_run_on_inputs, prepare, part.compute),
+            reads=part.reads,
+            cost_seconds=template.cost_seconds * DIAGONAL_COST / KRONECKER_COST / len(parts),
+            memory_bytes=0,
+        )
+        for part in parts
+    ]
+    keys = tuple(task.key for task in tasks)
+    function = partial(_run_on_inputs, prepare, partial(_merge_candidate, rules, component, keys))
+    return [*tasks, replace(template, function=function, dependencies=(*template.dependencies, *keys))]
+
+
+def _run_on_inputs(
+    prepare: _InputPreparer, compute: Callable[[AlignedInputs], Arrays], context: TaskContext
+) -> Arrays:
+    inputs = prepare(context)
+    return compute(inputs) if inputs else {}
+
+
+def _prepare_inputs(
     plan: MergePlan,
-    parameters: AveragingParameters,
+    rules: MergeRules,
+    outlier_keys: Sequence[str],
     component: Component,
     alignment: Alignment | None,
     context: TaskContext,
-) -> Arrays:
-    """Return ``objective``, ``weight/<name>`` and the mean step, or nothing if alignment moved no unit."""
-    all_factors = _read_influence(context, plan, parameters)["weight_factors"]
+) -> AlignedInputs | None:
+    """Return a candidate's inputs, or None if ``alignment`` moved no unit."""
+    all_factors = _read_outliers(context, plan, outlier_keys)["weight_factors"]
     indices = np.flatnonzero(all_factors).tolist()
     factors = all_factors[indices].tolist()
     groups = get_tensor_groups(plan.spec.tensors_by_name[name] for name in component.tensor_names)
@@ -159,19 +183,23 @@ def _merge_candidate(
         alignment.read_permutations(context, index, groups) if alignment else {} for index in indices
     ]
     if alignment and all(is_identity(p) for by_group in permutations for p in by_group.values()):
-        return {}
-    plan = select_inputs(plan, indices, factors)
-    weights = compute_size_weights(plan, parameters)
+        return None
+    parameters, plan = rules.read_parameters(plan, context), select_inputs(plan, indices)
+    weights = rules.compute_size_weights(plan)
     shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
-    parameters = adapt_parameters(parameters, context) if parameters.adapt_to_training else parameters
-    context = SubsetContext(context, indices, factors)
-    if list_rebased_inputs(plan, parameters):
-        context = RebasedContext(context, plan, permutations)
-    inputs = AlignedInputs(context, plan, parameters, shares, permutations)
-    if needs_equal_shares(inputs, component):
-        inputs = replace(inputs, shares=normalize_weights(factors))
-    tensors, objective = merge_component(inputs, component)
-    computed = (array for name, array in tensors.items() if plan.spec.tensors_by_name[name].role != "buffer")
+    inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations)
+    return rules.prepare_inputs(inputs, component, factors)
+
+
+def _merge_candidate(
+    rules: MergeRules, component: Component, part_keys: Sequence[str], inputs: AlignedInputs
+) -> Arrays:
+    """Return ``objective``, ``weight/<name>`` and the mean step."""
+    tensors, objective = rules.merge_component(replace(inputs, part_keys=part_keys), component)
+    buffer_names = {
+        name for name in component.tensor_names if inputs.plan.spec.tensors_by_name[name].role == "buffer"
+    }
+    computed = (array for name, array in tensors.items() if name not in buffer_names)
     if not (math.isfinite(objective) and all(np.isfinite(array).all() for array in computed)):
         raise InvalidInputError(
             "merge_overflow",
@@ -180,12 +208,14 @@ def _merge_candidate(
     return {
         "objective": np.array(objective),
         **{WEIGHT_PREFIX + name: array for name, array in tensors.items()},
-        **compute_mean_step(inputs, component),
+        **rules.compute_mean_step(inputs, component),
     }
 
 
-def _read_influence(context: TaskContext, plan: MergePlan, parameters: AveragingParameters) -> Arrays:
-    return context.get_result(INFLUENCE_KEY) if parameters.bound_influence else accept_all_inputs(plan)
+def _read_outliers(context: TaskContext, plan: MergePlan, outlier_keys: Sequence[str]) -> Arrays:
+    if not outlier_keys:
+        return {"weight_factors": np.ones(len(plan.inputs))}
+    return context.get_result(outlier_keys[0])
 
 
 def _get_candidate(context: TaskContext, keys: Sequence[str], is_aligned: bool) -> Arrays:
@@ -200,7 +230,7 @@ def _read_objectives(keys: Sequence[str], context: TaskContext) -> Arrays:
 
 
 def _apply_guard(
-    plan: MergePlan, parameters: AveragingParameters, keys: Sequence[str], context: TaskContext
+    plan: MergePlan, outlier_keys: Sequence[str], keys: Sequence[str], context: TaskContext
 ) -> Arrays:
     """Choose the aligned candidate only if its J, after rounding to the spec's dtypes, is strictly lower."""
     results = [context.get_result(key) for key in keys]
@@ -209,7 +239,8 @@ def _apply_guard(
         "objective": np.array(min(aligned, unaligned)),
         "unaligned_objective": np.array(unaligned),
         "aligned": np.array(aligned < unaligned),
-        **_read_influence(context, plan, parameters),
+        "is_omitted": np.array([is_omitted_by_all(plan, [tensor.name]) for tensor in plan.spec.tensors]),
+        **_read_outliers(context, plan, outlier_keys),
     }
 
 
@@ -219,6 +250,17 @@ def _read_choice(context: TaskContext) -> Arrays:
 
 def _select_mean_step(keys: Sequence[str], context: TaskContext) -> Arrays:
     return select_mean_step(_get_candidate(context, keys, bool(context.get_result(CHOICE_KEY))))
+
+
+def _select_refit(keys: Sequence[str], context: TaskContext) -> Arrays:
+    candidate = _get_candidate(context, keys, bool(context.get_result(CHOICE_KEY)))
+    prefix = WEIGHT_PREFIX + REFIT_PREFIX
+    return {key.removeprefix(prefix): array for key, array in candidate.items() if key.startswith(prefix)}
+
+
+def _copy_base_tensors(sources: dict[str, str], context: TaskContext) -> Arrays:
+    read_tensor = partial(context.read_tensor, BASE_INDEX)
+    return {name: np.array(read_tensor(WEIGHT_PREFIX + source)) for name, source in sources.items()}
 
 
 def _select_tensors(keys: Sequence[str], sources: dict[str, str], context: TaskContext) -> Arrays:

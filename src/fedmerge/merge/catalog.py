@@ -2,7 +2,7 @@
 
 An update names its rows, and may hold any subset of the catalog in any order. A base model, or an update
 from before the classes had names, holds a prefix of it. Tasks read every such tensor with one row per class
-of the spec. A row that an input lacks has zero importance, and ``read_row_weights`` removes its damping.
+of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
 """
 
 from collections.abc import Mapping
@@ -38,6 +38,7 @@ from fedmerge.merge.graph import (
     select_rows,
 )
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
 ABSENT_ROW_WEIGHT = 2.0**-60
 """It vanishes in rounding beside any held row, and keeps the mean of a row that no input holds defined."""
@@ -105,6 +106,18 @@ class _Catalog:
         base_index = self.plan.get_base_index(index)
         return BASE_INDEX if base_index is None and self.plan.has_base else base_index
 
+    def has_classes(self, key: str) -> bool:
+        return key in self.axes or key == CLASS_STATISTIC_KEYS.classes
+
+    def list_sources(self, reference: TensorReference) -> list[TensorReference]:
+        """Return the stored tensors from which ``_CatalogReader`` builds ``reference``."""
+        index, key = reference
+        if not self.has_classes(key):
+            return [reference]
+        base_index = self.get_fill_index(index) if index >= 0 and key.startswith(WEIGHT_PREFIX) else None
+        base_sources = [] if base_index is None else self.list_sources(TensorReference(base_index, key))
+        return [reference, self.get_row_source(index), *base_sources]
+
     def read_rows(self, context: TaskContext, index: int) -> _InputRows:
         """The cache key includes the bytes of the names, because each task verifies only its own reads."""
         source = self.get_row_source(index)
@@ -120,7 +133,7 @@ class _Catalog:
 
 
 @dataclass(frozen=True)
-class _CatalogReader:
+class _CatalogReader(ContextView):
     """A task's context in catalog order.
 
     An absent weight row is that of the input's base, so that the input's norm and its distance from the base
@@ -128,16 +141,12 @@ class _CatalogReader:
     """
 
     catalog: _Catalog
-    context: TaskContext
     is_alignment: bool = False
     _input_rows: dict[int, _InputRows] = field(default_factory=dict)
     _mean_rows: dict[TensorReference, Array] = field(default_factory=dict)
 
-    def get_result(self, task_key: str) -> Arrays:
-        return self.context.get_result(task_key)
-
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
-        if key not in (_ROWS_KEY, CLASS_STATISTIC_KEYS.classes) and key not in self.catalog.axes:
+        if key != _ROWS_KEY and not self.catalog.has_classes(key):
             return self.context.read_tensor(input_index, key, rows)
         if input_index not in self._input_rows:
             self._input_rows[input_index] = self.catalog.read_rows(self.context, input_index)
@@ -174,23 +183,6 @@ class _CatalogReader:
         return self._mean_rows[reference]
 
 
-def _run_task(catalog: _Catalog, task: Task, context: TaskContext) -> Arrays:
-    return task.function(_CatalogReader(catalog, context, is_alignment=task.key.startswith("align/")))
-
-
-def _wrap_task(catalog: _Catalog, task: Task) -> Task:
-    class_reads = [read for read in task.reads if read.key in (*catalog.axes, CLASS_STATISTIC_KEYS.classes)]
-    if not class_reads:
-        return task
-    reads = [*task.reads]
-    for index, key in class_reads:
-        reads.append(catalog.get_row_source(index))
-        base_index = catalog.get_fill_index(index) if index >= 0 and key.startswith(WEIGHT_PREFIX) else None
-        if base_index is not None:
-            reads += [TensorReference(base_index, key), catalog.get_row_source(base_index)]
-    return replace(task, function=partial(_run_task, catalog, task), reads=tuple(dict.fromkeys(reads)))
-
-
 def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: TaskContext) -> Arrays:
     """A class that no input holds keeps the base's row, or else starts as the mean of the merged rows."""
     plan = catalog.plan
@@ -206,15 +198,25 @@ def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: 
             base = context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)
             kept_rows = np.flatnonzero(~is_held[: len(base)])
             filled[kept_rows] = base[kept_rows]
+            restored_rows = np.flatnonzero(plan.retirement_masks.get(BASE_INDEX, ()))
+            filled[restored_rows] = merged[restored_rows]  # The base has them in their retired form.
     return tensors
 
 
-def apply_catalog(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
+def apply_catalog(plan: MergePlan, graph: TaskGraph, fill_absent_rows: bool) -> TaskGraph:
     """Return ``graph`` for inputs in their own class orders. A spec without class names changes nothing."""
     spec = plan.spec
     if spec.class_names is None:
         return graph
     catalog = _Catalog(plan)
+    tasks = [task for task in graph.tasks.values() if any(catalog.has_classes(key) for _, key in task.reads)]
+    for is_alignment in (False, True):
+        selected_tasks = (task for task in tasks if is_alignment_task(task) == is_alignment)
+        create_view = partial(_CatalogReader, catalog=catalog, is_alignment=is_alignment)
+        graph = apply_view(graph, selected_tasks, create_view, catalog.list_sources)
+    graph = replace(graph, metadata=build_model_metadata(spec))
+    if not fill_absent_rows:
+        return graph
     task_keys = {name: graph.output_keys[name] for name in spec.class_tensor_names}
     reads = [catalog.get_row_source(index) for index in range(len(plan.inputs))]
     reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in task_keys if plan.has_base]
@@ -224,9 +226,5 @@ def apply_catalog(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         tuple(reads),
         tuple(dict.fromkeys(task_keys.values())),
     )
-    return replace(
-        graph,
-        tasks={key: _wrap_task(catalog, task) for key, task in graph.tasks.items()} | {fill.key: fill},
-        output_keys={**graph.output_keys, **dict.fromkeys(task_keys, fill.key)},
-        metadata=build_model_metadata(spec.class_names, spec.class_tensor_names),
-    )
+    output_keys = {**graph.output_keys, **dict.fromkeys(task_keys, fill.key)}
+    return replace(graph, tasks={**graph.tasks, fill.key: fill}, output_keys=output_keys)

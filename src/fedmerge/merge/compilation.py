@@ -21,12 +21,13 @@ from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.api import merge_updates
 from fedmerge.merge.kernels.assignment import solve_assignment
 from fedmerge.merge.kernels.averaging import (
-    add_difference,
+    add_differences,
     copy_matrix,
     create_permuted_matrix,
     rebase_values,
 )
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.int16_gemm import multiply_packed, pack_left, pack_right
 from fedmerge.merge.kernels.matching import quantize_costs
 from fedmerge.system import get_core_count, get_memory_limit
 
@@ -44,17 +45,26 @@ def compile_kernels(dtype: DtypeName = "F32") -> None:
         for importance in get_args(ImportanceKind):
             _merge_random_updates(importance, 3, dtype)
         _compile_matrix_copies(dtype)
+        _compile_int16_gemm(dtype)
 
 
 def _merge_random_updates(importance: ImportanceKind, update_count: int, dtype: DtypeName) -> None:
     spec, generator = create_mlp_spec(_WIDTHS, dtype), np.random.default_rng(0)
     updates = [_create_update(spec, importance, generator) for _ in range(update_count)]
     merge_updates(spec, updates, thread_count=1)
+    merge_updates(
+        spec, updates, base_model=_create_update(spec, importance, generator).tensors, thread_count=1
+    )
 
 
 def _compile_float_gemm(dtype: DtypeName) -> None:
     for float_type in (np.float32, np.float64):
         multiply_matrices(np.ones((1, 1), float_type), np.ones((1, 1), float_type))
+
+
+def _compile_int16_gemm(dtype: DtypeName) -> None:
+    matrix = np.ones((1, 1), np.float32)
+    multiply_packed(pack_left(matrix), pack_right(matrix))
 
 
 def _compile_assignment(dtype: DtypeName) -> None:
@@ -65,7 +75,7 @@ def _compile_assignment(dtype: DtypeName) -> None:
 def _compile_matrix_copies(dtype: DtypeName) -> None:
     matrix = create_permuted_matrix(np.zeros((1, 1), np.float32))
     copy_matrix(matrix, np.zeros((1, 1), np.float32))
-    add_difference(matrix, matrix, 1.0, np.zeros((1, 1), np.float32))
+    add_differences([matrix], matrix, [1.0], np.zeros((1, 1), np.float32))
     vector = np.zeros(1, np.float32)
     rebase_values(vector, vector, vector, 1.0)
 
@@ -75,6 +85,7 @@ _HELPER_JOBS: dict[str, Callable[[DtypeName], None]] = {
     "kronecker": partial(_merge_random_updates, "kronecker", 1),
     "diagonal": partial(_merge_random_updates, "diagonal", 1),
     "assignment": _compile_assignment,
+    "int16_gemm": _compile_int16_gemm,
     "matrix_copies": _compile_matrix_copies,
     "float_gemm": _compile_float_gemm,
 }

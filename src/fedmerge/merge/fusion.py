@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from functools import partial
+from operator import attrgetter
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
@@ -41,7 +42,7 @@ def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
         return graph
     # The executor reads these results by array name, so their batches are plain unions that no task reads.
     result_kinds = dict.fromkeys(graph.output_keys.values(), "model")
-    result_kinds |= dict.fromkeys(graph.mean_step_keys, "mean_step")
+    result_kinds |= {key: kind for kind, keys in graph.side_output_keys.items() for key in keys}
     read_keys = {key for task in graph.tasks.values() for key in task.dependencies}
     tiny_keys -= {graph.summary_key, *read_keys.intersection(result_kinds)}
 
@@ -67,14 +68,16 @@ def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
         tasks=tasks,
         output_keys={name: _get_batch_key(locations, key) for name, key in graph.output_keys.items()},
         mean_step_keys=tuple(dict.fromkeys(_get_batch_key(locations, key) for key in graph.mean_step_keys)),
+        refit_keys=tuple(dict.fromkeys(_get_batch_key(locations, key) for key in graph.refit_keys)),
     )
 
 
 def _find_small_readers(spec: ModelSpec, graph: TaskGraph, max_element_count: int) -> set[str]:
     """Return the tasks that read no larger tensor. A task without reads is judged by its dependencies."""
     large_keys = {WEIGHT_PREFIX + t.name for t in spec.tensors if t.element_count > max_element_count}
+    get_key = attrgetter("key")
     large_readers = {
-        key for key, task in graph.tasks.items() if not large_keys.isdisjoint(read.key for read in task.reads)
+        key for key, task in graph.tasks.items() if not large_keys.isdisjoint(map(get_key, task.reads))
     }
     return {
         key
@@ -118,6 +121,7 @@ def _create_batch_task(batch: Sequence[Task], locations: _Locations, is_union: b
         condition_key=conditions.pop() if len(conditions) == 1 else None,
         memory_bytes=max(task.memory_bytes for task in batch),
         has_sparse_reads=all(task.has_sparse_reads for task in batch),
+        likely_result=batch[0].likely_result if len(batch) == 1 else None,
     )
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.side_outputs import SideOutputKind
 from fedmerge.formats.spec import ModelSpec
 
 Arrays = dict[str, Array]
@@ -56,13 +57,19 @@ class InputReport:
 
 @dataclass(frozen=True)
 class MergePlan:
-    """``inputs`` is in canonical order: by sample count, descending, then by digest."""
+    """``inputs`` is in canonical order: by sample count, descending, then by digest.
+
+    ``retirement_masks`` marks the retired rows of each base model that has any, by input index.
+    ``noise_variance`` is that of the merge request.
+    """
 
     spec: ModelSpec
     settings: MergeSettings
     inputs: tuple[InputSummary, ...]
     has_base: bool
     algorithm_version: int
+    retirement_masks: Mapping[int, Array] = field(default_factory=dict, compare=False)
+    noise_variance: float = 0.0
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""
@@ -105,7 +112,9 @@ class Task:
 
     ``condition_key`` names a dependency. If that task's result is empty, ``function`` returns an empty result
     too, so an executor may record that without running it or waiting for the other dependencies.
-    ``has_sparse_reads`` tells the scheduler that the task usually requests few of its ``reads``.
+    ``has_sparse_reads`` tells the scheduler that the task usually requests few of its ``reads``. An
+    executor may start long dependents with ``likely_result``, which has every array that those read.
+    ``unlikely_reads`` are entries of ``reads`` that are neither prefetched nor decide where the task runs.
     """
 
     key: str
@@ -116,6 +125,8 @@ class Task:
     condition_key: str | None = None
     memory_bytes: int = 0
     has_sparse_reads: bool = False
+    likely_result: Arrays | None = None
+    unlikely_reads: frozenset[TensorReference] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -126,7 +137,8 @@ class TaskGraph:
     ``aligned``. The published tensor ``name`` is entry ``name`` of the result of ``output_keys[name]``.
     ``read_reports`` turns the result of ``summary_key`` into a report for each input digest.
     ``metadata`` is that of the model's safetensors file. The results of ``mean_step_keys`` together are the
-    tensors of the mean step's file.
+    tensors of the mean step's file, and those of ``refit_keys`` the tensors of the refitted classifier. A
+    side output whose results are all empty is not published.
     """
 
     tasks: Mapping[str, Task]
@@ -135,8 +147,14 @@ class TaskGraph:
     read_reports: Callable[[Arrays], dict[str, InputReport]] = lambda summary: {}
     metadata: Mapping[str, str] = field(default_factory=dict)
     mean_step_keys: tuple[str, ...] = ()
+    refit_keys: tuple[str, ...] = ()
+
+    @property
+    def side_output_keys(self) -> dict[SideOutputKind, tuple[str, ...]]:
+        return {"mean_step": self.mean_step_keys, "refitted_classifier": self.refit_keys}
 
     @property
     def result_keys(self) -> tuple[str, ...]:
         """The tasks whose results an executor returns."""
-        return tuple(dict.fromkeys([self.summary_key, *self.output_keys.values(), *self.mean_step_keys]))
+        side_keys = (key for keys in self.side_output_keys.values() for key in keys)
+        return tuple(dict.fromkeys([self.summary_key, *self.output_keys.values(), *side_keys]))

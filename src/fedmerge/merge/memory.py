@@ -9,8 +9,8 @@ from typing import NamedTuple
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import MAX_FEATURE_COUNT
 from fedmerge.merge.averaging.components import Component, list_components
-from fedmerge.merge.averaging.parameters import AveragingParameters
 
 # Two candidates, and on the coordinator the collected result and the chunks that it stores.
 _MODEL_COPY_COUNT = 4
@@ -18,18 +18,15 @@ _COST_BYTES_PER_UNIT_PAIR = 4.2
 _DIAGONAL_BYTES_PER_ELEMENT = 14  # With the mean step.
 
 
-class _KroneckerBytes(NamedTuple):
+class KroneckerBytes(NamedTuple):
     """Bytes per element of a layer. The others are also per input, with the SDK's factors of rank 32."""
 
     per_element: int
     per_row: int
     per_column: int
     per_classifier_element: int
-
-
-# Algorithm 1 holds whole projections, and each input's means of about half of the classes.
-_WHOLE_MATRIX_BYTES = _KroneckerBytes(52, 1400, 1400, 4)
-_ROW_BLOCK_BYTES = _KroneckerBytes(44, 500, 1900, 0)
+    per_feature_pair: int = 0
+    """For the classifier's (D, D) matrices, whatever the number of inputs."""
 
 
 class MemoryEstimate(NamedTuple):
@@ -50,30 +47,31 @@ def estimate_component_bytes(
     importance: ImportanceKind,
     input_count: int,
     component: Component,
-    parameters: AveragingParameters,
+    costs: KroneckerBytes,
 ) -> int:
     element_count = sum(spec.tensors_by_name[name].element_count for name in component.tensor_names)
-    is_blocked = parameters.evaluate_incrementally and parameters.use_shrunk_discriminant
-    costs = _ROW_BLOCK_BYTES if is_blocked else _WHOLE_MATRIX_BYTES
     for layer in component.layers:
         if importance == "kronecker" and layer.supports_kronecker and layer.weight is not None:
             shape = spec.tensors_by_name[layer.weight].shape
             input_bytes = costs.per_row * shape[0] + costs.per_column * math.prod(shape[1:])
+            layer_bytes = costs.per_element * element_count
             if layer.name == spec.classifier:
+                if shape[1] <= MAX_FEATURE_COUNT:
+                    layer_bytes += costs.per_feature_pair * shape[1] * shape[1]
                 input_bytes += costs.per_classifier_element * element_count
-            return costs.per_element * element_count + input_count * input_bytes
+            return layer_bytes + input_count * input_bytes
     return _DIAGONAL_BYTES_PER_ELEMENT * element_count
 
 
 def estimate_guarded_merge(
-    spec: ModelSpec, importance: ImportanceKind, input_count: int, parameters: AveragingParameters
+    spec: ModelSpec, importance: ImportanceKind, input_count: int, costs: KroneckerBytes
 ) -> MemoryEstimate:
     tasks = [
         (
-            estimate_component_bytes(spec, importance, input_count, component, parameters),
+            estimate_component_bytes(spec, importance, input_count, component, costs),
             f"averaging {component.name!r}",
         )
-        for component in list_components(spec, parameters)
+        for component in list_components(spec)
     ]
     tasks += [
         (estimate_matching_bytes(group.size), f"aligning the {group.size:,} units of group {group.name!r}")

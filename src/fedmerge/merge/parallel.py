@@ -29,31 +29,39 @@ _thread_state = threading.local()
 
 
 class TaskPool:
-    """Runs tasks for ``core_count`` cores. ``extra_task_count`` more may run, for tasks that wait for I/O."""
+    """Runs tasks for ``core_count`` cores. ``extra_task_count`` more may run, for tasks that wait for I/O.
 
-    def __init__(self, core_count: int, extra_task_count: int = 0) -> None:
+    If other processes use the same cores, ``count_running_tasks`` counts the tasks of all of them.
+    """
+
+    def __init__(
+        self, core_count: int, extra_task_count: int = 0, count_running_tasks: Callable[[], int] | None = None
+    ) -> None:
         self._core_count = core_count
         self._task_threads = ThreadPoolExecutor(core_count + extra_task_count, "merge")
         self._helper_threads = ThreadPoolExecutor(core_count, "merge-helper")
         self._running_threads: set[int] = set()
+        self._count_running_tasks = count_running_tasks or self._running_threads.__len__
 
     def submit(self, function: Callable[..., _Result], *arguments: Any) -> Future[_Result]:
-        return self._task_threads.submit(self._run_task, function, *arguments)
+        return self._task_threads.submit(self.run_task, function, *arguments)
 
     def shutdown(self, wait: bool) -> None:
         self._task_threads.shutdown(wait, cancel_futures=True)
         self._helper_threads.shutdown(wait)
 
-    def _run_task(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+    def run_task(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Run a task on the calling thread."""
         _thread_state.pool = self
         self._running_threads.add(threading.get_ident())
         try:
-            return _run_with_default_floats(function, *arguments)
+            return run_with_default_floats(function, *arguments)
         finally:
+            _thread_state.pool = None
             self._running_threads.remove(threading.get_ident())
 
     def _get_core_share(self) -> int:
-        return max(1, round(self._core_count / len(self._running_threads)))
+        return max(1, round(self._core_count / self._count_running_tasks()))
 
     def _map_items(self, function: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
         pending = deque(enumerate(items))
@@ -72,7 +80,7 @@ class TaskPool:
                 pass
 
         helpers = [
-            self._helper_threads.submit(_run_with_default_floats, help_task, helper_index)
+            self._helper_threads.submit(run_with_default_floats, help_task, helper_index)
             for helper_index in range(1, min(self._get_core_share(), len(items)))
         ]
         _thread_state.pool = None  # An item does not borrow again.
@@ -104,6 +112,16 @@ def map_in_parallel(
     return pool._map_items(function, items)
 
 
+def map_equal_parts(function: Callable[[slice], None], item_count: int, max_part_count: int) -> None:
+    """Call ``function`` on one range of the items per usable core. Its effect must not depend on them."""
+    if max_part_count < 2:
+        function(slice(0, item_count))
+        return
+    part_size = max(1, -(-item_count // min(get_core_share(), max_part_count)))
+    parts = [slice(start, min(start + part_size, item_count)) for start in range(0, item_count, part_size)]
+    map_in_parallel(function, parts, MIN_PARALLEL_ELEMENT_COUNT)
+
+
 def list_row_blocks(row_count: int, column_count: int, size_multiple: int = 1) -> list[slice]:
     """Partition a matrix's rows into blocks of about ``size_multiple`` times 2 MiB, by its shape alone."""
     element_count = size_multiple * _ROW_BLOCK_ELEMENT_COUNT
@@ -126,7 +144,7 @@ def map_row_blocks(function: Callable[[slice], _Result], shape: Sequence[int]) -
     return map_in_parallel(function, list_row_blocks(*shape), _ROW_BLOCK_ELEMENT_COUNT)
 
 
-def _run_with_default_floats(function: Callable[..., _Result], *arguments: Any) -> _Result:
+def run_with_default_floats(function: Callable[..., _Result], *arguments: Any) -> _Result:
     reset_float_environment()
     # An overflow surfaces as a non-finite objective, for which the guard names the layer.
     with np.errstate(all="ignore"):

@@ -1,10 +1,15 @@
 """Turns a merge request into the plan of its task graph, on one machine and on a cluster alike."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
+import numpy as np
+
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import find_omitted_names
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.graph import BASE_INDEX, InputSummary, MergePlan, get_canonical_sort_key
 
@@ -16,26 +21,48 @@ def get_models_by_index(request: MergeRequest) -> dict[int, ModelReference]:
 
 
 def create_plan(
-    request: MergeRequest, spec: ModelSpec, summaries: Sequence[InputSummary]
+    request: MergeRequest,
+    spec: ModelSpec,
+    summaries: Sequence[InputSummary],
+    base_catalogs: Mapping[int, ModelSpec | ModelArrays],
 ) -> tuple[MergePlan, list[int]]:
     """Return the plan, and for each of its input indices the position of that input in ``request.inputs``.
 
-    ``summaries[position]`` describes the content of ``request.inputs[position]``.
+    ``summaries[position]`` describes the content of ``request.inputs[position]``. ``base_catalogs`` has
+    each base model or its spec, by input index.
     """
-    accepts_old_bases = get_algorithm(request.algorithm_version).accepts_old_bases
+    algorithm = get_algorithm(request.algorithm_version)
+    if any(map(find_omitted_names, {summary.keys for summary in summaries})):
+        if not algorithm.accepts_reduced_updates:
+            message = f"algorithm_version {algorithm.version} takes no update that omits tensors."
+            raise InvalidInputError("invalid_argument", message)
+        if request.base is None:
+            message = "An update omits the tensors of its base. Pass that model as base_model (--base-model)."
+            raise InvalidInputError("missing_base_model", message)
     indices = {
         model.version: index for index, model in get_models_by_index(request).items() if index != BASE_INDEX
     }
     inputs = []
     for item, summary in zip(request.inputs, summaries, strict=True):
         summary = replace(summary, is_carried=item.kind == "carried")
-        if accepts_old_bases:
+        if algorithm.accepts_old_bases:
             base_index = indices.get(item.base_version, None if item.age else BASE_INDEX)
             summary = replace(summary, age=item.age, base_index=base_index)
         inputs.append(summary)
     order = sorted(range(len(inputs)), key=lambda position: get_canonical_sort_key(inputs[position]))
     sorted_inputs = tuple(inputs[position] for position in order)
+    masks = {
+        index: np.array([name in retired_names for name in catalog.class_names or ()])
+        for index, catalog in base_catalogs.items()
+        if (retired_names := set(catalog.retired_class_names))
+    }
     plan = MergePlan(
-        spec, request.settings, sorted_inputs, request.base is not None, request.algorithm_version
+        spec,
+        request.settings,
+        sorted_inputs,
+        request.base is not None,
+        request.algorithm_version,
+        masks,
+        request.noise_variance,
     )
     return plan, order

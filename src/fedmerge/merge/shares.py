@@ -4,11 +4,7 @@ import math
 import statistics
 from collections.abc import Sequence
 
-from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import MergePlan
-
-SAMPLE_COUNT_CAP = 3
-"""Without size classes, a sample count is capped at this multiple of the median."""
 
 
 def get_size_class(sample_count: int) -> int:
@@ -16,16 +12,13 @@ def get_size_class(sample_count: int) -> int:
     return (sample_count.bit_length() - 1) // 2
 
 
-def compute_size_weights(plan: MergePlan, parameters: AveragingParameters) -> list[float]:
-    """Return each input's weight: 1, 2 or 4 for a size class below, at or above the median one.
+def compute_size_weights(plan: MergePlan) -> list[float]:
+    return weigh_sample_counts([summary.sample_count for summary in plan.inputs])
 
-    Without ``use_size_classes``, the weight is the capped sample count.
-    """
-    counts = [summary.sample_count for summary in plan.inputs]
-    if not parameters.use_size_classes:
-        cap = SAMPLE_COUNT_CAP * statistics.median(counts)
-        return [min(count, cap) for count in counts]
-    size_classes = [get_size_class(count) for count in counts]
+
+def weigh_sample_counts(sample_counts: Sequence[int]) -> list[float]:
+    """Return each input's weight: 1, 2 or 4 for a size class below, at or above the median one."""
+    size_classes = list(map(get_size_class, sample_counts))
     median = statistics.median_low(size_classes)
     return [1.0 if size < median else 2.0 if size == median else 4.0 for size in size_classes]
 

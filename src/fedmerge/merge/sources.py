@@ -87,11 +87,11 @@ class LoadedModel(LoadedInput):
         tensors = source if isinstance(source, Mapping) else ModelArrays.load(source)
         arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
         metadata = tensors.metadata if isinstance(tensors, ModelArrays) else {}
-        self._tensors = ModelArrays.from_metadata(arrays, metadata, parameter).apply_catalog(spec)
-        self.arrays = {WEIGHT_PREFIX + name: array for name, array in self._tensors.items()}
+        self.tensors = ModelArrays.from_metadata(arrays, metadata, parameter).apply_catalog(spec)
+        self.arrays = {WEIGHT_PREFIX + name: array for name, array in self.tensors.items()}
         try:
-            self.digest = compute_model_digest(self._tensors)
-            self._tensors.check_catalog(spec)
+            self.digest = compute_model_digest(self.tensors)
+            self.tensors.check_catalog(spec)
             validate_model(fit_classifier(spec, [describe_array(*item) for item in arrays.items()]), arrays)
         except InvalidInputError as error:
             raise InvalidInputError(error.code, f"{parameter}: {error.message}") from None
@@ -105,7 +105,7 @@ class LoadedModel(LoadedInput):
         return None if self.path is None else compute_file_digest(self.path)
 
     def _has_original_content(self) -> bool:
-        return compute_model_digest(self._tensors) == self.digest
+        return compute_model_digest(self.tensors) == self.digest
 
 
 class LoadedInputReader:

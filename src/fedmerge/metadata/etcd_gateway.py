@@ -7,6 +7,7 @@ own timeout of 7 s. So a call starts another attempt on the next voter while the
 import asyncio
 import itertools
 import json
+import random
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
@@ -61,7 +62,7 @@ class EtcdGateway:
             timeout=aiohttp.ClientTimeout(),
         )
         self._get_urls = get_urls
-        self._preferred_url = first_url or get_urls()[0]
+        self._preferred_url = first_url or random.choice(get_urls())  # Spreads the other nodes' load.
         self._call_permits = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         self._last_timeout_error: EtcdUnavailableError | None = None
 

@@ -141,11 +141,15 @@ def compute_prefix_end(prefix: str) -> str:
     return prefix[:-1] + chr(ord(prefix[-1]) + 1) if prefix else chr(sys.maxunicode)
 
 
+def count_written_bytes(writes: Sequence[Write]) -> int:
+    return sum(len(write.key) + len(write.value) for write in writes if isinstance(write, Put))
+
+
 def _check_transaction(guards: Sequence[Guard], writes: Sequence[Write]) -> None:
     if len({write.key for write in writes}) != len(writes):
         raise ValueError("writes contains the same key twice")
     operation_count = max(len(guards), len(writes))
-    byte_count = sum(len(write.key) + len(write.value) for write in writes if isinstance(write, Put))
+    byte_count = count_written_bytes(writes)
     if operation_count > MAX_TRANSACTION_OPERATIONS or byte_count > MAX_TRANSACTION_BYTES:
         raise LimitExceededError(
             "transaction_too_large",

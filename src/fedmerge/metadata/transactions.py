@@ -14,6 +14,7 @@ from pydantic import JsonValue
 from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.metadata.batching import ReadBatcher
 from fedmerge.metadata.events import OUTBOX_KINDS, Event, EventBus
+from fedmerge.metadata.group_commit import GroupCommitter
 from fedmerge.metadata.keys import Key, Record, get_audit_key, get_outbox_key
 from fedmerge.metadata.store import (
     Delete,
@@ -108,6 +109,7 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         self.on_commit: Callable[[], None] = lambda: None  # Also called if the outcome is unknown.
         self.get_time = get_time
         self._commit_permits = asyncio.Semaphore(_MAX_CONCURRENT_COMMIT_COUNT)
+        self._committer = GroupCommitter(store)
         self._get_view = lru_cache(_CACHED_PREFIX_COUNT)(partial(_PrefixView, store))
 
     async def read_entry(self, path: str) -> Entry | None:
@@ -118,20 +120,25 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         view: _PrefixView[Record] = self._get_view(prefix, record_type)
         return await view.batcher.submit_request(None)
 
-    async def run_transaction(self, prepare: Callable[[TransactionType], Awaitable[Result]]) -> Result:
+    async def run_transaction(
+        self, prepare: Callable[[TransactionType], Awaitable[Result]], *, is_groupable: bool = False
+    ) -> Result:
         """Call ``prepare`` until its writes commit, and return its last result.
 
         An attempt whose outcome is unknown may have committed, so ``prepare`` must recognise its own effect
-        and then write nothing.
+        and then write nothing. With ``is_groupable``, the first attempt may share its revision with others.
         """
         for attempt_index in range(_MAX_ATTEMPT_COUNT):
             transaction = self._transaction_type(self, self.get_time(), attempt_index)
             result = await prepare(transaction)
-            if not transaction.writes:
+            if not (writes := list(transaction.writes.values())):
                 return result
             try:
-                async with self._commit_permits:
-                    revision = await self.store.commit(transaction.guards, list(transaction.writes.values()))
+                if is_groupable and attempt_index == 0:
+                    revision = await self._committer.commit_in_group(transaction.guards, writes)
+                else:
+                    async with self._commit_permits:
+                        revision = await self.store.commit(transaction.guards, writes)
             except OutcomeUnknownError:
                 if attempt_index > 0:
                     raise

@@ -9,7 +9,7 @@ from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 TASK_MEMORY_FRACTION = 0.5
 """Concurrent tasks share this fraction of a node's memory. A task that needs more runs alone."""
 
-_NODE_BYTES = 300 * 10**6  # The interpreter, the kernels and the transfer buffers.
+_NODE_BYTES = 450 * 10**6  # The node and its fork server, with the kernels and the transfer buffers.
 
 
 def find_smallest_memory(membership: Membership) -> tuple[int, str]:
@@ -24,10 +24,13 @@ def check_merge_fits(
     importance: ImportanceKind,
     input_count: int,
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
+    extra_bytes: int = 0,
 ) -> None:
+    """``extra_bytes`` is the memory of other work during the merge."""
     estimate = get_algorithm(algorithm_version).estimate_memory(spec, importance, input_count)
     resident_bytes = _NODE_BYTES + estimate.result_bytes
     required_bytes = max(resident_bytes + estimate.task_bytes, resident_bytes / (1 - TASK_MEMORY_FRACTION))
+    required_bytes += extra_bytes
     memory_bytes, name = find_smallest_memory(membership)
     if required_bytes > memory_bytes:
         raise ConflictError(

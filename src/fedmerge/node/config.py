@@ -21,6 +21,7 @@ from fedmerge.system import get_core_count
 Port = Annotated[int, Field(ge=1, le=65535)]
 _Model = TypeVar("_Model", bound=BaseModel)
 
+_REVOCATION_FILE = Path("revocations.json")
 _DEFAULT_QUOTA_BYTES = 8 * 2**30  # The largest quota that etcd recommends.
 
 
@@ -47,7 +48,7 @@ class EtcdConfig(Schema):
     )
 
 
-class VoterRoster(Schema):
+class VoterList(Schema):
     """The client URLs of etcd's voters, as they were when its log had reached ``raft_index``."""
 
     voters: tuple[str, ...]
@@ -71,6 +72,7 @@ class NodeConfig(Schema):
     operator_token_hash: Digest
     tls: TlsFiles
     metadata: SqliteConfig | EtcdConfig = Field(discriminator="backend")
+    revocation_file: Path = Field(default=_REVOCATION_FILE, exclude_if=lambda path: path == _REVOCATION_FILE)
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -107,16 +109,16 @@ class NodeConfig(Schema):
         return self.metadata.quota_bytes
 
     @property
-    def roster_path(self) -> Path:
+    def voter_list_path(self) -> Path:
         return self.data_directory / "etcd-voters.json"
 
-    def load_roster(self) -> VoterRoster:
+    def load_voter_list(self) -> VoterList:
         """Return the voters that this node last saw, or else those of its bundle."""
         assert isinstance(self.metadata, EtcdConfig)
         try:
-            return VoterRoster.model_validate_json(self.roster_path.read_bytes())
+            return VoterList.model_validate_json(self.voter_list_path.read_bytes())
         except FileNotFoundError:
-            return VoterRoster(voters=self.metadata.voters)
+            return VoterList(voters=self.metadata.voters)
 
     def create_node_record(self) -> NodeRecord:
         """Describe this node, creating its data directory and disk id at the first start."""
@@ -127,6 +129,7 @@ class NodeConfig(Schema):
             peer_url=self.peer_url,
             disk_id=load_disk_id(self.data_directory),
             etcd_url=self.etcd_url,
+            certificate_serials=(self.tls.read_serial(),),
         )
 
     def create_store(self) -> MetadataStore:
@@ -136,7 +139,9 @@ class NodeConfig(Schema):
         return EtcdStore(self.create_etcd_gateway())
 
     def create_etcd_gateway(self) -> EtcdGateway:
-        return EtcdGateway(self.tls.create_client_context(), lambda: self.load_roster().voters, self.etcd_url)
+        return EtcdGateway(
+            self.tls.create_client_context(), lambda: self.load_voter_list().voters, self.etcd_url
+        )
 
 
 def _resolve_paths(model: _Model, directory: Path) -> _Model:

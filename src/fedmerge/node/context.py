@@ -2,11 +2,13 @@
 
 import asyncio
 from collections.abc import Mapping
+from functools import partial
 
 from async_lru import alru_cache
 
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.formats.signatures import Signer
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
@@ -18,9 +20,10 @@ from fedmerge.node.clock import ClusterClock
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.executor import ClusterExecutor
 from fedmerge.node.monitoring.counters import NodeCounters
+from fedmerge.node.revocations import RevocationRecorder
 from fedmerge.node.watcher import FederationWatcher
 from fedmerge.protocol.operator_messages import VersionOverview
-from fedmerge.rounds import administration, status, uploads
+from fedmerge.rounds import administration, cleanup, status, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
 from fedmerge.rounds.repository import Repository
@@ -52,9 +55,15 @@ class NodeContext:
         self.membership = Membership(store, peers, record, config.data_directory, self.certificate_expires_at)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
+        self.revocations = RevocationRecorder(config.revocation_file, self.repository, self.membership, peers)
         self.watcher = FederationWatcher(self.repository, self.activity)
         self.storage = StorageService(
-            config.name, config.data_directory / "chunks", store, self.membership, peers
+            config.name,
+            config.data_directory / "chunks",
+            store,
+            self.membership,
+            peers,
+            partial(cleanup.list_upload_ids, self.repository),
         )
         self.spool_directory = config.data_directory / "spool"
         self.executor = ClusterExecutor(
@@ -67,8 +76,7 @@ class NodeContext:
         self.get_token_owners = alru_cache(64)(self._read_token_owners)
         self.get_version = alru_cache(32)(self._read_version)
         self.get_version_overview = alru_cache(None)(self._read_version_overview)
-        self.get_model_object = alru_cache(32, ttl=_LOCATION_TTL_SECONDS)(self._read_model_object)
-        self.get_mean_step_object = alru_cache(32, ttl=_LOCATION_TTL_SECONDS)(self._read_mean_step_object)
+        self.get_file_object = alru_cache(96, ttl=_LOCATION_TTL_SECONDS)(self._read_file_object)
         self.get_upload_plan = alru_cache(1024)(self._read_upload_plan)
 
     async def read_descriptor(self, federation_name: str, upload_id: str) -> UpdateDescriptor:
@@ -100,20 +108,22 @@ class NodeContext:
 
     async def _read_version_overview(self, federation_name: str, number: int) -> VersionOverview:
         """Return the fields that never change, so without the status and the review."""
-        manifest, outcome = (await self._read_version(federation_name, number)).manifest, None
-        if manifest.restores_version is not None:
-            key = FederationKeys(federation_name).get_outcome_key(manifest.round)
+        version = await self._read_version(federation_name, number)
+        reason = version.rollback_reason
+        if version.manifest.restores_version is not None and reason is None:  # An earlier release stored it.
+            key = FederationKeys(federation_name).get_outcome_key(version.manifest.round)
             outcome = await self.repository.read_record(key)
-        return status.describe_version(
-            manifest, outcome.reason.message if outcome and outcome.reason else None
-        )
+            reason = outcome.reason.message if outcome and outcome.reason else None
+        return status.describe_version(version.manifest, reason)
 
-    async def _read_model_object(self, federation_name: str, number: int) -> StoredObject:
-        return await self.storage.get_object((await self.get_version(federation_name, number)).object_id)
-
-    async def _read_mean_step_object(self, federation_name: str, number: int) -> StoredObject | None:
-        object_id = (await self.get_version(federation_name, number)).mean_step_object_id
-        return None if object_id is None else await self.storage.get_object(object_id)
+    async def _read_file_object(self, federation_name: str, number: int, kind: FileKind) -> StoredObject:
+        version = await self.get_version(federation_name, number)
+        if kind == "model" and version.model_layout is not None:
+            return await self.storage.get_composed_object(version.model_layout)
+        object_id = version.object_ids.get(kind)
+        if object_id is None:
+            raise NotFoundError(f"no_{kind}", f"Version {number} has no {describe_kind(kind)}.")
+        return await self.storage.get_object(object_id)
 
     async def _read_upload_plan(self, federation_name: str, upload_id: str) -> UploadPlan:
         federation, upload, descriptor = await asyncio.gather(

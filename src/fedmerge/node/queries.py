@@ -1,13 +1,16 @@
 """Reads that combine several records, shared by the API's handlers and by monitoring."""
 
 import asyncio
+from collections.abc import Mapping
 from datetime import UTC, datetime
+from itertools import pairwise
 
 from fedmerge.errors import NotFoundError
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import RoundStatus
 from fedmerge.protocol.operator_messages import (
+    CancelledRound,
     CatalogOverview,
     ClusterStatus,
     EarlierRejection,
@@ -20,9 +23,10 @@ from fedmerge.protocol.operator_messages import (
 )
 from fedmerge.rounds import evaluations, status
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation
+from fedmerge.rounds.records import Federation, RoundOutcome
 
 _LISTED_CLASS_COUNT = 12
+_LISTED_CANCELLATION_COUNT = 5
 
 
 async def read_round_status(node: NodeContext, federation: Federation, viewer: str | None) -> RoundStatus:
@@ -43,7 +47,30 @@ async def read_versions(
         overview = await node.get_version_overview(federation.name, number)
         changes = {"status": federation.get_version_status(number), "review": reviews.get(str(number))}
         versions.append(overview.model_copy(update=changes))
-    return tuple(versions)
+    return status.add_status_reasons(versions) if viewer is None else tuple(versions)
+
+
+async def find_refitting_version(node: NodeContext, federation: Federation, number: int) -> int | None:
+    """Return the newest version that is not withdrawn and has a refitted classifier for ``number``'s model.
+
+    A merge's base is its predecessor, and a rollback can make one model the base of several merges.
+    """
+    origin = federation.get_origin(number)
+    for successor, base in pairwise(reversed(federation.list_version_numbers())):
+        if federation.get_origin(base) == origin and federation.get_version_status(successor) != "withdrawn":
+            version = await node.get_version(federation.name, successor)
+            if version.manifest.refitted_classifier_digest is not None:
+                return successor
+    return None
+
+
+async def is_best_refitted(node: NodeContext, federation: Federation) -> bool:
+    """Whether the best version has a refitted classifier that the reports have not rejected."""
+    number = federation.get_best_number()
+    if number is None or (source := await find_refitting_version(node, federation, number)) is None:
+        return False
+    review = await node.repository.read_record(FederationKeys(federation.name).get_review_key(source))
+    return review is None or not review.is_refit_rejected
 
 
 async def read_cluster_status(node: NodeContext) -> ClusterStatus:
@@ -89,6 +116,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
     carried = (
         (await node.get_version(name, merged_numbers[-1])).manifest.carried_inputs if merged_numbers else ()
     )
+    outcomes = await node.repository.list_records(FederationKeys(name).outcome_prefix, RoundOutcome)
     return FederationOverview(
         federation=status.describe_federation(federation),
         status=await read_round_status(node, federation, None),
@@ -97,12 +125,28 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         evaluations=await evaluations.summarize_for_operator(node.repository, name),
         earlier_rejections=await _read_earlier_rejections(node, federation),
         carried_members=tuple(item.member for item in carried),
+        discounts=outcomes.get(str(federation.last_published_round), RoundOutcome()).discounts,
+        cancelled_rounds=await _read_cancelled_rounds(node, name, outcomes),
         catalog=await _read_catalog_overview(node, federation),
+        best_version=federation.get_best_number(),
+        is_best_refitted=await is_best_refitted(node, federation),
     )
 
 
+async def _read_cancelled_rounds(
+    node: NodeContext, name: str, outcomes: Mapping[str, RoundOutcome]
+) -> tuple[CancelledRound, ...]:
+    reasons = {int(number): outcome.reason.message for number, outcome in outcomes.items() if outcome.reason}
+    rounds = []
+    for number in sorted(reasons, reverse=True)[:_LISTED_CANCELLATION_COUNT]:
+        participations = await node.repository.list_participations(name, number)
+        members = tuple(entry.member for entry in participations if entry.accepted)
+        rounds.append(CancelledRound(round=number, reason=reasons[number], accepted_members=members))
+    return tuple(rounds)
+
+
 async def _read_earlier_rejections(node: NodeContext, federation: Federation) -> tuple[EarlierRejection, ...]:
-    """Screening and the merge reject uploads just before a round ends, so polls of the status miss those."""
+    """The merge rejects uploads just before a round ends, so polls of the status miss those."""
     numbers = {federation.round.number - 1, federation.last_published_round} - {0}
     rejections = [
         EarlierRejection(round=number, member=entry.member, code=rejection.code, message=rejection.message)
@@ -125,4 +169,6 @@ async def _read_catalog_overview(node: NodeContext, federation: Federation) -> C
         class_count=spec.class_count,
         published_class_count=published_count,
         last_class_names=(spec.class_names or ())[-_LISTED_CLASS_COUNT:],
+        retired_class_count=len(spec.retired_class_names),
+        first_retired_class_names=spec.retired_class_names[:_LISTED_CLASS_COUNT],
     )

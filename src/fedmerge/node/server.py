@@ -39,8 +39,8 @@ async def run_node(config: NodeConfig) -> None:
         shutil.rmtree(node.spool_directory, ignore_errors=True)
         node.spool_directory.mkdir()
 
-        services = (node.membership, node.activity, node.storage, node.executor)
-        internal_app = web.Application(middlewares=[encode_peer_errors])
+        services = (node.membership, node.activity, node.storage, node.executor, node.revocations)
+        internal_app = web.Application(middlewares=[encode_peer_errors, node.membership.authenticate_peer])
         for service in services:
             service.add_routes(internal_app)
         peer_context = config.tls.create_peer_server_context()

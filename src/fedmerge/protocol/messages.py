@@ -18,10 +18,19 @@ MISSED_ROUND_HEADER = "Fedmerge-Missed-Round"
 DISCOUNT_HEADER = "Fedmerge-Discount"
 """Set on each response to a member whose update the last published round discounted: ``ROUND FACTOR``."""
 
+SIGNED_RECEIPT_HEADER = "Fedmerge-Signed-Receipt"
+"""On the response to ``upload_file``: the JSON that ``get_signed_receipt`` returns."""
+
+INCLUDING_VERSION_HEADER = "Fedmerge-Including-Version"
+"""On the response to ``upload_file``: the published version that already includes the update, if any."""
+
 VERSION_STATUS_HEADER = "Fedmerge-Version-Status"
 """Set on the download of a model and of a manifest."""
 
 MAX_SCORE = 1e12
+
+LOSS_METRIC = "negated_loss"
+"""The ``metric`` of reports that can approve a version, but withdraw only one with a non-finite loss."""
 
 Score = Annotated[float, Field(ge=-MAX_SCORE, le=MAX_SCORE)]
 VersionStatus = Literal["unreviewed", "approved", "withdrawn"]
@@ -68,6 +77,12 @@ class StatusQuery(WaitQuery):
 
 class SpecQuery(Schema):
     """``digest`` selects an earlier spec of the federation, such as the one that a manifest names."""
+
+    digest: Digest | None = None
+
+
+class UploadFileQuery(Schema):
+    """With ``digest``, a body that has another update digest is refused."""
 
     digest: Digest | None = None
 
@@ -181,7 +196,7 @@ class UploadStatus(Schema):
 
 
 class ModelRange(Schema):
-    """Bytes of a model file or a mean step, and the nodes that hold them. Any node serves any range.
+    """Bytes of a model file or a side output, and the nodes that hold them. Any node serves any range.
 
     ``digest`` is that of a chunk with one block: the SHA-256 of the bytes' binary SHA-256.
     """
@@ -193,7 +208,12 @@ class ModelRange(Schema):
 
 
 class VersionInfo(Schema):
-    """``status`` is the only field that changes."""
+    """Only ``status``, ``refitted_by`` and the ranges' nodes change.
+
+    ``refitted_by`` is the version that holds the refitted classifier for this model. This version's own
+    ``refitted_classifier_ranges`` are those of the classifier for its base. ``unchanged_mask`` marks tensors
+    that are those of the base: it is hexadecimal, and bit i stands for the i-th name in sorted order.
+    """
 
     number: int
     status: VersionStatus = "unreviewed"
@@ -202,6 +222,11 @@ class VersionInfo(Schema):
     manifest: Manifest
     ranges: tuple[ModelRange, ...]
     mean_step_ranges: tuple[ModelRange, ...] = Field(default=(), exclude_if=lambda ranges: not ranges)
+    refitted_classifier_ranges: tuple[ModelRange, ...] = Field(
+        default=(), exclude_if=lambda ranges: not ranges
+    )
+    refitted_by: int | None = None
+    unchanged_mask: str | None = Field(default=None, pattern="^[0-9a-f]+$", exclude_if=lambda mask: not mask)
 
 
 class ChainEntry(Schema):
@@ -219,30 +244,46 @@ class LatestVersion(Schema):
     version: VersionInfo | None
 
 
+class BestVersion(LatestVersion):
+    """With ``is_refitted``, deploy ``version`` with the classifier of its ``refitted_by``."""
+
+    is_refitted: bool
+
+
 class ReferenceScore(Schema):
+    """With ``is_refitted``, the score is that of the version with its refitted classifier."""
+
     version: NonNegativeInt
     score: Score
+    is_refitted: bool = Field(default=False, exclude_if=lambda value: not value)
 
 
 class Evaluation(Schema):
     """Scores on the member's ``sample_count`` held-out samples; higher is better.
 
     They are those of a version, of the member's own model, and of the last approved version. Without
-    ``reference``, the version is compared with the member's earlier report on the approved one.
+    ``reference``, the version is compared with the member's earlier report on the approved one, and can be
+    withdrawn only if both name the same ``metric``. ``alternatives`` are the other candidates for production.
+    If ``own_score`` was measured with the member's class prior, ``adjusted_score`` is the version's with it.
     """
 
     published_score: Score
     own_score: Score | None = None
+    adjusted_score: Score | None = Field(default=None, exclude_if=lambda value: value is None)
     reference: ReferenceScore | None = Field(default=None, exclude_if=lambda value: value is None)
+    alternatives: tuple[ReferenceScore, ...] = Field(
+        default=(), max_length=4, exclude_if=lambda value: not value
+    )
     sample_count: int | None = Field(default=None, ge=1, le=10**12, exclude_if=lambda value: value is None)
+    metric: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class EvaluationSummary(Schema):
     """``gain_share`` is the share of reports with ``published_score > own_score``, among those with both.
 
     A member gets its ``own`` report, and one final ``gain_share`` of at least five reports, in which at least
-    two count as gains and two as losses. Only the operator gets the means, and the exact, current share of
-    ``own_score_count`` reports.
+    two count as gains and two as losses. Only the operator gets means, medians, and the exact, current
+    share and counts of ``own_score_count`` reports. An ``adjusted_score`` replaces ``published_score`` there.
     """
 
     version: int
@@ -250,7 +291,12 @@ class EvaluationSummary(Schema):
     gain_share: float | None
     mean_published_score: float | None = None
     mean_own_score: float | None = None
+    median_published_score: float | None = None
+    median_own_score: float | None = None
+    median_adjusted_score: float | None = None
     own_score_count: int | None = None
+    gain_count: int | None = None
+    tie_count: int | None = None
     own: Evaluation | None = None
 
 

@@ -10,6 +10,7 @@ from fedmerge.formats.schema import Digest, Identifier, Schema, StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.messages import (
+    Discount,
     ErrorDetail,
     EvaluationSummary,
     FederationInfo,
@@ -187,6 +188,9 @@ class Review(StoredRecord):
 
     ``change`` is the median relative change of the score from ``reference_version``, and ``total_change``
     that from the best approved version. ``time`` is the last decision's, in Unix seconds.
+
+    With ``is_withdrawal_suspended``, only the limit on consecutive withdrawals prevented one. With
+    ``is_refit_rejected``, the classifier that this version refitted for its base is not deployed.
     """
 
     time: float
@@ -196,11 +200,20 @@ class Review(StoredRecord):
     change: float = 0.0
     total_change: float = 0.0
     standard_error: float = 0.0
+    operator_status: VersionStatus | None = None
     operator_reason: str | None = None
+    is_withdrawal_suspended: bool = False
+    is_refit_rejected: bool = False
 
 
 class VersionOverview(Schema):
-    """A manifest with counts in place of its lists, and the status. Only the operator gets ``review``."""
+    """A manifest with counts in place of its lists, and the status.
+
+    ``refitted_version`` is the base, if this version's merge refitted its classifier.
+
+    Only the operator gets ``review``, ``status_time`` and ``status_reason``, which is null if the reports on
+    this version set its status.
+    """
 
     version: int
     round: int
@@ -213,8 +226,11 @@ class VersionOverview(Schema):
     input_count: int
     missing_member_count: int
     carried_input_count: int = 0
+    refitted_version: int | None = None
     rollback_reason: str | None = None
     status: VersionStatus = "unreviewed"
+    status_time: AwareDatetime | None = None
+    status_reason: str | None = None
     review: Review | None = None
 
 
@@ -226,18 +242,29 @@ class EarlierRejection(RejectedUpload):
     round: int
 
 
+class CancelledRound(Schema):
+    """The cancellation discarded the uploads of ``accepted_members``."""
+
+    round: int
+    reason: str
+    accepted_members: tuple[Identifier, ...]
+
+
 class CatalogOverview(Schema):
     """``published_class_count`` is the latest version's. Without a catalog, ``last_class_names`` is empty."""
 
     class_count: int
     published_class_count: int | None
     last_class_names: tuple[str, ...]
+    retired_class_count: int = 0
+    first_retired_class_names: tuple[str, ...] = ()
 
 
 class FederationOverview(Schema):
     """``earlier_rejections`` are those of the previous round and of the last merged one.
 
-    ``carried_members`` are those of the last merge. ``catalog`` is null for a spec without a classifier.
+    ``carried_members`` and ``discounts`` are those of the last merge, and ``cancelled_rounds`` the last five.
+    ``catalog`` is null for a spec without a classifier.
     """
 
     federation: FederationInfo
@@ -247,7 +274,11 @@ class FederationOverview(Schema):
     evaluations: tuple[EvaluationSummary, ...]
     earlier_rejections: tuple[EarlierRejection, ...] = ()
     carried_members: tuple[Identifier, ...] = ()
+    discounts: tuple[Discount, ...] = ()
+    cancelled_rounds: tuple[CancelledRound, ...] = ()
     catalog: CatalogOverview | None = None
+    best_version: int | None = None
+    is_best_refitted: bool = False
 
 
 class Overview(Schema):

@@ -184,7 +184,7 @@ async def reject_input(transaction: Transaction, name: str, number: int, member:
     participation = await uploads.read_participation(transaction, name, number, member)
     reason = _describe_action("rejected_by_operator", "The operator rejected the upload.", comment)
     if participation.accepted is None:
-        if reason in participation.rejections:
+        if participation.has_rejection(reason):
             return
         raise NotFoundError(
             "upload_not_found", f"Member {member!r} has no accepted upload in round {number}."
@@ -206,7 +206,8 @@ async def cancel_round(transaction: Transaction, name: str, number: int, comment
     reason = _describe_action("round_cancelled", f"The operator cancelled round {number}.", comment)
     transaction.put_record(outcome_key, RoundOutcome(reason=reason))
     transaction.add_audit_entry("round_cancelled", name, round=number, reason=comment)
-    transaction.put_federation(federation, lifecycle.schedule_next_round(federation, transaction.now))
+    is_used = await _may_have_accepted_upload(transaction, federation)
+    transaction.put_federation(federation, lifecycle.cancel_round(federation, is_used, transaction.now))
 
 
 async def roll_back(transaction: Transaction, name: str, request: Rollback, approves: bool = True) -> int:
@@ -222,35 +223,55 @@ async def roll_back(transaction: Transaction, name: str, request: Rollback, appr
     reason = _describe_action("round_cancelled", message, request.reason)
     changed = await restore_version(transaction, federation, request.version, reason, request.reason)
     if approves:
-        changed = version_status.assign_status(changed, [request.version], "approved")
+        changed = await version_status.approve_restored_version(
+            transaction, changed, request.version, request.reason
+        )
     version_status.add_status_events(transaction, federation, changed, reason.message)
     transaction.put_federation(federation, changed)
     assert changed.latest_version is not None
     return changed.latest_version.number
 
 
+async def _may_have_accepted_upload(transaction: Transaction, federation: Federation) -> bool:
+    """In a recovery, the lost metadata can have held the current round's uploads."""
+    return lifecycle.is_recovering(federation) or await uploads.has_accepted_upload(transaction, federation)
+
+
 async def restore_version(
-    transaction: Transaction, federation: Federation, number: int, reason: ErrorDetail, comment: str
+    transaction: Transaction,
+    federation: Federation,
+    number: int,
+    reason: ErrorDetail,
+    comment: str,
+    keeps_unused_round: bool = False,
 ) -> Federation:
     """Cancel the round for ``reason``, and publish the model of version ``number`` again.
 
-    The caller writes the returned record. ``comment`` is for the audit log.
+    The caller writes the returned record. ``comment`` is for the audit log. With ``keeps_unused_round``, a
+    round that has accepted no upload continues instead, and the rollback belongs to the round before it.
     """
     name, round_number, keys = federation.name, federation.round.number, FederationKeys(federation.name)
+    is_used = await _may_have_accepted_upload(transaction, federation)
+    if keeps_round := keeps_unused_round and not is_used:
+        round_number -= 1
     restored = await read_version(transaction, name, number)
     manifest = lifecycle.create_manifest(
         federation,
         restored.manifest.model_digest,
         transaction.now,
+        round=round_number,
         restores_version=number,
         spec_digest=restored.manifest.spec_digest,
         algorithm_version=restored.manifest.algorithm_version,
     )
     transaction.put_record(
-        keys.get_version_key(manifest.version), Version(manifest=manifest, object_id=restored.object_id)
-    )
-    transaction.put_record(
-        keys.get_outcome_key(round_number), RoundOutcome(version=manifest.version, reason=reason)
+        keys.get_version_key(manifest.version),
+        Version(
+            manifest=manifest,
+            object_id=restored.object_id,
+            model_layout=restored.model_layout,
+            rollback_reason=reason.message,
+        ),
     )
     transaction.add_audit_entry(
         "rolled_back", name, round=round_number, restores_version=number, reason=comment
@@ -262,7 +283,14 @@ async def restore_version(
         version=manifest.version,
         model_digest=manifest.model_digest,
     )
-    changed = lifecycle.restore_version(federation, manifest, transaction.now)
+    changed = lifecycle.restore_version(federation, manifest)
+    if keeps_round:
+        changed = lifecycle.restart_deadline(changed, transaction.now)
+    else:
+        transaction.put_record(
+            keys.get_outcome_key(round_number), RoundOutcome(version=manifest.version, reason=reason)
+        )
+        changed = lifecycle.cancel_round(changed, is_used, transaction.now)
     return version_status.apply_rollback(changed, manifest.version, number)
 
 

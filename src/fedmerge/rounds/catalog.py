@@ -10,8 +10,9 @@ from collections.abc import Awaitable, Callable
 from fedmerge.errors import ConflictError
 from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.protocol.catalog_messages import CatalogChange
+from fedmerge.protocol.catalog_messages import Catalog, CatalogChange
 from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 
 GetSpec = Callable[[str, str], Awaitable[ModelSpec]]
@@ -20,6 +21,15 @@ GetSpec = Callable[[str, str], Awaitable[ModelSpec]]
 ChangeSpec = Callable[[ModelSpec, tuple[str, ...]], ModelSpec]
 
 _MAX_AUDITED_NAME_COUNT = 100
+
+
+def describe_catalog(spec: ModelSpec) -> Catalog:
+    return Catalog(
+        spec_digest=spec.digest,
+        class_count=spec.class_count,
+        class_names=spec.class_names,
+        retired_class_names=spec.retired_class_names,
+    )
 
 
 def _require_catalog(spec: ModelSpec) -> tuple[str, ...]:
@@ -32,7 +42,13 @@ def _require_catalog(spec: ModelSpec) -> tuple[str, ...]:
 
 def append_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
     catalog = tuple(dict.fromkeys((*_require_catalog(spec), *names)))
+    spec = spec.replace_retired_classes({*spec.retired_class_names}.difference(names))
     return spec if catalog == spec.class_names else spec.resize_classifier(len(catalog), catalog)
+
+
+def retire_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
+    _require_catalog(spec)
+    return spec.replace_retired_classes((*spec.retired_class_names, *names))
 
 
 def name_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
@@ -45,10 +61,27 @@ def name_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
     return spec
 
 
+async def adopt_catalog(transaction: Transaction, federation: Federation, later: Catalog) -> Federation:
+    """Repeat lost changes, so that no published row gets another class. The caller writes the result."""
+    if later.class_names is None or later.spec_digest == federation.spec_digest:
+        return federation
+    keys = FederationKeys(federation.name)
+    spec = await transaction.read_record(keys.get_spec_key(federation.spec_digest))
+    assert spec is not None, "a spec is never deleted"
+    if spec.class_names is None:
+        spec = name_classes(spec, later.class_names[: spec.class_count])
+    spec = retire_classes(append_classes(spec, later.class_names), later.retired_class_names)
+    transaction.put_record(keys.get_spec_key(spec.digest), spec)
+    transaction.add_audit_entry(
+        "catalog_recovered", federation.name, class_count=spec.class_count, spec_digest=spec.digest
+    )
+    return federation.model_copy(update={"spec_digest": spec.digest})
+
+
 async def change_catalog(
     transaction: Transaction, name: str, get_spec: GetSpec, change_spec: ChangeSpec, names: tuple[str, ...]
 ) -> CatalogChange:
-    """``change_spec`` is ``append_classes`` or ``name_classes``."""
+    """``change_spec`` is ``append_classes``, ``retire_classes`` or ``name_classes``."""
     federation = await transaction.read_federation(name)
     previous = await get_spec(name, federation.spec_digest)
 
@@ -58,21 +91,31 @@ async def change_catalog(
 
     spec, digest = await asyncio.to_thread(create_spec)
     added_names = _require_catalog(spec)[len(previous.class_names or ()) :]
-    if added_names:
+    retired_names = sorted({*spec.retired_class_names}.difference(previous.retired_class_names))
+    restored_names = sorted({*previous.retired_class_names}.difference(spec.retired_class_names))
+    if spec is not previous:
         await asyncio.to_thread(transaction.put_record, FederationKeys(name).get_spec_key(digest), spec)
         transaction.put_federation(federation, federation.model_copy(update={"spec_digest": digest}))
-        transaction.add_audit_entry(
-            "classes_named" if previous.class_names is None else "classes_added",
-            name,
-            class_count=spec.class_count,
-            added_count=len(added_names),
-            first_names=[*added_names[:_MAX_AUDITED_NAME_COUNT]],
-            spec_digest=digest,
-        )
+    for action, count_field, changed_names in (
+        ("classes_named" if previous.class_names is None else "classes_added", "added_count", [*added_names]),
+        ("classes_retired", "retired_count", retired_names),
+        ("classes_restored", "restored_count", restored_names),
+    ):
+        if changed_names:
+            transaction.add_audit_entry(
+                action,
+                name,
+                class_count=spec.class_count,
+                **{count_field: len(changed_names)},
+                first_names=[*changed_names[:_MAX_AUDITED_NAME_COUNT]],
+                spec_digest=digest,
+            )
     return CatalogChange(
         spec_digest=digest,
         class_count=spec.class_count,
         added_count=len(added_names),
-        skipped_count=len(names) - len(added_names),
+        retired_count=len(retired_names),
+        restored_count=len(restored_names),
+        skipped_count=len(names) - len(added_names) - len(retired_names) - len(restored_names),
         first_round=federation.round.number + (federation.round.seal_id is not None),
     )

@@ -38,6 +38,16 @@ async def delete_expired_models(repository: Repository) -> None:
         )
 
 
+async def list_upload_ids(repository: Repository) -> set[str]:
+    """Return the uploads of all federations, in any state."""
+    prefixes = [FederationKeys(name).upload_prefix for name in await repository.list_federation_names()]
+    return {
+        entry.key.removeprefix(prefix)
+        for prefix in prefixes
+        for entry in (await repository.store.list_prefix(prefix)).entries
+    }
+
+
 async def _clean_up_round(repository: Repository, federation: Federation, number: int) -> None:
     """Write the rejections that the end of round ``number`` implies, which deletes their chunks."""
 

@@ -5,11 +5,10 @@ Each takes effect at once, and writes a ``Deletion`` record from which any coord
 
 import asyncio
 import hashlib
-import uuid
 
 from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.protocol.messages import ErrorDetail
-from fedmerge.rounds import administration, lifecycle, merge_requests, uploads
+from fedmerge.rounds import administration, uploads
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Federation, Round, Version
 from fedmerge.rounds.repository import Reader, Repository, Transaction
@@ -53,10 +52,13 @@ async def find_erasure_bound(reader: Reader, federation: Federation, member: str
     return federation.round.number + (not federation.round.is_scheduled)
 
 
-async def erase_member(transaction: Transaction, name: str, member: str) -> str:
+async def erase_member(
+    transaction: Transaction, name: str, member: str, max_stop_round: int | None = None
+) -> str:
     """Exclude the member's updates from every later merge and read, and return the id of the deletion."""
     federation = await transaction.read_federation(name)
     stop_round = await find_erasure_bound(transaction, federation, member)
+    stop_round = min(stop_round, max_stop_round or stop_round)
     deletion_id = hashlib.sha256(f"{federation.id}/{member}/{stop_round}".encode()).hexdigest()
     if await transaction.read_record(get_deletion_key(deletion_id)):
         return deletion_id
@@ -64,10 +66,6 @@ async def erase_member(transaction: Transaction, name: str, member: str) -> str:
     if current.number < stop_round:  # A round that release 0.1.0 opened can still list the removed member.
         members = tuple(other for other in current.members if other != member)
         changed = changed.model_copy(update={"round": current.model_copy(update={"members": members})})
-    if current.request_digest is not None:
-        request = await merge_requests.read_request(transaction, name, current.request_digest)
-        if any(changed.is_erased(item.member, item.round) for item in request.list_inputs("carried")):
-            changed = lifecycle.replace_seal(changed, uuid.uuid4().hex)
     transaction.put_federation(federation, changed)
     accepted = (await uploads.read_participation(transaction, name, current.number, member)).accepted
     if accepted is not None and changed.is_erased(member, current.number):

@@ -7,7 +7,7 @@ per model, which is stored when it is first read and never changes. The operator
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import partial
-from statistics import fmean
+from statistics import fmean, median
 
 from fedmerge.metadata.keys import Key
 from fedmerge.protocol.messages import Evaluation, EvaluationSummary
@@ -32,20 +32,27 @@ def compute_public_evaluation(reports: Collection[Evaluation]) -> PublicEvaluati
 async def summarize_for_operator(
     repository: Repository, federation_name: str
 ) -> tuple[EvaluationSummary, ...]:
-    summaries = []
-    for version, reports in await _list_reports(repository, federation_name):
-        own_scores = [report.own_score for report in reports.values() if report.own_score is not None]
-        summaries.append(
-            EvaluationSummary(
-                version=version,
-                report_count=len(reports),
-                gain_share=_count_gains(reports.values()) / len(own_scores) if own_scores else None,
-                mean_published_score=fmean(report.published_score for report in reports.values()),
-                mean_own_score=fmean(own_scores) if own_scores else None,
-                own_score_count=len(own_scores),
-            )
-        )
-    return tuple(summaries)
+    reports_by_version = await _list_reports(repository, federation_name)
+    return tuple(_summarize_reports(version, reports.values()) for version, reports in reports_by_version)
+
+
+def _summarize_reports(version: int, reports: Collection[Evaluation]) -> EvaluationSummary:
+    scores, gain_count = [report.published_score for report in reports], _count_gains(reports)
+    own_scores = [report.own_score for report in reports if report.own_score is not None]
+    adjusted_scores = [report.adjusted_score for report in reports if report.adjusted_score is not None]
+    return EvaluationSummary(
+        version=version,
+        report_count=len(reports),
+        gain_share=gain_count / len(own_scores) if own_scores else None,
+        mean_published_score=fmean(scores),
+        mean_own_score=fmean(own_scores) if own_scores else None,
+        median_published_score=median(scores),
+        median_own_score=median(own_scores) if own_scores else None,
+        median_adjusted_score=median(adjusted_scores) if adjusted_scores else None,
+        own_score_count=len(own_scores),
+        gain_count=gain_count,
+        tie_count=sum(_get_comparable_score(report) == report.own_score for report in reports),
+    )
 
 
 async def summarize_for_member(
@@ -110,4 +117,11 @@ async def _list_reports(
 
 
 def _count_gains(reports: Iterable[Evaluation]) -> int:
-    return sum(item.own_score is not None and item.published_score > item.own_score for item in reports)
+    return sum(
+        item.own_score is not None and _get_comparable_score(item) > item.own_score for item in reports
+    )
+
+
+def _get_comparable_score(report: Evaluation) -> float:
+    """Return the version's score under the conditions of ``own_score``."""
+    return report.published_score if report.adjusted_score is None else report.adjusted_score

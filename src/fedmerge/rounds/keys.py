@@ -34,6 +34,7 @@ class FederationKeys:
         self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.UploadReference)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
         self.upload_prefix = self.data_prefix + "uploads/"
+        self.outcome_prefix = self.data_prefix + "outcomes/"
         self.version_prefix = self.data_prefix + "versions/"
         self.public_evaluation_prefix = self.data_prefix + "public-evaluations/"
         self.review_prefix = self.data_prefix + "reviews/"
@@ -44,9 +45,6 @@ class FederationKeys:
 
     def get_request_key(self, digest: str) -> Key[MergeRequest]:
         return Key(f"{self.data_prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)
-
-    def get_last_updates_key(self, version: int) -> Key[records.LastUpdates]:
-        return Key(f"{self.data_prefix}last-updates/{version}", records.LastUpdates, is_compressed=True)
 
     def get_upload_key(self, upload_id: str) -> Key[records.Upload]:
         return Key(self.upload_prefix + upload_id, records.Upload)
@@ -65,7 +63,7 @@ class FederationKeys:
         return Key(self.get_participation_prefix(round_number) + member, records.Participation)
 
     def get_outcome_key(self, round_number: int) -> Key[records.RoundOutcome]:
-        return Key(f"{self.data_prefix}outcomes/{round_number}", records.RoundOutcome)
+        return Key(f"{self.outcome_prefix}{round_number}", records.RoundOutcome)
 
     def get_round_change_key(self, round_number: int) -> Key[ChangeLimits]:
         return Key(f"{self.data_prefix}round-changes/{round_number}", ChangeLimits)

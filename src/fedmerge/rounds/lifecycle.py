@@ -3,7 +3,8 @@
     scheduled -> open -> sealed -> published
                    ^--------'  an input was rejected, which broke the quorum
 
-Cancellation ends a round in any state. Publication and cancellation schedule the next round.
+Cancellation ends a round in any state. Publication and cancellation schedule the next round. A cancelled
+round that accepted no upload does not count toward the weekly limit.
 """
 
 from collections import Counter
@@ -74,6 +75,22 @@ def open_round_if_allowed(federation: Federation, now: float) -> Federation:
 def schedule_next_round(federation: Federation, now: float) -> Federation:
     scheduled = federation.model_copy(update={"round": Round(number=federation.round.number + 1)})
     return open_round_if_allowed(scheduled, now)
+
+
+def cancel_round(federation: Federation, is_exchange: bool, now: float) -> Federation:
+    """Only an exchange counts toward the weekly limit."""
+    if not (is_exchange or federation.round.is_scheduled):
+        federation = federation.model_copy(update={"open_times": federation.open_times[:-1]})
+    return schedule_next_round(federation, now)
+
+
+def restart_deadline(federation: Federation, now: float) -> Federation:
+    """Give the members of an open round their whole training time again."""
+    if federation.round.deadline is None:
+        return federation
+    return _replace_round(
+        federation, deadline=max(federation.round.deadline, now + federation.deadline_seconds)
+    )
 
 
 def is_past_deadline(current: Round, now: float) -> bool:
@@ -153,6 +170,11 @@ def _get_successor_number(federation: Federation) -> int:
     return federation.latest_version.number + 1 if federation.latest_version else 1
 
 
+def is_recovering(federation: Federation) -> bool:
+    """Whether no version has followed a loss of metadata yet."""
+    return federation.is_lost_version(_get_successor_number(federation))
+
+
 def skip_versions(federation: Federation, next_number: int) -> Federation:
     """Give the next version at least ``next_number``, and declare the numbers before it lost."""
     start, ranges = _get_successor_number(federation), dict(federation.lost_version_ranges)
@@ -165,7 +187,14 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     latest = federation.latest_version
     successor = _get_successor_number(federation)
     number = dict(federation.lost_version_ranges).get(successor, successor)
-    has_new_fields = fields.get("carried_inputs") or fields.get("mean_step_digest") or number != successor
+    new_fields = (
+        "carried_inputs",
+        "rejected_uploads",
+        "mean_step_digest",
+        "refitted_classifier_digest",
+        "noise_variance",
+    )
+    has_new_fields = any(map(fields.get, new_fields)) or number != successor
     defaults = {
         "format_version": 2 if has_new_fields else latest.manifest_format_version if latest else 1,
         "federation": federation.public_name,
@@ -191,7 +220,7 @@ def describe_participation(
         "quorum": federation.round.quorum,
         "missing_members": list_missing_members(federation.round.members, entries),
         "rejected_uploads": [
-            ManifestRejection(member=entry.member, code=rejection.code)
+            ManifestRejection(member=entry.member, code=rejection.code, digests=rejection.digests)
             for entry in entries
             for rejection in entry.rejections
         ],
@@ -223,12 +252,11 @@ def publish_round(federation: Federation, manifest: Manifest, now: float) -> Fed
     return schedule_next_round(published, now)
 
 
-def restore_version(federation: Federation, manifest: Manifest, now: float) -> Federation:
-    """End the round with a rollback. It merges no update, so the weekly publication limit does not apply."""
-    restored = append_version(federation, manifest).model_copy(
+def restore_version(federation: Federation, manifest: Manifest) -> Federation:
+    """Append a rollback. It merges no update, so the weekly publication limit does not apply."""
+    return append_version(federation, manifest).model_copy(
         update={"oldest_base_version": manifest.version, "discounts": ()}
     )
-    return schedule_next_round(restored, now)
 
 
 def check_current_round(federation: Federation, number: int) -> None:

@@ -4,16 +4,16 @@ Only the federation's record and the participations can change, so the other rea
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.membership.records import NodeRecord
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.rounds import uploads
 from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation, LastUpdates, Upload
+from fedmerge.rounds.records import Federation, Upload
 from fedmerge.rounds.repository import Reader, Repository
 
 
@@ -30,13 +30,6 @@ async def create_request(
     algorithm, excluded = get_algorithm(algorithm_version), federation.round.excluded_digests
     base_version = federation.latest_version.number if federation.latest_version else None
     inputs = await _describe_uploads(repository, federation, accepted, base_version)
-    if algorithm.accepts_carried_inputs:
-        members, digests = {item.member for item in inputs}, {*excluded, *(item.digest for item in inputs)}
-        inputs += [
-            item
-            for item in await list_carriable_inputs(repository, federation)
-            if item.member not in members and item.digest not in digests
-        ]
     numbers = {item.base_version for item in inputs if item.age and algorithm.accepts_old_bases}
     old_bases = await _read_models(repository, federation.name, sorted(numbers))
     bases = await _read_models(repository, federation.name, [] if base_version is None else [base_version])
@@ -48,6 +41,28 @@ async def create_request(
         old_bases=tuple(model for model in old_bases if model.model_digest not in excluded),
         inputs=tuple(sorted(inputs, key=lambda item: item.member)),
     )
+
+
+def list_replaced_merges(federation: Federation) -> list[int | None]:
+    """Return the undone versions that the next merge replaces, with None for those that a restore lost.
+
+    A version's depth counts the merges in its ancestry. After a rollback over n merges, the next n reach
+    depths that were published before. A range of lost versions counts as one merge.
+    """
+    depths, depth = {0: 0}, 0
+    numbers_by_depth: dict[int, list[int | None]] = defaultdict(list)
+    for number in federation.list_version_numbers():
+        origin = federation.get_origin(number)
+        depth = depths[number] = depths.get(origin, depth + 1)
+        if origin == number:
+            numbers_by_depth[depth].append(number)
+        if federation.is_lost_version(number + 1):
+            numbers_by_depth[depth + 1].append(None)
+    return numbers_by_depth[depth + 1]
+
+
+def may_need_noise(federation: Federation, algorithm_version: int) -> bool:
+    return get_algorithm(algorithm_version).blinds_repeated_merges and bool(list_replaced_merges(federation))
 
 
 async def read_request(reader: Reader, federation_name: str, digest: str) -> MergeRequest:
@@ -71,40 +86,6 @@ async def read_accepted_uploads(repository: Repository, name: str, round_number:
     participations = await repository.list_participations(name, round_number)
     return await asyncio.gather(
         *(uploads.read_upload(repository, name, e.accepted.upload_id) for e in participations if e.accepted)
-    )
-
-
-def is_carriable(federation: Federation, item: RequestInput) -> bool:
-    return item.member in federation.members and federation.is_own_round(item.member, item.round)
-
-
-async def list_carriable_inputs(repository: Repository, federation: Federation) -> list[RequestInput]:
-    """Return each member's last update in the ancestry of the latest version, as an input of the next merge.
-
-    The ancestry of a rollback is that of the version that it restores.
-    """
-    keys, last_updates = FederationKeys(federation.name), LastUpdates()
-    number = federation.latest_version.number if federation.latest_version else None
-    requests = []
-    while number is not None:
-        if stored := await repository.read_record(keys.get_last_updates_key(number)):
-            last_updates = stored
-            break
-        manifest: Manifest = (await read_version(repository, federation.name, number)).manifest
-        if manifest.inputs:  # Release 0.1.0 merged it.
-            requests.append(await read_version_request(repository, federation, number))
-        number = manifest.base_version if manifest.inputs else manifest.restores_version
-    inputs: Sequence[RequestInput] = last_updates.inputs
-    for request in reversed(requests):
-        inputs = apply_merge(inputs, request).inputs
-    return [item for item in inputs if is_carriable(federation, item)]
-
-
-def apply_merge(last_inputs: Sequence[RequestInput], request: MergeRequest) -> LastUpdates:
-    """Return the members' last updates after the merge of ``request``, each one merge older."""
-    inputs = {item.member: item for item in (*last_inputs, *request.list_inputs("current"))}.values()
-    return LastUpdates(
-        inputs=tuple(i.model_copy(update={"kind": "carried", "age": i.age + 1}) for i in inputs)
     )
 
 

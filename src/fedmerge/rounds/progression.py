@@ -5,9 +5,10 @@ import uuid
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
 from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
 from fedmerge.merge.graph import InputReport
 from fedmerge.protocol.messages import Discount, ErrorDetail
-from fedmerge.rounds import lifecycle, merge_requests, screening, uploads
+from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
 from fedmerge.rounds.repository import Repository, Transaction
@@ -25,10 +26,10 @@ async def open_round(transaction: Transaction, federation_name: str) -> None:
         transaction.put_federation(federation, opened)
 
 
-async def screen_and_seal_round(
+async def seal_round(
     transaction: Transaction, repository: Repository, federation_name: str, algorithm_version: int
 ) -> None:
-    """If the round is ready, reject its outliers, or seal it if it has none.
+    """Seal the round if it is ready.
 
     The guarded reads precede the count, so the seal fails if an upload was accepted or rejected since.
     """
@@ -39,28 +40,34 @@ async def screen_and_seal_round(
     if not lifecycle.is_ready_to_seal(federation.round, participations, transaction.now):
         return
     inputs = await _read_inputs(repository, federation_name, accepted)
-    outliers = screening.find_outliers(inputs)
-    for upload_id, reason in list(outliers.items())[:_MAX_REJECTIONS_PER_TRANSACTION]:
-        await uploads.revoke_upload(transaction, federation, upload_id, reason)
-    if not outliers:
-        sealed = lifecycle.seal_round(federation, uuid.uuid4().hex, len(inputs))
+    sealed = lifecycle.seal_round(federation, uuid.uuid4().hex, len(inputs))
+    if merge_requests.may_need_noise(sealed, algorithm_version):
+        transaction.put_federation(federation, sealed)  # write_request follows; it reads chunks.
+    else:
         request = await merge_requests.create_request(repository, sealed, inputs, algorithm_version)
         _put_request(transaction, sealed, request)
-        transaction.add_event(
-            "round_sealed", federation_name, round=federation.round.number, input_count=len(inputs)
-        )
+    transaction.add_event(
+        "round_sealed", federation_name, round=federation.round.number, input_count=len(inputs)
+    )
 
 
 async def write_request(
-    transaction: Transaction, repository: Repository, federation_name: str, algorithm_version: int
+    transaction: Transaction,
+    repository: Repository,
+    federation_name: str,
+    algorithm_version: int,
+    measure_noise_variance: Callable[[Federation, MergeRequest], Awaitable[float]],
 ) -> None:
-    """Give a replaced seal its merge request."""
+    """Give a replaced seal, or that of a repeated merge, its merge request."""
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id is not None and federation.round.request_digest is None:
         inputs = await merge_requests.read_accepted_uploads(
             repository, federation_name, federation.round.number
         )
         request = await merge_requests.create_request(repository, federation, inputs, algorithm_version)
+        if merge_requests.may_need_noise(federation, algorithm_version):
+            variance = await measure_noise_variance(federation, request)
+            request = request.model_copy(update={"noise_variance": variance})
         _put_request(transaction, federation, request)
 
 
@@ -72,7 +79,7 @@ def _put_request(transaction: Transaction, sealed: Federation, request: MergeReq
 async def exclude_digests(
     transaction: Transaction, federation_name: str, seal_id: str, digests: Iterable[str]
 ) -> None:
-    """Replace the seal ``seal_id`` by one without the carried updates and old bases of ``digests``."""
+    """Replace the seal ``seal_id`` by one without the old bases of ``digests``."""
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id == seal_id:
         transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex, digests))
@@ -85,7 +92,7 @@ async def reject_reported_inputs(
     request: MergeRequest,
     reports: Mapping[str, InputReport],
 ) -> None:
-    """Reject the uploads that the merge of ``seal_id`` rejected, or else exclude such carried inputs."""
+    """Reject the uploads that the merge of ``seal_id`` rejected."""
     reasons = {
         digest: ErrorDetail(
             code=report.rejection_code, message=report.message or "The merge rejected the update."
@@ -94,9 +101,6 @@ async def reject_reported_inputs(
         if report.rejection_code is not None
     }
     rejected = [item for item in request.list_inputs("current") if item.digest in reasons]
-    if not rejected:
-        await exclude_digests(transaction, federation_name, seal_id, reasons)
-        return
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id == seal_id:
         for item in rejected[:_MAX_REJECTIONS_PER_TRANSACTION]:
@@ -134,22 +138,6 @@ async def reject_lost_input(transaction: Transaction, federation_name: str, uplo
     )
 
 
-async def reject_overflow_cause(
-    transaction: Transaction, repository: Repository, federation_name: str, seal_id: str
-) -> None:
-    """Reject the input that made the merge of ``seal_id`` overflow, if the statistics identify one."""
-    federation = await transaction.read_federation(federation_name)
-    participations = await repository.list_participations(federation_name, federation.round.number)
-    accepted = [entry.accepted for entry in participations if entry.accepted]
-    if federation.round.seal_id != seal_id or not accepted:
-        return
-    if upload_id := screening.find_overflow_cause(await _read_inputs(repository, federation_name, accepted)):
-        message = "The merge overflowed, and this update has the largest values of the round."
-        await uploads.revoke_upload(
-            transaction, federation, upload_id, ErrorDetail(code="merge_overflow", message=message)
-        )
-
-
 async def _read_inputs(
     repository: Repository, federation_name: str, references: Sequence[UploadReference]
 ) -> list[Upload]:
@@ -164,25 +152,22 @@ async def publish_version(
     federation_name: str,
     seal_id: str,
     request: MergeRequest,
-    store_files: Callable[[bool], Awaitable[tuple[StoredFile, StoredFile | None]]],
+    store_files: Callable[[bool], Awaitable[Mapping[FileKind, StoredFile]]],
     merge_fields: dict[str, object],
     reports: Mapping[str, InputReport],
+    unchanged_mask: str | None = None,
 ) -> None:
     """Create the version, end the round and schedule the next, unless ``seal_id`` is no longer the seal.
 
-    ``request`` is the seal's. ``store_files(is_retry)`` returns the durable model and mean step.
+    ``request`` is the seal's. ``store_files(is_retry)`` returns the durable model and side outputs.
     """
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
     current = federation.round
     if current.seal_id != seal_id:
         return
-    if not all(merge_requests.is_carriable(federation, item) for item in request.list_inputs("carried")):
-        # A member was removed after the seal.
-        transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex))
-        return
-    last_inputs = await merge_requests.list_carriable_inputs(repository, federation)
-    model, mean_step = await store_files(transaction.attempt_index > 0)
+    files = await store_files(transaction.attempt_index > 0)
+    model, side_files = files["model"], {kind: files[kind] for kind in SIDE_OUTPUT_KINDS if kind in files}
     participations = await repository.list_participations(federation_name, current.number)
     if sum(entry.accepted is not None for entry in participations) != current.sealed_input_count:
         return  # The seal was voided between the two reads.
@@ -196,11 +181,11 @@ async def publish_version(
         federation,
         model.digest,
         now,
-        mean_step_digest=mean_step and mean_step.digest,
+        **{f"{kind}_digest": file.digest for kind, file in side_files.items()},
         **input_fields,
         **merge_fields,
     )
-    for file in filter(None, (model, mean_step)):
+    for file in files.values():
         operations = build_commit(file.stored_object)
         transaction.include_operations(operations.guards, operations.writes)
     transaction.put_record(
@@ -209,13 +194,12 @@ async def publish_version(
             manifest=manifest,
             object_id=model.stored_object.object_id,
             request_digest=request.digest,
-            mean_step_object_id=mean_step.stored_object.object_id if mean_step else None,
+            unchanged_mask=unchanged_mask,
+            model_layout=model.layout,
+            **{f"{kind}_object_id": file.stored_object.object_id for kind, file in side_files.items()},
         ),
     )
-    transaction.put_record(
-        keys.get_last_updates_key(manifest.version), merge_requests.apply_merge(last_inputs, request)
-    )
-    discounts = _list_discounts(request, reports)
+    discounts = _list_discounts(request, reports, current.number)
     transaction.put_record(
         keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version, discounts=discounts)
     )
@@ -231,14 +215,16 @@ async def publish_version(
     transaction.put_federation(federation, published.model_copy(update={"discounts": discounts}))
 
 
-def _list_discounts(request: MergeRequest, reports: Mapping[str, InputReport]) -> tuple[Discount, ...]:
+def _list_discounts(
+    request: MergeRequest, reports: Mapping[str, InputReport], round_number: int
+) -> tuple[Discount, ...]:
     return tuple(
         Discount(
             member=item.member,
-            round=item.round,
+            round=round_number,
             weight_factor=report.weight_factor,
             message=report.message or "",
         )
-        for item in request.list_inputs("current")
+        for item in request.inputs
         if (report := reports.get(item.digest)) and report.weight_factor < _MIN_UNREPORTED_WEIGHT_FACTOR
     )

@@ -10,13 +10,14 @@ from functools import partial
 from typing import Literal, TypeVar
 
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import Delete, Entry
+from fedmerge.metadata.store import Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
-from fedmerge.rounds import uploads
+from fedmerge.rounds import recovery, uploads
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.catalog import build_deletion
+from fedmerge.storage.catalog import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
+from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.holds import find_oldest_hold
 
 Item = TypeVar("Item")
@@ -28,6 +29,7 @@ async def advance_deletions(repository: Repository, membership: Membership) -> N
     for deletion_id, deletion in (await repository.list_records(DELETION_PREFIX, Deletion)).items():
         if deletion.state == "purging":
             await (_purge_member if deletion.member else _purge_federation)(repository, deletion)
+            await _purge_unrecorded_objects(repository, deletion_id)
         elif (
             deletion.state == "complete"
             or (await read_deletion_status(repository, membership, deletion_id)).pending_nodes
@@ -76,6 +78,18 @@ async def _leave_state(
             transaction.add_audit_entry("deletion_completed", deletion.federation, deletion_id=deletion_id)
 
 
+async def _purge_unrecorded_objects(repository: Repository, deletion_id: str) -> None:
+    """Delete the deletion's unpublished models, and after a recovery all orphans, whose owners are unknown.
+
+    A store that was never recovered can be an empty one that awaits its restore, so it deletes no orphans.
+    """
+    for marker in (await repository.store.list_prefix(UNCOMMITTED_PREFIX)).entries:
+        if marker.value.decode() == get_deletion_key(deletion_id).path:
+            await delete_uncommitted_object(repository.store, marker.key)
+    if await recovery.has_lost_metadata(repository):
+        await repository.store.commit([], [Put(ORPHAN_DELETION_KEY, deletion_id.encode())])
+
+
 async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
     keys = FederationKeys(deletion.federation)
 
@@ -86,7 +100,7 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
             )
         elif entry.key.startswith(keys.version_prefix):
             version = Version.decode_stored(entry.value)
-            for object_id in filter(None, (version.object_id, version.mean_step_object_id)):
+            for object_id in version.object_ids.values():
                 transaction.include_operations(*build_deletion(object_id))
         transaction.include_operations([], [Delete(entry.key)])
 

@@ -4,10 +4,13 @@ import hashlib
 from typing import Literal, Self
 
 from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.merge_request import RequestInput
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
+from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
 from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress, VersionStatus
+from fedmerge.storage.records import FileLayout
+
+MAX_REJECTION_COUNT = 8
 
 
 def qualify_name(public_name: str, generation: int) -> str:
@@ -26,8 +29,8 @@ class Round(StoredRecord):
 
     While ``seal_id`` is set, the accepted uploads of the round cannot change: each transaction that rejects
     one also clears or replaces it. A seal gets one merge request, ``request_digest``, which a replaced seal
-    lacks until the coordinator has written it. ``excluded_digests`` are the carried updates and old base
-    models that the request omits, because the merge could not use them.
+    lacks until the coordinator has written it. ``excluded_digests`` are the old base models that the
+    request omits, because the merge could not use them.
     """
 
     number: int
@@ -100,6 +103,8 @@ class Federation(StoredRecord):
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
+    best_origin: int | None = None
+    change_count: int = 0  # Orders copies of this record, since a restore restarts the store's revisions.
 
     def get_origin(self, number: int) -> int:
         """Return the version that first published the model of version ``number``."""
@@ -111,6 +116,19 @@ class Federation(StoredRecord):
     def get_approved_number(self) -> int | None:
         numbers = (*self.version_statuses, *self.rollback_origins)
         return max((n for n in numbers if self.get_version_status(n) == "approved"), default=None)
+
+    def get_reference_number(self) -> int | None:
+        """Return the version that reports compare a new one with, and that a withdrawal restores."""
+        if (number := self.get_approved_number()) is not None:
+            return number
+        return 0 if self.has_initial_model and self.get_version_status(0) != "withdrawn" else None
+
+    def get_best_number(self) -> int | None:
+        """Return the newest version of ``best_origin`` while that is approved, or the latest approved one."""
+        if self.best_origin is None or self.get_version_status(self.best_origin) != "approved":
+            return self.get_approved_number()
+        rollbacks = (n for n, origin in self.rollback_origins.items() if origin == self.best_origin)
+        return max(rollbacks, default=self.best_origin)
 
     def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
         """Return those of the latest version that ``viewer`` may read."""
@@ -184,23 +202,34 @@ class UploadReference(StoredRecord):
     digest: str
 
 
+class Rejection(ErrorDetail):
+    """A member's last rejection with one code. ``digests`` are as in ``ManifestRejection``."""
+
+    digests: tuple[str, ...] | None = None
+
+
 class Participation(StoredRecord):
     """One member's uploads in one round. Members write different records, so their commits never conflict."""
 
     member: str
     pending: tuple[UploadReference, ...] = ()
     accepted: UploadReference | None = None
-    rejections: tuple[ErrorDetail, ...] = ()
+    rejections: tuple[Rejection, ...] = ()
     upload_count: int = 0
 
+    def has_rejection(self, reason: ErrorDetail) -> bool:
+        return any((item.code, item.message) == (reason.code, reason.message) for item in self.rejections)
 
-class UpdateStatistics(StoredRecord):
-    """What screening knows about an update. No permutation of hidden units changes it."""
-
-    parameter_norm: float
-    buffer_norm: float
-    class_mean_norm: float | None = None
-    signature: tuple[float, ...] = ()
+    def add_rejection(self, reason: ErrorDetail, accepted_digest: str | None = None) -> Self:
+        """Keep the last ``MAX_REJECTION_COUNT`` codes, and each earlier one that can explain a receipt."""
+        rejections = {item.code: item for item in self.rejections}
+        digests = rejections.pop(reason.code).digests if reason.code in rejections else ()
+        if digests is not None and accepted_digest is not None:
+            digests += (accepted_digest,)
+        rejections[reason.code] = Rejection(code=reason.code, message=reason.message, digests=digests)
+        recent_codes = list(rejections)[-MAX_REJECTION_COUNT:]
+        kept = tuple(item for item in rejections.values() if item.code in recent_codes or item.digests != ())
+        return self.model_copy(update={"rejections": kept})
 
 
 class Upload(StoredRecord):
@@ -215,7 +244,10 @@ class Upload(StoredRecord):
     spec_digest: str | None = None
     state: Literal["pending", "accepted", "rejected"] = "pending"
     reason: ErrorDetail | None = None
-    statistics: UpdateStatistics | None = None
+    was_accepted: bool = False
+    """A later rejection keeps this, so that it cannot withhold the receipt."""
+    statistics: dict[str, object] | None = None
+    """Earlier releases stored an accepted update's norms here, instead of ``was_accepted``."""
 
 
 class RoundOutcome(StoredRecord):
@@ -232,16 +264,22 @@ class ReportedDelay(StoredRecord):
 
 
 class Version(StoredRecord):
+    """With a ``model_layout``, the object ``object_id`` lacks the tensors that earlier versions hold."""
+
     manifest: Manifest
     object_id: str
     request_digest: str | None = None
     mean_step_object_id: str | None = None
+    rollback_reason: str | None = None
+    refitted_classifier_object_id: str | None = None
+    unchanged_mask: str | None = None
+    model_layout: FileLayout | None = None
 
-
-class LastUpdates(StoredRecord):
-    """Each member's last merged update as of one version, described as an input of the merge after it."""
-
-    inputs: tuple[RequestInput, ...] = ()
+    @property
+    def object_ids(self) -> dict[FileKind, str]:
+        """The stored object of the model, and of each side output that the version has."""
+        side_ids = ((kind, getattr(self, f"{kind}_object_id")) for kind in SIDE_OUTPUT_KINDS)
+        return {"model": self.object_id, **{kind: object_id for kind, object_id in side_ids if object_id}}
 
 
 class StoredEvaluation(Evaluation):
@@ -258,11 +296,11 @@ class PublicEvaluation(StoredRecord):
 
 
 class CleanupCursor(StoredRecord):
-    """``spared_upload_ids`` are pruned inputs that a merge required in the state ``pruned_state``."""
+    """``spared_upload_ids`` are inputs of pruned versions that an unpruned version lists as carried."""
 
     round: int = 0
     pruned_version: int = 0
-    pruned_state: tuple[int, ...] = ()
+    pruned_state: tuple[int, ...] = ()  # Storage format 2 began with a longer state, which spared more.
     spared_upload_ids: tuple[str, ...] = ()
 
 

@@ -8,6 +8,7 @@ from pydantic import JsonValue
 from fedmerge.errors import NotFoundError
 from fedmerge.metadata.store import Entry, MetadataStore
 from fedmerge.metadata.transactions import StoreReader, StoreTransaction, TransactionRunner
+from fedmerge.rounds.invariants import check_transition
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Federation, Participation, get_public_name
 
@@ -43,7 +44,9 @@ class Transaction(StoreTransaction, Reader):
         super().add_audit_entry(action, federation and get_public_name(federation), **details)
 
     def put_federation(self, previous: Federation | None, federation: Federation) -> None:
-        self.put_record(FederationKeys(federation.name).federation, federation)
+        check_transition(previous, federation)
+        counted = federation.model_copy(update={"change_count": federation.change_count + 1})
+        self.put_record(FederationKeys(federation.name).federation, counted)
         current = federation.round
         if current.is_open and (
             previous is None or previous.round.is_scheduled or previous.round.number != current.number

@@ -1,24 +1,30 @@
-"""Judges versions by the members' reports, and rolls back a latest version that is withdrawn.
+"""Reviews versions by the members' reports, and rolls back a latest version that is withdrawn.
 
-Each model is judged once, when its report count is sufficient, and later or replaced reports change nothing.
-So a member sees one result of at least three reports, at a time that depends on no score.
+Each model is reviewed once, when its report count is sufficient, and later or replaced reports change
+nothing. So a member sees one result of at least three reports, at a time that depends on no score.
+
+The initial model can be untrained, so it has no review of its own. It is the reference until a version is
+approved, and is approved only if it wins that comparison.
 """
 
-from collections.abc import Iterator, Mapping
 from functools import partial
 
 from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.protocol.operator_messages import Review
-from fedmerge.rounds import administration, verdicts, version_status
+from fedmerge.rounds import administration, version_status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
+from fedmerge.rounds.reported_scores import Model, ReportedScores
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.score_comparison import compare_scores, get_required_report_count, is_refit_harmful
 
 _REVIEWED_VERSION_COUNT = 4  # Reports on older versions are stored, but decide nothing.
+# If the repetition of a round fails too, the cause is systematic, and another one only costs an exchange.
+MAX_WITHDRAWAL_COUNT = 2
 
 
 async def review_versions(repository: Repository, name: str) -> None:
-    """Judge each recent version that has enough reports, the oldest first. It can be repeated."""
+    """Review each recent version that has enough reports, the oldest first. It can be repeated."""
     federation = await repository.read_federation(name)
     for number in federation.list_version_numbers()[-_REVIEWED_VERSION_COUNT:]:
         if _is_pending(federation, number):
@@ -28,68 +34,128 @@ async def review_versions(repository: Repository, name: str) -> None:
 
 
 def _is_pending(federation: Federation, number: int) -> bool:
-    approved_number = federation.get_approved_number()
-    return federation.get_version_status(number) == "unreviewed" and (
-        approved_number is None or number > approved_number
+    return (
+        federation.get_version_status(number) == "unreviewed"
+        and federation.get_origin(number) != 0
+        and number > (federation.get_approved_number() or 0)
     )
 
 
 async def _review_version(transaction: Transaction, repository: Repository, name: str, number: int) -> None:
     keys, federation = FederationKeys(name), await transaction.read_federation(name)
-    origin, reference = federation.get_origin(number), federation.get_approved_number()
+    origin = federation.get_origin(number)
     if not _is_pending(federation, number) or await transaction.read_record(keys.get_review_key(origin)):
         return
     assert federation.latest_version is not None
     is_latest = origin == federation.get_origin(federation.latest_version.number)
-    required_count = verdicts.get_required_report_count(
-        len(federation.members), is_round_over=not is_latest or federation.round.seal_id is not None
+    active_count = len(set(federation.members) - set(federation.previously_missing_members))
+    required_count = get_required_report_count(
+        active_count, is_round_over=not is_latest or federation.round.seal_id is not None
     )
-    reports = await _read_reports(repository, federation, origin)
-    if len(reports) < required_count:
+    reports = {origin: await _read_reports(repository, federation, origin)}
+    if len(reports[origin]) < required_count:
         return
-    review = Review(time=transaction.now, verdict="approved", report_count=len(reports))
-    if reference is not None:
-        reference_reports = await _read_reports(repository, federation, federation.get_origin(reference))
-        comparisons = list(_pair_reports(federation, reference, reports, reference_reports))
-        if len(comparisons) < required_count:
-            return
-        earlier = await transaction.read_record(keys.get_review_key(federation.get_origin(reference)))
-        verdict = verdicts.judge_version(
-            comparisons, earlier.total_change if earlier and earlier.verdict == "approved" else 0.0
+    base_number = (await administration.read_version(repository, name, origin)).manifest.base_version
+    base, reference, best = (
+        None if item is None else federation.get_origin(item)
+        for item in (base_number, federation.get_reference_number(), federation.get_best_number())
+    )
+    for earlier in {base, reference, best}:
+        if earlier is not None:
+            reports[earlier] = await _read_reports(repository, federation, earlier)
+    scores = ReportedScores(federation, origin, reports, get_required_report_count(active_count, True))
+    comparisons = [] if reference is None else scores.pair_scores(Model(origin), Model(reference))
+    if reference is not None and len(comparisons) >= required_count:
+        earlier_review = await transaction.read_record(keys.get_review_key(reference)) or Review(time=0)
+        result = compare_scores(
+            comparisons, earlier_review.total_change if earlier_review.verdict == "approved" else 0.0
+        )
+        is_suspended = (
+            result.status == "withdrawn"
+            and await _count_withdrawals(repository, federation, reference, earlier_review.time)
+            >= MAX_WITHDRAWAL_COUNT
         )
         review = Review(
             time=transaction.now,
-            verdict=verdict.status,
+            verdict="unreviewed" if is_suspended else result.status,
             report_count=len(comparisons),
-            reference_version=reference,
-            change=verdict.change,
-            total_change=verdict.total_change,
-            standard_error=verdict.standard_error,
+            reference_version=federation.get_reference_number(),
+            change=result.change,
+            total_change=result.total_change,
+            standard_error=result.standard_error,
+            is_withdrawal_suspended=is_suspended,
         )
-    transaction.put_record(keys.get_review_key(origin), review)
-    await _apply_verdict(transaction, federation, origin, review, is_latest)
-
-
-async def _apply_verdict(
-    transaction: Transaction, federation: Federation, number: int, review: Review, is_latest: bool
-) -> None:
-    """A version that was merged from a withdrawn one can have recovered, so it awaits its own verdict."""
-    if review.verdict in (None, "unreviewed"):
+    elif best is None:
+        review = Review(time=transaction.now, verdict="approved", report_count=len(reports[origin]))
+    else:
         return
-    reference = review.reference_version
+    if base is not None and is_refit_harmful(scores.pair_scores(Model(base, is_refitted=True), Model(base))):
+        review = review.model_copy(update={"is_refit_rejected": True})
+    transaction.put_record(keys.get_review_key(origin), review)
+    await _apply_review(
+        transaction, federation, origin, review, is_latest, _select_best(scores, review, base)
+    )
+
+
+async def _count_withdrawals(
+    repository: Repository, federation: Federation, reference: int, start_time: float
+) -> int:
+    """Count the versions that reports have withdrawn since the model ``reference`` was last approved."""
+    reviews = await repository.list_records(FederationKeys(federation.name).review_prefix, Review)
+    return sum(
+        review.verdict == "withdrawn" and review.time >= start_time and int(origin) > reference
+        for origin, review in reviews.items()
+    )
+
+
+def _select_best(scores: ReportedScores, review: Review, base: int | None) -> int | None:
+    """Return the origin of the version to deploy. ``base`` is the one that the reviewed merge refitted."""
+    federation, best, refitted = scores.federation, None, None
+    number = federation.get_best_number()
+    if (number := review.reference_version if number is None else number) is not None:
+        best = Model(federation.get_origin(number), is_refitted=True)
+        # Members score the best version as they deploy it, so their reports show whether it is refitted.
+        if (best.origin == base and review.is_refit_rejected) or not scores.pair_scores(
+            best, Model(scores.origin)
+        ):
+            best = Model(best.origin)
+    if (
+        base is not None
+        and review.verdict != "withdrawn"
+        and not review.is_refit_rejected
+        and (federation.get_version_status(base) == "approved" or (best is not None and best.origin == base))
+    ):
+        refitted = Model(base, is_refitted=True)
+    return scores.select_best_origin(best, refitted, review.verdict == "approved")
+
+
+async def _apply_review(
+    transaction: Transaction,
+    federation: Federation,
+    origin: int,
+    review: Review,
+    is_latest: bool,
+    best_origin: int | None,
+) -> None:
+    """A version that was merged from a withdrawn one can have recovered, so it awaits its own review."""
+    reference, changed = review.reference_version, federation
     # Members read this text, so it has no figure.
-    action = "approved" if review.verdict == "approved" else "withdrew"
-    reason, changed = f"The members' reports {action} version {number}.", federation
-    if review.verdict == "withdrawn" and is_latest and reference is not None:
-        message = (
-            f"{reason} Round {federation.round.number} was cancelled, and version {reference} restored. "
-            "Train from the latest version."
-        )
-        detail = ErrorDetail(code="round_cancelled", message=message)
-        changed = await administration.restore_version(transaction, federation, reference, detail, reason)
-    changed = version_status.assign_status(changed, [number], review.verdict)
-    version_status.add_status_events(transaction, federation, changed, reason)
-    transaction.put_federation(federation, changed)
+    reason = f"The members' reports preferred version {best_origin} to version {origin}."
+    if review.verdict in ("approved", "withdrawn"):
+        action = "approved" if review.verdict == "approved" else "withdrew"
+        reason = f"The members' reports {action} version {origin}."
+        if review.verdict == "withdrawn" and is_latest and reference is not None:
+            message = f"{reason} Version {reference} was restored. Train from the latest version."
+            detail = ErrorDetail(code="round_cancelled", message=message)
+            changed = await administration.restore_version(
+                transaction, federation, reference, detail, reason, keeps_unused_round=True
+            )
+        changed = version_status.assign_status(changed, [origin], review.verdict)
+    if best_origin is not None:
+        changed = version_status.assign_best_version(changed, best_origin)
+    if changed != federation:
+        version_status.add_status_events(transaction, federation, changed, reason)
+        transaction.put_federation(federation, changed)
 
 
 async def _read_reports(
@@ -100,25 +166,3 @@ async def _read_reports(
     for number in [origin, *sorted(n for n, value in federation.rollback_origins.items() if value == origin)]:
         reports |= await repository.list_records(keys.get_evaluation_prefix(number), StoredEvaluation)
     return {key: reports[key] for key in map(federation.get_member_id, federation.members) if key in reports}
-
-
-def _pair_reports(
-    federation: Federation,
-    reference: int,
-    reports: Mapping[str, StoredEvaluation],
-    reference_reports: Mapping[str, StoredEvaluation],
-) -> Iterator[verdicts.Comparison]:
-    """Prefer a score of the reference on the same data to the member's earlier report on it."""
-    for member_id, report in reports.items():
-        paired, earlier = report.reference, reference_reports.get(member_id)
-        if paired is not None and federation.get_origin(paired.version) == federation.get_origin(reference):
-            yield verdicts.Comparison(report.published_score, paired.score, report.sample_count)
-        elif earlier is not None:
-            # A report that release 0.1.0 stored has no spec_digest, so the upgrade itself withdraws nothing.
-            earlier_digest = earlier.spec_digest or federation.migrated_spec_digest
-            yield verdicts.Comparison(
-                report.published_score,
-                earlier.published_score,
-                report.sample_count,
-                is_same_catalog=report.spec_digest == earlier_digest,
-            )

@@ -27,8 +27,35 @@ def describe_version(manifest: Manifest, rollback_reason: str | None) -> Version
         input_count=len(manifest.inputs),
         missing_member_count=len(manifest.missing_members),
         carried_input_count=len(manifest.carried_inputs),
+        refitted_version=manifest.base_version if manifest.refitted_classifier_digest else None,
         rollback_reason=rollback_reason,
     )
+
+
+def add_status_reasons(versions: Sequence[VersionOverview]) -> tuple[VersionOverview, ...]:
+    """Give each version the time and the reason of the decision that set its present status."""
+    rollbacks = [item for item in versions if item.restores_version is not None]
+    decisions = (_find_decision(version, rollbacks) for version in versions)
+    return tuple(
+        version.model_copy(update={"status_time": time, "status_reason": reason})
+        for version, (time, reason) in zip(versions, decisions, strict=True)
+    )
+
+
+def _find_decision(
+    version: VersionOverview, rollbacks: Sequence[VersionOverview]
+) -> tuple[datetime | None, str | None]:
+    """A rollback withdraws any number of versions in one transaction, so it rewrites no review."""
+    review = version.review
+    if review and review.operator_reason is None and review.verdict == version.status:
+        return _convert_time(review.time), None
+    for rollback in rollbacks if version.status == "withdrawn" else ():
+        is_later = review is None or rollback.published_at >= datetime.fromtimestamp(review.time, UTC)
+        if is_later and (rollback.restores_version or 0) < version.version < rollback.version:
+            return rollback.published_at, f"Undone by version {rollback.version}. {rollback.rollback_reason}"
+    if review and review.operator_reason is not None and review.operator_status in (None, version.status):
+        return _convert_time(review.time), f"Status set by the operator. {review.operator_reason}".strip()
+    return None, None
 
 
 def describe_round(
@@ -53,13 +80,18 @@ def describe_round(
             delay_reason is not None and viewer is not None
         ):  # The message can describe another member's input.
             delay_reason = ErrorDetail(code=delay_reason.code, message="The merge cannot finish yet.")
-    elif lifecycle.is_past_deadline(current, now) and len(accepted) < current.quorum:
-        message = (
-            f"The deadline has passed with {len(accepted)} accepted uploads; the quorum is {current.quorum}."
-        )
-        if len({*current.members, *accepted}) < current.quorum:
+    elif len(accepted) < current.quorum:
+        message = f"The quorum is {current.quorum}."
+        if lifecycle.is_past_deadline(current, now):
+            state = "delayed"
+            message = (
+                f"The deadline has passed with {len(accepted)} accepted uploads; "
+                f"the quorum is {current.quorum}."
+            )
+        if is_unreachable := len({*current.members, *accepted}) < current.quorum:
             message += " Too few members remain in the round: lower its quorum or cancel it."
-        state, delay_reason = "delayed", ErrorDetail(code="below_quorum", message=message)
+        if is_unreachable or state == "delayed":
+            delay_reason = ErrorDetail(code="below_quorum", message=message)
     if not_before > now:
         message = f"The limit of {federation.max_rounds_per_week} rounds per week is reached."
         delay_reason = ErrorDetail(code="weekly_limit", message=message)

@@ -8,10 +8,11 @@ from collections.abc import Awaitable, Callable
 
 from fedmerge.errors import ConflictError, NotFoundError, UploadRejectedError
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.update_schema import find_omitted_names
 from fedmerge.protocol.messages import ErrorDetail, Receipt, UploadStatus
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation, Participation, UpdateStatistics, Upload, UploadReference
+from fedmerge.rounds.records import Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repository import Reader, Transaction
 from fedmerge.storage.catalog import build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
@@ -19,9 +20,8 @@ from fedmerge.storage.records import StoredObject
 # These bound the disk space and the records that one member can occupy in a round.
 MAX_PENDING_UPLOAD_COUNT = 3
 MAX_UPLOAD_COUNT = 1000
-MAX_REJECTION_COUNT = 8
 
-ConfirmChunks = Callable[[Upload], Awaitable[tuple[StoredObject, UpdateStatistics]]]
+ConfirmChunks = Callable[[Upload], Awaitable[StoredObject]]
 
 
 async def read_upload(reader: Reader, federation_name: str, upload_id: str) -> Upload:
@@ -46,6 +46,15 @@ async def read_participation(
 ) -> Participation:
     key = FederationKeys(federation_name).get_participation_key(round_number, member)
     return await reader.read_record(key) or Participation(member=member)
+
+
+async def has_accepted_upload(transaction: Transaction, federation: Federation) -> bool:
+    """Whether the current round has ever accepted an upload. A concurrent commit aborts ``transaction``."""
+    keys = FederationKeys(federation.name)
+    if (last := await transaction.read_record(keys.last_acceptance)) is None:
+        return False
+    upload = await transaction.read_record(keys.get_upload_key(last.upload_id))
+    return upload is None or upload.round == federation.round.number
 
 
 async def resolve_upload(reader: Reader, federation: Federation, upload: Upload) -> UploadStatus:
@@ -161,16 +170,12 @@ async def advance_upload(
     if upload.state != "pending" or upload.round != federation.round.number:
         return await resolve_upload(transaction, federation, upload)
     participation = await read_participation(transaction, federation_name, upload.round, member)
-    if not federation.round.is_open or participation.accepted is not None:
-        # If a concurrent request committed this same upload, the guard on the upload forces another attempt.
-        reason = _describe_closed_round(upload.round)
-        if participation.accepted is not None:
-            reason = _describe_second_update(upload.round, participation.accepted)
+    if reason := _find_commit_refusal(federation, upload, participation):
         _reject_upload(transaction, federation, upload, participation, reason)
         upload = upload.model_copy(update={"state": "rejected", "reason": reason})
     elif confirm_chunks is not None:
-        stored_object, statistics = await confirm_chunks(upload)
-        upload = upload.model_copy(update={"state": "accepted", "statistics": statistics})
+        stored_object = await confirm_chunks(upload)
+        upload = upload.model_copy(update={"state": "accepted", "was_accepted": True})
         reference = UploadReference(upload_id=upload_id, digest=upload.digest)
         changes = {"accepted": reference, "pending": _remove_upload(participation, upload_id)}
         operations = build_commit(stored_object)
@@ -223,7 +228,7 @@ async def record_refusal(
     if not current.is_open or member not in current.members:
         return
     participation = await read_participation(transaction, federation_name, current.number, member)
-    if reason not in participation.rejections:
+    if not participation.has_rejection(reason):
         _add_rejection(transaction, federation, participation, reason)
 
 
@@ -243,15 +248,20 @@ def write_rejection(
 
 async def _check_base_digest(reader: Reader, federation: Federation, descriptor: UpdateDescriptor) -> None:
     number, latest = descriptor.base_version, federation.latest_version
-    if descriptor.base_digest is None or latest is None:
+    if descriptor.base_digest is None:
         return
-    expected_digest = latest.model_digest
-    if number != latest.number:
+    expected_digest = latest.model_digest if latest else None
+    if latest is not None and number != latest.number:
         version = await reader.read_record(FederationKeys(federation.name).get_version_key(number))
-        if version is None:  # Base 0 of a federation without an initial model is the member's own start.
-            return
-        expected_digest = version.manifest.model_digest
-    if descriptor.base_digest != expected_digest:
+        expected_digest = version.manifest.model_digest if version else None
+    # Base 0 of a federation without an initial model is the member's own start.
+    if latest is None or expected_digest is None:
+        if find_omitted_names(descriptor.tensors_by_key):
+            raise UploadRejectedError(
+                "wrong_base_digest",
+                f"The update omits the tensors of version {number}, which has no model. Send a full update.",
+            )
+    elif descriptor.base_digest != expected_digest:
         raise UploadRejectedError(
             "wrong_base_digest",
             f"base_digest is {descriptor.base_digest}, but version {number} has the model digest "
@@ -271,15 +281,19 @@ def _reject_upload(
     participation = participation.model_copy(
         update={"pending": _remove_upload(participation, upload.upload_id)}
     )
-    return _add_rejection(transaction, federation, participation, reason)
+    accepted_digest = upload.digest if upload.state == "accepted" else None
+    return _add_rejection(transaction, federation, participation, reason, accepted_digest)
 
 
 def _add_rejection(
-    transaction: Transaction, federation: Federation, participation: Participation, reason: ErrorDetail
+    transaction: Transaction,
+    federation: Federation,
+    participation: Participation,
+    reason: ErrorDetail,
+    accepted_digest: str | None = None,
 ) -> Participation:
     number = federation.round.number
-    earlier = (rejection for rejection in participation.rejections if rejection.code != reason.code)
-    participation = participation.model_copy(update={"rejections": (*earlier, reason)[-MAX_REJECTION_COUNT:]})
+    participation = participation.add_rejection(reason, accepted_digest)
     key = FederationKeys(federation.name).get_participation_key(number, participation.member)
     transaction.put_record(key, participation)
     transaction.add_event(
@@ -294,6 +308,20 @@ def _create_not_found_error(upload_id: str) -> NotFoundError:
 
 def _remove_upload(participation: Participation, upload_id: str) -> tuple[UploadReference, ...]:
     return tuple(reference for reference in participation.pending if reference.upload_id != upload_id)
+
+
+def _find_commit_refusal(
+    federation: Federation, upload: Upload, participation: Participation
+) -> ErrorDetail | None:
+    if participation.accepted is not None:
+        # If a concurrent request committed this same upload, the guard on the upload forces another attempt.
+        return _describe_second_update(upload.round, participation.accepted)
+    if not federation.round.is_open:
+        return _describe_closed_round(upload.round)
+    if upload.base_version < federation.oldest_base_version:
+        message = f"A rollback followed base_version {upload.base_version}. Train from the latest version."
+        return ErrorDetail(code="base_version_too_old", message=message)
+    return None
 
 
 def _describe_closed_round(number: int) -> ErrorDetail:

@@ -19,6 +19,12 @@ def assign_status(federation: Federation, numbers: Collection[int], status: Vers
     return federation.model_copy(update={"version_statuses": statuses})
 
 
+def assign_best_version(federation: Federation, number: int) -> Federation:
+    """Approve version ``number``, and make it the one that members deploy."""
+    approved = assign_status(federation, [number], "approved")
+    return approved.model_copy(update={"best_origin": federation.get_origin(number)})
+
+
 def apply_rollback(federation: Federation, number: int, restored_number: int) -> Federation:
     """Record that version ``number`` restores ``restored_number``, and withdraw the merges between them."""
     origins = federation.rollback_origins | {number: federation.get_origin(restored_number)}
@@ -39,18 +45,52 @@ def add_status_events(
             if new_status == status != previous.get_version_status(number)
         )
         if numbers:
-            transaction.add_audit_entry(
-                f"version_{status}", changed.name, version=numbers[-1], versions=[*numbers], reason=reason
-            )
+            _add_status_event(transaction, changed.name, status, numbers, reason)
+
+
+def _add_status_event(
+    transaction: Transaction, name: str, status: str, numbers: list[int], reason: str
+) -> None:
+    transaction.add_audit_entry(
+        f"version_{status}", name, version=numbers[-1], versions=[*numbers], reason=reason
+    )
+
+
+async def _record_decision(
+    transaction: Transaction, name: str, origin: int, status: VersionStatus, reason: str
+) -> None:
+    key = FederationKeys(name).get_review_key(origin)
+    review = await transaction.read_record(key) or Review(time=transaction.now)
+    transaction.put_record(
+        key,
+        review.model_copy(
+            update={"time": transaction.now, "operator_status": status, "operator_reason": reason}
+        ),
+    )
+
+
+async def approve_restored_version(
+    transaction: Transaction, federation: Federation, number: int, reason: str
+) -> Federation:
+    """The operator's rollback makes version ``number`` the best one. The caller writes the result."""
+    await _record_decision(transaction, federation.name, federation.get_origin(number), "approved", reason)
+    return assign_best_version(federation, number)
+
+
+def _is_merged_from_best(federation: Federation, origin: int) -> bool:
+    """The best version may have won with the classifier that this merge, its successor, refitted."""
+    return federation.get_origin(origin - 1) == federation.best_origin
 
 
 async def change_status(
     transaction: Transaction, name: str, number: int, request: ChangeVersionStatus
 ) -> None:
-    """The operator's decision. Reports never change it."""
+    """The operator's decision. An approved version becomes the best one, unless that one is newer."""
     federation = await transaction.read_federation(name)
     origin = federation.get_origin(number)
-    if federation.get_version_status(number) == request.status:
+    best_number = federation.get_best_number()
+    becomes_best = request.status == "approved" and (best_number is None or number > best_number)
+    if federation.get_version_status(number) == request.status and not becomes_best:
         return
     assert federation.latest_version is not None
     if request.status == "withdrawn" and origin == federation.get_origin(federation.latest_version.number):
@@ -59,11 +99,13 @@ async def change_status(
             f"Members train from the model of version {number}. To withdraw it, restore an earlier version "
             f"with `fedmerge rollback --version V --round {federation.round.number}`.",
         )
-    key = FederationKeys(name).get_review_key(origin)
-    review = await transaction.read_record(key) or Review(time=transaction.now)
-    transaction.put_record(
-        key, review.model_copy(update={"time": transaction.now, "operator_reason": request.reason})
-    )
+    await _record_decision(transaction, name, origin, request.status, request.reason)
     changed = assign_status(federation, [number], request.status)
-    add_status_events(transaction, federation, changed, f"The operator decided it. {request.reason}".strip())
+    if becomes_best:
+        changed = assign_best_version(changed, number)
+    elif request.status == "withdrawn" and _is_merged_from_best(federation, origin):
+        changed = changed.model_copy(update={"best_origin": None})
+    _add_status_event(
+        transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()
+    )
     transaction.put_federation(federation, changed)

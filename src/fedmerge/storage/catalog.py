@@ -2,13 +2,15 @@
 
 ``objects/<id>`` is absent while an object is written, holds its ``StoredObject`` once it is committed, and
 holds a tombstone once it is deleted. The tombstone is permanent, a commit requires the key to be absent,
-and nodes delete bytes only on seeing the tombstone. So a commit and a clean-up cannot both succeed.
+and nodes delete an object with a record only on seeing its tombstone. So a commit and a clean-up cannot both
+succeed.
 
 etcd reads every value of a range before it filters by revision, and ``objects/`` only grows. So each write
 also overwrites the marker of its *shard*, the first characters of its id, and nodes poll the markers.
 """
 
 import asyncio
+from collections import Counter
 from typing import NamedTuple
 
 from fedmerge.errors import NotFoundError
@@ -19,9 +21,12 @@ from fedmerge.storage.records import StoredObject
 OBJECT_PREFIX = "objects/"
 # Marks an object that a node writes by itself. Unlike an upload, no other record would lead to its deletion.
 UNCOMMITTED_PREFIX = "uncommitted-objects/"
+# Each write of this key makes every node delete its orphans: objects whose records a restore has lost.
+ORPHAN_DELETION_KEY = "orphan-deletion"
 _TOMBSTONE = b"deleted"
 _SHARD_MARKER_PREFIX = "object-shards/"
 _SHARD_NAME_LENGTH = 2
+_MIN_JOINED_SHARD_COUNT = 4
 
 
 class TransactionPart(NamedTuple):
@@ -73,6 +78,12 @@ def _parse_entry(entry: Entry) -> CatalogEntry:
     return CatalogEntry(StoredObject.decode_stored(entry.value), entry.revision)
 
 
+def _join_shards(shards: list[str]) -> list[str]:
+    """Return prefixes that cover ``shards``. After a burst, a request per shard costs more than its bytes."""
+    counts = Counter(shard[0] for shard in shards)
+    return sorted({shard[0] if counts[shard[0]] >= _MIN_JOINED_SHARD_COUNT else shard for shard in shards})
+
+
 class CatalogMirror:
     """A node's copy of all object records. A refresh reads only the shards that changed."""
 
@@ -87,7 +98,7 @@ class CatalogMirror:
         async with self._lock:
             markers = await self._store.list_prefix(_SHARD_MARKER_PREFIX, after_revision=self.revision)
             shards = [entry.key.removeprefix(_SHARD_MARKER_PREFIX) for entry in markers.entries]
-            for shard in shards if self.revision else [""]:
+            for shard in _join_shards(shards) if self.revision else [""]:
                 await self._read_changes(OBJECT_PREFIX + shard)
             self.revision = markers.revision
 

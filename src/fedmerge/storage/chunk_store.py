@@ -9,14 +9,16 @@ import hashlib
 import logging
 import mmap
 import os
+import re
 import shutil
 import struct
 import threading
 import time
 import uuid
+import weakref
 import zlib
-from collections import defaultdict
-from collections.abc import Container, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -25,18 +27,32 @@ from typing import NamedTuple
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.digest import compute_chunk_digest
 from fedmerge.formats.files import sync_directory
+from fedmerge.storage.checksums import SEGMENT_BYTES, SegmentChecksums
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
 
 logger = logging.getLogger(__name__)
 
+_REPLICA_NAME = re.compile(r"(.+)\.(\d+)")
 _FOOTER = struct.Struct("<II")
 # A memory map holds a file descriptor, and a task may open the small chunks of 1,000 members at once.
-_MIN_MAPPED_BYTES = 1024 * 1024
+MIN_MAPPED_BYTES = 1024 * 1024
 
 
 class Replica(NamedTuple):
+    """``checksums``, if any, were computed before the digest of ``payload`` was verified."""
+
     header: ChunkHeader
     payload: memoryview
+    checksums: SegmentChecksums | None = None
+
+
+class ChunkFile:
+    """A file that starts with a chunk, if it matches ``checksums``. It owns a duplicate of ``descriptor``."""
+
+    def __init__(self, descriptor: int, checksums: SegmentChecksums) -> None:
+        self.descriptor = os.dup(descriptor)
+        self.checksums = checksums
+        weakref.finalize(self, os.close, self.descriptor)
 
 
 def describe_chunk(payload: memoryview, block_sizes: tuple[int, ...]) -> ChunkDescriptor:
@@ -59,11 +75,15 @@ class ChunkStore:
         self._temporary_directory = directory / "incomplete"
         self._quarantine_directory = directory / "corrupt"
         self._reserved_bytes = reserved_bytes
-        self._lock = threading.Lock()
+        self._condition = threading.Condition()
+        self._write_counts: Counter[str] = Counter()  # The writes in progress, by object id.
+        self._deleted_ids: set[str] = set()
         self._writing_bytes = 0
         self._unsynced_renames: dict[str, str] = {}  # Object ids, by temporary file name.
         self._verifications: dict[str, tuple[tuple[int, ...], float]] = {}
+        self._checksums: dict[str, tuple[str, SegmentChecksums]] = {}  # With the digest of the same bytes.
         self.corrupt_replica_count = 0
+        self.write_observers: set[Callable[[ChunkHeader], object]] = set()  # Called on the writing thread.
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         for path in (self._chunk_directory, self._temporary_directory, self._quarantine_directory):
             path.mkdir(parents=True, exist_ok=True)
@@ -72,7 +92,28 @@ class ChunkStore:
             sync_directory(path)
 
     def write_replica(self, replica: Replica) -> None:
-        """Store bytes that the caller has verified. They survive a power loss once this returns."""
+        """Store bytes that the caller has verified. They survive a power loss once this returns.
+
+        A replica of a deleted object is discarded, as if the write had preceded the deletion.
+        """
+        object_id = replica.header.object_id
+        with self._condition:
+            if object_id in self._deleted_ids:
+                return
+            self._write_counts[object_id] += 1
+        try:
+            self._write_file(replica)
+            if replica.checksums is not None and len(replica.payload) >= MIN_MAPPED_BYTES:
+                name = self._get_path(object_id, replica.header.index).name
+                self._checksums[name] = (replica.header.chunk.digest, replica.checksums)
+            for observe_write in self.write_observers.copy():
+                observe_write(replica.header)
+        finally:
+            with self._condition:
+                self._write_counts -= Counter([object_id])
+                self._condition.notify_all()
+
+    def _write_file(self, replica: Replica) -> None:
         header = replica.header.model_dump_json().encode()
         temporary_path = self._temporary_directory / uuid.uuid4().hex
         try:
@@ -106,15 +147,15 @@ class ChunkStore:
         """Return a verified replica, or None if it is absent or corrupt. A corrupt one is quarantined.
 
         A small replica is copied, and the copy is hashed. A large one is a memory map, which follows later
-        changes of the file. It is hashed unless that was done in the last ``max_verification_age`` seconds
-        and the file has not changed since.
+        changes of the file. It is verified unless that was done in the last ``max_verification_age`` seconds
+        and the file has not changed since. At the age 0 it is hashed, even if its checksums are known.
         """
         path = self._get_path(object_id, index)
         with self._open_file(path) as descriptor:
             if descriptor is None or (header := self._read_header(path, descriptor)) is None:
                 return None
             size = header.chunk.size
-            if size < _MIN_MAPPED_BYTES:
+            if size < MIN_MAPPED_BYTES:
                 payload = memoryview(os.pread(descriptor, size, 0))
                 if describe_chunk(payload, header.chunk.block_sizes).digest != header.chunk.digest:
                     self._quarantine_file(path, descriptor)
@@ -124,35 +165,84 @@ class ChunkStore:
             identity = (status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
             verified_identity, verified_at = self._verifications.get(path.name, (None, 0.0))
             if verified_identity != identity or time.monotonic() - verified_at >= max_verification_age:
-                if _hash_file(descriptor, header.chunk) != header.chunk.digest:
-                    self._quarantine_file(path, descriptor)
+                if not self._verify_file(path, descriptor, header.chunk, must_hash=not max_verification_age):
                     return None
                 self._verifications[path.name] = (identity, time.monotonic())
             return Replica(header, memoryview(mmap.mmap(descriptor, size, access=mmap.ACCESS_READ)))
         return None
 
+    def open_chunk_file(self, object_id: str, index: int, digest: str, must_verify: bool) -> ChunkFile | None:
+        """Like ``open_replica``, for a caller that maps the file itself, and compares the checksums.
+
+        So unless ``must_verify`` is set, a file whose checksums are known is not read here.
+        """
+        path = self._get_path(object_id, index)
+        with self._open_file(path) as descriptor:
+            if descriptor is None or (header := self._read_header(path, descriptor)) is None:
+                return None
+            if header.chunk.digest != digest:
+                return None
+            known_digest, checksums = self._checksums.get(path.name, (None, None))
+            if must_verify or known_digest != digest:
+                checksums = self._verify_file(path, descriptor, header.chunk)
+            return ChunkFile(descriptor, checksums) if checksums else None
+        return None
+
+    def _verify_file(
+        self, path: Path, descriptor: int, chunk: ChunkDescriptor, must_hash: bool = False
+    ) -> SegmentChecksums | None:
+        """Return the checksums of an intact file, and quarantine a corrupt one."""
+        checksums = SegmentChecksums(memoryview(b""))
+        for piece in _iterate_file(descriptor, 0, chunk.size):
+            checksums.append_payload(piece)
+        is_known = self._checksums.get(path.name) == (chunk.digest, checksums)
+        if (must_hash or not is_known) and _hash_file(descriptor, chunk) != chunk.digest:
+            self._quarantine_file(path, descriptor)
+            return None
+        self._checksums[path.name] = (chunk.digest, checksums)
+        return checksums
+
     def list_chunk_indices(self) -> dict[str, set[int]]:
         """Return the indices of all replicas, by object id."""
         indices = defaultdict(set)
         for name in os.listdir(self._chunk_directory):
-            object_id, _, index = name.rpartition(".")
-            if index.isdecimal():
-                indices[object_id].add(int(index))
+            if match := _REPLICA_NAME.fullmatch(name):
+                indices[match[1]].add(int(match[2]))
         return dict(indices)
 
-    def delete_objects(self, object_ids: Container[str]) -> None:
+    def list_object_ids(self) -> set[str]:
+        """Return the objects that have a replica, an intact or a quarantined one."""
+        directories = (self._chunk_directory, self._quarantine_directory)
+        return {
+            match[1]
+            for path in directories
+            for match in map(_REPLICA_NAME.fullmatch, os.listdir(path))
+            if match
+        }
+
+    def is_deleted(self, object_id: str) -> bool:
+        return object_id in self._deleted_ids
+
+    def delete_objects(self, object_ids: Set[str]) -> None:
+        """Once this returns, the disk has no file of ``object_ids``, and this instance writes none."""
+        with self._condition:
+            self._deleted_ids.update(object_ids)
+            self._condition.wait_for(lambda: object_ids.isdisjoint(self._write_counts))
         for directory in (self._chunk_directory, self._quarantine_directory):
-            for name in os.listdir(directory):
-                if name.rpartition(".")[0] in object_ids:
-                    (directory / name).unlink(missing_ok=True)
-                    self._verifications.pop(name, None)
+            names = [name for name in os.listdir(directory) if name.rpartition(".")[0] in object_ids]
+            for name in names:
+                (directory / name).unlink(missing_ok=True)
+                self._verifications.pop(name, None)
+                self._checksums.pop(name, None)
+            if names:
+                sync_directory(directory)
 
     def _get_path(self, object_id: str, index: int) -> Path:
         return self._chunk_directory / f"{object_id}.{index}"
 
     @contextmanager
     def _reserve_disk_space(self, size: int) -> Iterator[None]:
-        with self._lock:
+        with self._condition:
             if (
                 shutil.disk_usage(self._chunk_directory).free - self._writing_bytes - size
                 < self._reserved_bytes
@@ -162,7 +252,7 @@ class ChunkStore:
         try:
             yield
         finally:
-            with self._lock:
+            with self._condition:
                 self._writing_bytes -= size
 
     @contextmanager
@@ -207,16 +297,19 @@ class ChunkStore:
             pass
 
 
+def _iterate_file(descriptor: int, offset: int, stop: int) -> Iterator[memoryview]:
+    """Yield the range in one reused buffer. On a memory map, a media error would be a SIGBUS."""
+    buffer = memoryview(bytearray(min(stop - offset, 4 * SEGMENT_BYTES)))
+    while offset < stop and (count := os.preadv(descriptor, [buffer[: stop - offset]], offset)):
+        yield buffer[:count]
+        offset += count
+
+
 def _hash_file(descriptor: int, chunk: ChunkDescriptor) -> str:
-    """Hash through read calls: on a memory map, a media error would be a SIGBUS."""
-    buffer = memoryview(bytearray(min(chunk.size, 1024 * 1024)))
     digests = []
-    offset = 0
-    for size in chunk.block_sizes:
+    for start, stop in pairwise(accumulate(chunk.block_sizes, initial=0)):
         block_hash = hashlib.sha256()
-        stop = offset + size
-        while offset < stop and (count := os.preadv(descriptor, [buffer[: stop - offset]], offset)):
-            block_hash.update(buffer[:count])
-            offset += count
+        for piece in _iterate_file(descriptor, start, stop):
+            block_hash.update(piece)
         digests.append(block_hash.hexdigest())
     return compute_chunk_digest(digests)

@@ -1,4 +1,4 @@
-"""A node's background loops: deletion, the decision which objects to repair, and the scrub.
+"""A node's background loops: deletion, the decision which objects to repair, displaced chunks, and the scrub.
 
 No node leads. Each object's repair falls to one live node by rendezvous hashing, and a node that misses
 one of its own recorded replicas repairs that object itself.
@@ -15,18 +15,15 @@ from fedmerge.concurrency import cancel_tasks, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
 from fedmerge.storage.catalog import (
-    OBJECT_PREFIX,
-    UNCOMMITTED_PREFIX,
     CatalogEntry,
     CatalogMirror,
-    build_deletion,
 )
-from fedmerge.storage.chunk_store import ChunkStore
+from fedmerge.storage.chunk_store import ChunkStore, Replica
+from fedmerge.storage.collection import GarbageCollector
 from fedmerge.storage.health import count_hosts, get_valid_holders
-from fedmerge.storage.holds import find_oldest_hold
-from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
+from fedmerge.storage.reader import ChunkReader
+from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.settings import StorageSettings
@@ -43,33 +40,35 @@ _MAX_SCAN_TIME_FRACTION = 0.05
 class Maintenance:
     def __init__(
         self,
-        store: MetadataStore,
+        collector: GarbageCollector,
         membership: Membership,
         mirror: CatalogMirror,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
+        reader: ChunkReader,
         writer: ChunkWriter,
         repairer: Repairer,
         settings: StorageSettings,
     ) -> None:
-        self._store = store
+        self._collector = collector
         self._membership = membership
         self._mirror = mirror
         self._chunk_store = chunk_store
         self._access = access
+        self._reader = reader
         self._writer = writer
         self._repairer = repairer
         self._settings = settings
         self._last_live_times: dict[str, float] = {}
         self._retry_times: dict[tuple[str, int], float] = {}
-        self._uncommitted_since: dict[str, float] = {}
         self._tasks: list[asyncio.Task[None]] = []
 
     def start(self) -> None:
         settings = self._settings
         loops = (
-            (self._collect_garbage, settings.maintenance_interval_seconds),
+            (self._collector.collect_garbage, settings.maintenance_interval_seconds),
             (self._repair_objects, settings.maintenance_interval_seconds),
+            (self._fetch_displaced_chunks, settings.maintenance_interval_seconds),
             (self._add_third_replicas, settings.third_replica_idle_seconds / 2),
             (self._scrub_replicas, settings.min_scrub_interval_seconds),
         )
@@ -77,27 +76,6 @@ class Maintenance:
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
-
-    async def _collect_garbage(self) -> None:
-        await self._mirror.refresh()
-        # Copied before the holds are read, so each hold that precedes one of these tombstones is seen.
-        mirror_revision, tombstone_revisions = self._mirror.revision, self._mirror.tombstone_revisions.copy()
-        hold_revision = await find_oldest_hold(self._store)
-        deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
-        await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
-        self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
-        # Age is measured on this node's monotonic clock, because clocks of different nodes may disagree.
-        now = time.monotonic()
-        markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
-        self._uncommitted_since = {
-            entry.key: self._uncommitted_since.get(entry.key, now) for entry in markers
-        }
-        for key, since in self._uncommitted_since.items():
-            if now - since >= self._settings.uncommitted_lifetime_seconds:
-                object_id = key.removeprefix(UNCOMMITTED_PREFIX)
-                writes = [*build_deletion(object_id).writes, Delete(key)]
-                if await self._store.commit([KeyUnchanged(OBJECT_PREFIX + object_id, 0)], writes) is None:
-                    await self._store.commit([], [Delete(key)])
 
     async def _repair_objects(self) -> None:
         await self._mirror.refresh()
@@ -157,6 +135,29 @@ class Maintenance:
         if key not in self._retry_times and not await self._repairer.repair_object(entry, MIN_REPLICA_COUNT):
             delay = _RETRY_INTERVAL_COUNT * self._settings.maintenance_interval_seconds
             self._retry_times[key] = time.monotonic() + delay
+
+    async def _fetch_displaced_chunks(self) -> None:
+        """Store the chunks that went elsewhere while this node, their primary node, was down or slow."""
+        entries = [entry for entry in self._mirror.entries.values() if entry.stored_object.displaced_chunks]
+        await run_for_each(self._fetch_own_chunks, entries, _REPAIR_CONCURRENCY)
+
+    async def _fetch_own_chunks(self, entry: CatalogEntry) -> None:
+        record, node = entry.stored_object, self._membership.local_node
+        indices = [index for index, name in record.displaced_chunks if name == node.name]
+        if not indices or node.host not in self._writer.get_available_hosts():
+            return
+        try:
+            headers = await self._access.list_headers(
+                node, record.object_id, len(record.chunks), verify=False
+            )
+            for index in set(indices) - {header.index for header in headers}:
+                header = ChunkHeader(object_id=record.object_id, index=index, chunk=record.chunks[index])
+                payload = await self._reader.fetch_remote_chunk(record, index)
+                await self._access.write_replica(node, Replica(header, payload), is_low_priority=True)
+        except UnavailableError as error:
+            logger.debug("Displaced chunks of %s are not fetched yet: %s", record.object_id, error)
+        else:
+            await self._repair_entry(entry)  # It finds the new replicas and records them.
 
     async def _add_third_replicas(self) -> None:
         for object_id in list(self._mirror.entries):

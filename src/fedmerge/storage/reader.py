@@ -8,17 +8,24 @@ from contextlib import suppress
 from functools import partial
 
 from fedmerge.concurrency import cancel_tasks
-from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
+from fedmerge.errors import FedmergeError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.batch_fetcher import BatchFetcher
 from fedmerge.storage.cache import ChunkCache
+from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile, verify_payload
+from fedmerge.storage.composition import list_chunk_parts
 from fedmerge.storage.hedging import HedgeDelay
-from fedmerge.storage.records import StoredObject
+from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
 
 _CACHE_LIFETIME_SECONDS = 120.0
+# A merge starts many fetches at once on full links, before any duration is known. Hedges would double them.
+_MIN_MERGE_BYTES_PER_SECOND = 4e6
+_ASSEMBLY_CONCURRENCY = 4  # Each holds a few chunks in memory.
 
 
 class ChunkReader:
@@ -28,15 +35,32 @@ class ChunkReader:
         self._cache = ChunkCache(settings.cache_bytes, _CACHE_LIFETIME_SECONDS)
         self._budget = MemoryBudget(settings.fetch_buffer_bytes, None, shared_fraction=1.0)
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
+        self._batches = BatchFetcher(access)
         self._hedge_delay = HedgeDelay(settings.min_read_hedge_seconds)
+        self._assembly_slots = asyncio.Semaphore(_ASSEMBLY_CONCURRENCY)
 
     async def close(self) -> None:
         await self._cache.close()
+        await self._batches.close()
 
     async def open_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         self._access.record_activity()
         load = partial(self._load_chunk, stored_object, index)
         return await self._cache.get_or_load((stored_object.object_id, index), load)
+
+    async def open_uncached_chunk(
+        self, stored_object: StoredObject, index: int, must_verify: bool
+    ) -> ChunkFile | memoryview:
+        self._access.record_activity()
+        if stored_object.sources:
+            return await self._assemble_chunk(stored_object, index)
+        chunk = stored_object.chunks[index]
+        if chunk.size < MIN_MAPPED_BYTES:
+            return await self._read_small_chunk(stored_object, index)
+        file = await self._access.open_local_file(stored_object.object_id, index, chunk.digest, must_verify)
+        return file or await self.fetch_remote_chunk(
+            stored_object, index, chunk.size / _MIN_MERGE_BYTES_PER_SECOND
+        )
 
     async def iterate_range(
         self, stored_object: StoredObject, start: int, stop: int
@@ -54,17 +78,55 @@ class ChunkReader:
                     yield piece
             offset += chunk.size
 
+    async def _read_small_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
+        names = filter(self._membership.is_live, stored_object.replicas[index])
+        holders = [node for node in map(self._membership.get_node, names) if node]
+        if holders and not any(map(self._access.is_local, holders)):
+            header = ChunkHeader(
+                object_id=stored_object.object_id, index=index, chunk=stored_object.chunks[index]
+            )
+            if payload := await self._batches.fetch_chunk(random.choice(holders), header):
+                return payload
+        return (await self._load_chunk(stored_object, index))[0]
+
     async def _load_chunk(self, stored_object: StoredObject, index: int) -> tuple[memoryview, bool]:
         """Return the chunk and whether to cache it. The page cache already holds a local one."""
+        if stored_object.sources:
+            return await self._assemble_chunk(stored_object, index), True
         chunk = stored_object.chunks[index]
         with suppress(NotFoundError):
             replica = await self._access.open_local_replica(stored_object.object_id, index)
             if replica.header.chunk.digest == chunk.digest:
                 return replica.payload, False
-        async with self._budget.reserve_bytes(stored_object.object_id, chunk.size):
-            return await self._fetch_chunk(stored_object, index), True
+        return await self.fetch_remote_chunk(stored_object, index), True
 
-    async def _fetch_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
+    async def _assemble_chunk(self, composed: StoredObject, index: int) -> memoryview:
+        parts = list_chunk_parts(composed, index)
+        keys = list({(source_index, chunk_index) for source_index, chunk_index, _ in parts})
+
+        def join_payloads(payloads: dict[tuple[int, int], memoryview]) -> memoryview:
+            pieces = [payloads[source_index, chunk_index][part] for source_index, chunk_index, part in parts]
+            # The empty piece forces a copy: a memory map could change after its verification.
+            payload = join_parts([*pieces, memoryview(b"")]).toreadonly()
+            try:
+                verify_payload(payload, composed.chunks[index], f"Chunk {index} of {composed.object_id}")
+            except InvalidInputError as error:
+                raise UnavailableError("chunk_unavailable", error.message) from None
+            return payload
+
+        async with self._assembly_slots:
+            sources = await asyncio.gather(*(self.open_chunk(composed.sources[s], i) for s, i in keys))
+            return await self._access.run_in_thread(join_payloads, dict(zip(keys, sources, strict=True)))
+
+    async def fetch_remote_chunk(
+        self, stored_object: StoredObject, index: int, min_hedge_seconds: float = 0.0
+    ) -> memoryview:
+        async with self._budget.reserve_bytes(stored_object.object_id, stored_object.chunks[index].size):
+            return await self._fetch_chunk(stored_object, index, min_hedge_seconds)
+
+    async def _fetch_chunk(
+        self, stored_object: StoredObject, index: int, min_hedge_seconds: float
+    ) -> memoryview:
         """Try the recorded holders, then all other nodes: the caller's record may predate a repair."""
         holders = stored_object.replicas[index]
         nodes = [node for node in self._membership.list_nodes() if node.is_member]
@@ -90,7 +152,9 @@ class ChunkReader:
                     )
                     attempts[asyncio.create_task(fetch)] = time.monotonic()
                 done, _ = await asyncio.wait(
-                    attempts, timeout=self._hedge_delay.seconds, return_when=asyncio.FIRST_COMPLETED
+                    attempts,
+                    timeout=max(min_hedge_seconds, self._hedge_delay.seconds),
+                    return_when=asyncio.FIRST_COMPLETED,
                 )
                 for task in done:
                     start_time = attempts.pop(task)

@@ -1,5 +1,6 @@
 """The documents that describe an object: an immutable sequence of chunks that is stored and deleted whole."""
 
+import operator
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
@@ -23,12 +24,32 @@ class ChunkDescriptor(StoredRecord):
         return sum(self.block_sizes)
 
 
+class FileExtent(NamedTuple):
+    """``size`` bytes at ``offset`` in one of a file's source objects."""
+
+    source_index: int
+    offset: int
+    size: int
+
+
+class FileLayout(StoredRecord):
+    """A file that is its ``extents``, concatenated. ``chunks`` describes it as if it were stored whole."""
+
+    source_ids: tuple[ObjectId, ...]
+    extents: tuple[FileExtent, ...]
+    chunks: tuple[ChunkDescriptor, ...]
+
+
 class StoredObject(StoredRecord):
     """The recorded locations of an object.
 
     ``replicas[i]`` names the nodes that hold ``chunks[i]``, and ``disk_ids`` gives the disk that each of
     those nodes had when it confirmed its replicas. ``missing_indices`` lists the chunks that the last
-    repair found nowhere, although all their recorded nodes answered.
+    repair found nowhere, although all their recorded nodes answered. ``displaced_chunks`` pairs the index
+    of a chunk with its primary node, if that does not hold it yet.
+
+    An object with ``sources`` and ``extents`` is *composed* from a ``FileLayout``. It has neither a record
+    nor replicas of its own, and a read assembles its chunks from those of the sources.
     """
 
     object_id: ObjectId
@@ -36,6 +57,9 @@ class StoredObject(StoredRecord):
     replicas: tuple[tuple[str, ...], ...]
     disk_ids: dict[str, str]
     missing_indices: tuple[int, ...] = ()
+    displaced_chunks: tuple[tuple[int, str], ...] = Field(default=(), exclude_if=operator.not_)
+    sources: tuple["StoredObject", ...] = Field(default=(), exclude_if=operator.not_)
+    extents: tuple[FileExtent, ...] = Field(default=(), exclude_if=operator.not_)
 
     @cached_property
     def size(self) -> int:
@@ -43,7 +67,10 @@ class StoredObject(StoredRecord):
 
 
 class ChunkHeader(Schema):
-    """What a replica stores beside its bytes. ``sums_of_squares`` has one entry per block of an update."""
+    """What a replica stores beside its bytes. ``sums_of_squares`` has one entry per block of an update.
+
+    During a rolling upgrade, a node that implements only algorithm 2 needs those sums to commit an upload.
+    """
 
     object_id: ObjectId
     index: NonNegativeInt
@@ -52,7 +79,8 @@ class ChunkHeader(Schema):
 
 
 class StoredFile(NamedTuple):
-    """``digest`` is the SHA-256 of the object's bytes."""
+    """``digest`` is the SHA-256 of the file. With a ``layout``, the object holds only a part of it."""
 
     stored_object: StoredObject
     digest: str
+    layout: FileLayout | None = None

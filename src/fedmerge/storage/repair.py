@@ -62,6 +62,9 @@ def build_repaired_record(
             for index in locations.list_missing_indices()
             if valid.keys() & replicas[index] <= locations.answered_names
         ),
+        displaced_chunks=tuple(
+            (index, name) for index, name in recorded.displaced_chunks if name not in replicas[index]
+        ),
     )
 
 

@@ -4,32 +4,36 @@ import asyncio
 import os
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import accumulate, pairwise
 from typing import Any, TypeVar
 
 from aiohttp import web
 
-from fedmerge.concurrency import cancel_tasks
+from fedmerge.concurrency import cancel_tasks, run_computation
 from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
-from fedmerge.storage.chunk_store import ChunkStore, Replica, verify_payload
+from fedmerge.storage.checksums import SegmentChecksums
+from fedmerge.storage.chunk_store import ChunkFile, ChunkStore, Replica, verify_payload
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId
 from fedmerge.storage.settings import StorageSettings
-from fedmerge.storage.streams import StreamScheduler
+from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
 
 _Result = TypeVar("_Result")
 
 _WRITE_PATH = "/internal/storage/write"
 _READ_PATH = "/internal/storage/read"
+_BATCH_PATH = "/internal/storage/read_batch"
 _LIST_PATH = "/internal/storage/list"
 # For a node whose disk hangs while it still answers heartbeats, when no other node can take its part.
 _TRANSFER_TIMEOUT_SECONDS = 120.0
+_BATCH_TIMEOUT_SECONDS = 3.0  # Its chunks are then fetched one by one, with hedging.
 _REQUESTS_PER_PEER = 12  # Of each kind. Every concurrent request needs its own TLS connection.
 _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls share a journal commit.
 
@@ -37,6 +41,10 @@ _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls shar
 class _ReadRequest(Schema):
     object_id: ObjectId
     index: int
+
+
+class _BatchRequest(Schema):
+    chunks: tuple[tuple[ObjectId, int], ...]
 
 
 class _ListRequest(Schema):
@@ -73,11 +81,13 @@ class ReplicaAccess:
         self._list_requests: set[asyncio.Task[bytes]] = set()
         self._last_activity_time = time.monotonic()
         self.transferred_bytes: Counter[str] = Counter()
+        self.tombstones_loaded = asyncio.Event()  # Until then, a write could restore a deleted object.
 
     def add_routes(self, internal_app: web.Application) -> None:
         # POST, because aiohttp would retry a PUT on a stale connection with its body already consumed.
         internal_app.router.add_post(_WRITE_PATH, self._handle_write)
         internal_app.router.add_get(_READ_PATH, self._handle_read)
+        internal_app.router.add_post(_BATCH_PATH, self._handle_batch)
         internal_app.router.add_get(_LIST_PATH, self._handle_list)
 
     async def close(self) -> None:
@@ -87,6 +97,9 @@ class ReplicaAccess:
 
     async def run_in_thread(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_pool, function, *arguments)
+
+    async def run_computation(self, function: Callable[[], _Result], byte_count: int) -> _Result:
+        return await run_computation(function, byte_count, self._compute_pool)
 
     def record_activity(self) -> None:
         """Note work for a member or a merge. Low-priority copies wait until there has been none."""
@@ -104,13 +117,23 @@ class ReplicaAccess:
         return node.name == self._membership.local_node.name
 
     async def open_local_replica(self, object_id: str, index: int) -> Replica:
-        replica = await self.run_in_thread(
-            self._chunk_store.open_replica, object_id, index, self._settings.max_verification_age_seconds
+        return await self.run_in_thread(self._open_local_replica, object_id, index)
+
+    def _open_local_replica(self, object_id: str, index: int) -> Replica:
+        replica = self._chunk_store.open_replica(
+            object_id, index, self._settings.max_verification_age_seconds
         )
         if replica is None:
             name = self._membership.local_node.name
             raise NotFoundError("replica_not_found", f"Node {name} lacks chunk {index} of {object_id}.")
         return replica
+
+    async def open_local_file(
+        self, object_id: str, index: int, digest: str, must_verify: bool
+    ) -> ChunkFile | None:
+        return await self.run_in_thread(
+            self._chunk_store.open_chunk_file, object_id, index, digest, must_verify
+        )
 
     async def write_replica(self, node: NodeRecord, replica: Replica, is_low_priority: bool) -> None:
         """Store a verified replica durably on ``node``."""
@@ -123,6 +146,7 @@ class ReplicaAccess:
             "header_size": len(header),
             "is_low_priority": int(is_low_priority),
         }
+        is_small = len(replica.payload) < PIECE_BYTES
         async with self._request_slots[node.name, _WRITE_PATH]:
             await self._peers.request_bytes(
                 node,
@@ -130,7 +154,9 @@ class ReplicaAccess:
                 _WRITE_PATH,
                 params=parameters,
                 timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
-                data=self._streams.iterate_pieces(memoryview(header), replica.payload),
+                data=header + replica.payload
+                if is_small
+                else self._streams.iterate_pieces(memoryview(header), replica.payload),
                 headers={"Content-Length": str(len(header) + len(replica.payload))},
             )
         self.transferred_bytes["replicated"] += len(replica.payload)
@@ -151,6 +177,28 @@ class ReplicaAccess:
         self.transferred_bytes["fetched"] += chunk.size
         await self.run_in_thread(verify_payload, payload, chunk, label)
         return payload
+
+    async def fetch_batch(self, node: NodeRecord, headers: Sequence[ChunkHeader]) -> list[memoryview]:
+        """Like ``fetch_chunk``, for several small chunks in one request."""
+        label = f"A batch of {len(headers)} chunks from node {node.name}"
+        body = _BatchRequest(chunks=tuple((item.object_id, item.index) for item in headers)).model_dump_json()
+        offsets = list(accumulate((header.chunk.size for header in headers), initial=0))
+        async with (
+            self._request_slots[node.name, _READ_PATH],
+            self._peers.request(
+                node, "POST", _BATCH_PATH, data=body, timeout_seconds=_BATCH_TIMEOUT_SECONDS
+            ) as response,
+        ):
+            data = await self._streams.read_payload(response.content, offsets[-1], label)
+        self.transferred_bytes["fetched"] += len(data)
+        payloads = [data[start:stop] for start, stop in pairwise(offsets)]
+
+        def verify_payloads() -> None:
+            for payload, header in zip(payloads, headers, strict=True):
+                verify_payload(payload, header.chunk, label)
+
+        await self.run_in_thread(verify_payloads)
+        return payloads
 
     async def list_headers(
         self, node: NodeRecord, object_id: str, chunk_count: int, verify: bool
@@ -188,6 +236,7 @@ class ReplicaAccess:
         )
 
     async def _write_local_replica(self, replica: Replica) -> None:
+        await self.tombstones_loaded.wait()
         loop = asyncio.get_running_loop()
         await loop.run_in_executor(self._write_pool, self._chunk_store.write_replica, replica)
 
@@ -204,14 +253,24 @@ class ReplicaAccess:
         label = f"Chunk {header.index} of {header.object_id}"
         async with self._budget.reserve_bytes("peers", header.chunk.size):
             payload = await self._streams.read_payload(request.content, header.chunk.size, label)
-            await self.run_in_thread(verify_payload, payload, header.chunk, label)
-            await self._write_local_replica(Replica(header, payload))
+            replica = await self.run_computation(
+                partial(_verify_replica, header, payload, label), len(payload)
+            )
+            await self._write_local_replica(replica)
         return web.Response(status=204)
 
     async def _handle_read(self, request: web.Request) -> web.Response:
         self.record_activity()
         query = _ReadRequest.model_validate(dict(request.query))
-        payload = (await self.open_local_replica(query.object_id, query.index)).payload
+        return self._create_response((await self.open_local_replica(query.object_id, query.index)).payload)
+
+    async def _handle_batch(self, request: web.Request) -> web.Response:
+        self.record_activity()
+        query = _BatchRequest.model_validate_json(await request.read())
+        payloads = (self._open_local_replica(*chunk).payload for chunk in query.chunks)
+        return self._create_response(memoryview(await self.run_in_thread(b"".join, payloads)))
+
+    def _create_response(self, payload: memoryview) -> web.Response:
         return web.Response(
             body=self._streams.iterate_pieces(payload), headers={"Content-Length": str(len(payload))}
         )
@@ -221,6 +280,12 @@ class ReplicaAccess:
         headers = await self.run_in_thread(self._list_local_headers, query)
         response = _ListResponse(disk_id=self._membership.local_node.disk_id, headers=headers)
         return web.json_response(text=response.model_dump_json())
+
+
+def _verify_replica(header: ChunkHeader, payload: memoryview, label: str) -> Replica:
+    checksums = SegmentChecksums(payload)
+    verify_payload(payload, header.chunk, label)
+    return Replica(header, payload, checksums)
 
 
 def _require_disk(node: NodeRecord, disk_id: str) -> None:

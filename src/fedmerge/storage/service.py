@@ -4,29 +4,40 @@ import asyncio
 import logging
 import random
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
+from contextvars import ContextVar
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 from aiohttp import web
 
 from fedmerge.concurrency import run_for_each
-from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
-from fedmerge.formats.byte_ranges import join_parts, locate_range
+from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, UnavailableError
+from fedmerge.formats.byte_ranges import join_parts, read_range
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import MetadataStore, Put
+from fedmerge.metadata.store import KeyUnchanged, MetadataStore, Put
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.catalog import UNCOMMITTED_PREFIX, CatalogMirror, read_entry
-from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk, verify_payload
+from fedmerge.storage.chunk_store import (
+    MIN_MAPPED_BYTES,
+    ChunkFile,
+    ChunkStore,
+    Replica,
+    describe_chunk,
+    verify_payload,
+)
+from fedmerge.storage.collection import GarbageCollector, ListUploadIds
+from fedmerge.storage.composition import compose_object, list_source_chunks
 from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.maintenance import Maintenance
+from fedmerge.storage.placement import find_primary_node
 from fedmerge.storage.reader import ChunkReader
-from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkDescriptor, ChunkHeader, StoredObject
+from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkDescriptor, ChunkHeader, FileLayout, StoredObject
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Locations, Replicator
@@ -43,10 +54,11 @@ _DELEGATED_CHUNK_CONCURRENCY = 32
 ChunkDelegate = Callable[[ChunkHeader, float], Awaitable[list[NodeRecord]]]
 """Runs ``store_chunk`` for a header and a position on another node. Returns no holders to decline."""
 
+owner_deletion_key: ContextVar[str | None] = ContextVar("owner_deletion_key", default=None)
+"""The key whose creation deletes the owner of the objects that the current task and its subtasks store.
 
-class ConfirmedUpload(NamedTuple):
-    stored_object: StoredObject
-    sums_of_squares: dict[str, float]
+Their markers hold it, so that the deletion finds them before they are committed.
+"""
 
 
 class StorageService:
@@ -57,6 +69,7 @@ class StorageService:
         metadata: MetadataStore,
         membership: Membership,
         peers: PeerClient,
+        list_upload_ids: ListUploadIds,
         settings: StorageSettings = StorageSettings(),  # noqa: B008 (the class is frozen)
     ) -> None:
         self._node_name = node_name
@@ -72,12 +85,21 @@ class StorageService:
         self._repairer = Repairer(metadata, membership, self._writer, self._replicator)
         self._mirror = CatalogMirror(metadata)
         self._cached_health: tuple[object, StorageHealth] | None = None
-        self._maintenance = Maintenance(
+        self._collector = GarbageCollector(
             metadata,
             membership,
             self._mirror,
             self._chunk_store,
+            list_upload_ids,
+            settings.uncommitted_lifetime_seconds,
+        )
+        self._maintenance = Maintenance(
+            self._collector,
+            membership,
+            self._mirror,
+            self._chunk_store,
             self._access,
+            self._reader,
             self._writer,
             self._repairer,
             settings,
@@ -88,6 +110,13 @@ class StorageService:
         self._replicator.add_routes(internal_app)
 
     async def start(self) -> None:
+        while not self._access.tombstones_loaded.is_set():
+            try:
+                await self._collector.collect_garbage()
+                self._access.tombstones_loaded.set()
+            except UnavailableError as error:
+                logger.warning("Waiting for the metadata store: %s", error)
+                await asyncio.sleep(error.retry_after_seconds)
         self._maintenance.start()
 
     async def close(self) -> None:
@@ -98,6 +127,37 @@ class StorageService:
     def get_target_nodes(self, plan: UploadPlan) -> list[str]:
         """Return the node to which the member should send each chunk. Any other node forwards it."""
         return [(names or [self._node_name])[0] for names in self._list_likely_holders(plan)]
+
+    def predict_object(self, plan: UploadPlan) -> StoredObject:
+        """Return the record of a pending upload, assuming that each chunk reaches its preferred nodes."""
+        return StoredObject(
+            object_id=plan.object_id,
+            chunks=plan.chunks,
+            replicas=tuple(map(tuple, self._list_likely_holders(plan))),
+            disk_ids={node.name: node.disk_id for node in self._membership.list_writable_nodes()},
+        )
+
+    async def watch_local_chunks(self, object_ids: Set[str]) -> AsyncGenerator[list[tuple[str, int]], None]:
+        """Yield (object id, index) pairs of this node's replicas: the present ones, and then the new ones."""
+        loop, headers = asyncio.get_running_loop(), asyncio.Queue[ChunkHeader]()
+
+        def observe_write(header: ChunkHeader) -> None:
+            if header.object_id in object_ids:
+                loop.call_soon_threadsafe(headers.put_nowait, header)
+
+        self._chunk_store.write_observers.add(observe_write)
+        try:
+            indices = await self._access.run_in_thread(self._chunk_store.list_chunk_indices)
+            yield [(object_id, index) for object_id in object_ids for index in indices.get(object_id, ())]
+            while True:
+                header = await headers.get()
+                yield [(header.object_id, header.index)]
+        finally:
+            self._chunk_store.write_observers.remove(observe_write)
+
+    def is_deleted_locally(self, object_id: str) -> bool:
+        """Return whether this node has applied the object's tombstone."""
+        return self._chunk_store.is_deleted(object_id)
 
     async def find_stored_chunks(self, plan: UploadPlan) -> set[int]:
         """Return the indices of the chunks that the member need not send again."""
@@ -114,11 +174,16 @@ class StorageService:
         async with self._budget.reserve_bytes(owner, size):
             payload = await self._streams.read_payload(stream, size, f"Chunk {index}")
             self._access.transferred_bytes["received"] += size
-            replica = await self._access.run_in_thread(plan.validate_chunk, index, payload)
-            await self._writer.write_chunk(replica, plan.positions[index])
+            replica = await self._access.run_computation(partial(plan.validate_chunk, index, payload), size)
+            await self._writer.write_chunk(replica, plan.positions[index], span=plan.spans[index])
 
-    async def store_update(self, plan: UploadPlan, arrays: Mapping[str, Array]) -> None:
-        """Like ``receive_chunk`` for every chunk, for an update that is already on this node."""
+    async def store_update(self, plan: UploadPlan, arrays: Mapping[str, Array]) -> StoredObject:
+        """Like ``receive_chunk`` for every chunk and ``confirm_replicas``, for an update on this node."""
+        positions, ring = plan.positions, self._writer.build_ring()
+        if len(plan.chunks) == 1 and plan.chunks[0].size < MIN_MAPPED_BYTES and self._node_name in ring:
+            # Such updates have no layer to keep together, and a local replica saves a request.
+            positions = ((ring.index(self._node_name) + 0.5) / len(ring),)
+        holders: list[list[NodeRecord]] = [[] for _ in plan.chunks]
 
         def build_replica(index: int) -> Replica:
             payload = b"".join(block.get_bytes(arrays) for block in plan.layouts[index].blocks)
@@ -126,13 +191,21 @@ class StorageService:
 
         async def store_chunk(index: int) -> None:
             self._access.record_activity()
+            self._access.transferred_bytes["received"] += plan.chunks[index].size
             async with self._budget.reserve_bytes(plan.object_id, plan.chunks[index].size):
-                replica = await self._access.run_in_thread(build_replica, index)
-                await self._writer.write_chunk(replica, plan.positions[index])
+                replica = await self._access.run_computation(
+                    partial(build_replica, index), plan.chunks[index].size
+                )
+                holders[index] = await self._writer.write_chunk(
+                    replica, positions[index], span=plan.spans[index]
+                )
 
         await run_for_each(store_chunk, range(len(plan.chunks)), _CHUNK_CONCURRENCY)
+        return self._add_displaced_chunks(
+            plan, _create_written_record(Locations(plan.object_id, plan.chunks, holders))
+        )
 
-    async def confirm_replicas(self, plan: UploadPlan) -> ConfirmedUpload:
+    async def confirm_replicas(self, plan: UploadPlan) -> StoredObject:
         """Confirm two durable replicas of every chunk on active nodes, copying where only one is left."""
         locations = await self._locate_upload(plan)
         if missing := locations.list_missing_indices():
@@ -146,8 +219,16 @@ class StorageService:
 
         if deficient := locations.list_deficient_indices():
             await run_for_each(copy_chunk, deficient, _CHUNK_CONCURRENCY)
-        headers = [locations.headers[index] for index in range(len(plan.chunks))]
-        return ConfirmedUpload(locations.create_record(), plan.sum_squares_by_key(headers))
+        return self._add_displaced_chunks(plan, locations.create_record())
+
+    def _add_displaced_chunks(self, plan: UploadPlan, record: StoredObject) -> StoredObject:
+        ring = self._writer.build_ring()
+        displaced_chunks = tuple(
+            (index, name)
+            for index, span in enumerate(plan.spans)
+            if (name := find_primary_node(ring, span)) and name not in record.replicas[index]
+        )
+        return record.model_copy(update={"displaced_chunks": displaced_chunks})
 
     async def store_file(self, path: Path) -> StoredObject:
         """Like ``store_bytes``, for a file that is not empty."""
@@ -161,10 +242,13 @@ class StorageService:
         self, parts: Sequence[memoryview], delegate: ChunkDelegate | None = None
     ) -> StoredObject:
         """Like ``store_bytes``, for a concatenation. This node writes the chunks that ``delegate`` omits."""
-        sizes = [len(part) for part in parts]
         object_id = uuid.uuid4().hex
-        await self._metadata.commit([], [Put(UNCOMMITTED_PREFIX + object_id, b"1")])
-        offsets = range(0, sum(sizes), MAX_CHUNK_BYTES)
+        deletion_key = owner_deletion_key.get()
+        guards = [KeyUnchanged(deletion_key, 0)] if deletion_key else []
+        marker = Put(UNCOMMITTED_PREFIX + object_id, (deletion_key or "1").encode())
+        if await self._metadata.commit(guards, [marker]) is None:
+            raise NotFoundError("object_deleted", f"The owner of object {object_id} was deleted.")
+        offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
         # Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once.
         rotation = random.random()
         positions = [(rotation + index / len(offsets)) % 1 for index in range(len(offsets))]
@@ -175,8 +259,7 @@ class StorageService:
         local_slots = asyncio.Semaphore(_CHUNK_CONCURRENCY)
 
         def read_payload(index: int) -> memoryview:
-            overlaps = locate_range(sizes, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
-            return join_parts([parts[part_index][overlap] for part_index, overlap in overlaps])
+            return read_range(parts, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
 
         def describe_payload(index: int) -> ChunkDescriptor:
             payload = read_payload(index)
@@ -205,10 +288,7 @@ class StorageService:
             len(delegated_indices),
         )
         locations = Locations(object_id, tuple(chunks[index] for index in range(len(offsets))), holders)
-        stored_object = locations.create_record()
-        if any(stored_object.disk_ids[node.name] != node.disk_id for nodes in holders for node in nodes):
-            raise UnavailableError("disk_replaced", f"A disk was replaced while {object_id} was written.")
-        return stored_object
+        return _create_written_record(locations)
 
     async def store_chunk(
         self, header: ChunkHeader, parts: Sequence[memoryview], position: float
@@ -223,16 +303,29 @@ class StorageService:
     async def get_object(self, object_id: str) -> StoredObject:
         return (await read_entry(self._metadata, object_id)).stored_object
 
+    async def get_composed_object(self, layout: FileLayout) -> StoredObject:
+        """Return an object through which the read methods give the file of ``layout``."""
+        return compose_object(layout, await asyncio.gather(*map(self.get_object, layout.source_ids)))
+
     async def open_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         """Return the verified, read-only bytes of a chunk, or raise ``UnavailableError``."""
         return await self._reader.open_chunk(stored_object, index)
+
+    async def open_uncached_chunk(
+        self, stored_object: StoredObject, index: int, must_verify: bool
+    ) -> ChunkFile | memoryview:
+        """Return a large local replica as ``ChunkStore.open_chunk_file`` does, or else verified bytes."""
+        return await self._reader.open_uncached_chunk(stored_object, index, must_verify)
 
     def iterate_range(self, stored_object: StoredObject, start: int, stop: int) -> AsyncIterator[memoryview]:
         """Yield the verified bytes in [start, stop) of the concatenated chunks."""
         return self._reader.iterate_range(stored_object, start, stop)
 
     def get_chunk_nodes(self, stored_object: StoredObject, index: int) -> list[str]:
-        """Return the live nodes that are recorded as holding the chunk."""
+        """Return the live nodes that are recorded as holding the chunk, or most of a composed one."""
+        if stored_object.sources:
+            holders = [self.get_chunk_nodes(*chunk) for chunk in list_source_chunks(stored_object, index)]
+            return holders[0] if all(holders) else []
         return [
             name
             for name in stored_object.replicas[index]
@@ -263,12 +356,21 @@ class StorageService:
         }
 
     def _list_likely_holders(self, plan: UploadPlan) -> list[list[str]]:
-        names_by_position = {
-            position: [node.name for node in self._writer.list_candidates(position)[:MIN_REPLICA_COUNT]]
-            for position in set(plan.positions)
+        placements = list(zip(plan.positions, plan.spans, strict=True))
+        names = {
+            placement: [node.name for node in self._writer.list_candidates(*placement)[:MIN_REPLICA_COUNT]]
+            for placement in set(placements)
         }
-        return [names_by_position[position] for position in plan.positions]
+        return [names[placement] for placement in placements]
 
     async def _locate_upload(self, plan: UploadPlan) -> Locations:
         likely_names = {name for names in self._list_likely_holders(plan) for name in names}
         return await self._replicator.locate_chunks(plan.object_id, plan.chunks, likely_names=likely_names)
+
+
+def _create_written_record(locations: Locations) -> StoredObject:
+    """Return the record of chunks that were written one after another."""
+    record = locations.create_record()
+    if any(record.disk_ids[node.name] != node.disk_id for nodes in locations.holders for node in nodes):
+        raise UnavailableError("disk_replaced", f"A disk was replaced while {record.object_id} was written.")
+    return record

@@ -1,9 +1,7 @@
 """What storage needs to know about one upload, derived from its descriptor on any node."""
 
 import hashlib
-import sys
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,15 +11,26 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import ChunkLayout, plan_chunks
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, WEIGHT_PREFIX
 from fedmerge.formats.values import validate_values
+from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.chunk_store import Replica
-from fedmerge.storage.placement import compute_positions
+from fedmerge.storage.placement import LayerSpan, compute_position, compute_spans
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
+
+_STOCKED_CLASS_KEYS = (
+    CLASS_STATISTIC_KEYS.classes,
+    CLASS_STATISTIC_KEYS.counts,
+    CLASS_STATISTIC_KEYS.means,
+    FEATURE_MAP_KEYS.residual_codes,
+    FEATURE_MAP_KEYS.residual_scales,
+)
+_NOMINAL_STOCKED_FRACTION = 0.5
 
 
 @dataclass(frozen=True)
 class UploadPlan:
-    """``layouts``, ``chunks`` and ``positions`` (on the placement ring) have one entry per chunk."""
+    """``layouts``, ``chunks``, ``positions`` and ``spans`` (on the ring) have one entry per chunk."""
 
     object_id: str
     spec: ModelSpec
@@ -29,9 +38,11 @@ class UploadPlan:
     layouts: tuple[ChunkLayout, ...]
     chunks: tuple[ChunkDescriptor, ...]
     positions: tuple[float, ...]
+    spans: tuple[LayerSpan, ...]
 
     def validate_chunk(self, index: int, payload: memoryview) -> Replica:
         """Check the digests, then the values; raise ``InvalidInputError`` that names the tensor."""
+        checksums = SegmentChecksums(payload)
         blocks = [
             (block, payload[block.offset : block.offset + block.size]) for block in self.layouts[index].blocks
         ]
@@ -54,15 +65,7 @@ class UploadPlan:
             chunk=self.chunks[index],
             sums_of_squares=tuple(sums_of_squares),
         )
-        return Replica(header, payload)
-
-    def sum_squares_by_key(self, headers: Iterable[ChunkHeader]) -> dict[str, float]:
-        """Add up the blocks' sums of squares of each tensor, given one header per chunk."""
-        sums: defaultdict[str, float] = defaultdict(float)
-        for header in headers:
-            for block, value in zip(self.layouts[header.index].blocks, header.sums_of_squares, strict=True):
-                sums[block.key] = min(sums[block.key] + value, sys.float_info.max)
-        return dict(sums)
+        return Replica(header, payload, checksums)
 
 
 def plan_upload(
@@ -76,10 +79,38 @@ def plan_upload(
         )
         for layout in layouts
     )
-    positions = compute_positions(
-        [layout.size for layout in layouts],
-        [layout.layer_index for layout in layouts],
-        placement_seed,
-        member_index,
-    )
-    return UploadPlan(object_id, spec, descriptor, layouts, chunks, positions)
+    spans = _compute_chunk_spans(spec, descriptor, layouts, placement_seed)
+    positions = tuple(compute_position(span, member_index) for span in spans)
+    return UploadPlan(object_id, spec, descriptor, layouts, chunks, positions, spans)
+
+
+def _compute_chunk_spans(
+    spec: ModelSpec, descriptor: UpdateDescriptor, layouts: tuple[ChunkLayout, ...], placement_seed: str
+) -> tuple[LayerSpan, ...]:
+    """Tensors with a row per stocked class count with a nominal size, so that members get equal spans."""
+    separate_key = _find_separate_weight(spec, descriptor)
+    sizes: defaultdict[tuple[int, bool], float] = defaultdict(float)
+    chunk_groups = []
+    for layout in layouts:
+        groups = [(layout.layer_index, block.key == separate_key) for block in layout.blocks]
+        for block, group in zip(layout.blocks, groups, strict=True):
+            if block.size and block.key in _STOCKED_CLASS_KEYS:
+                row_count = descriptor.tensors_by_key[block.key].shape[0]
+                sizes[group] += block.size / row_count * spec.class_count * _NOMINAL_STOCKED_FRACTION
+            else:
+                sizes[group] += max(block.size, 1)
+        chunk_groups.append(max(groups))
+    order = sorted(sizes)
+    spans = dict(zip(order, compute_spans([sizes[group] for group in order], placement_seed), strict=True))
+    return tuple(spans[group] for group in chunk_groups)
+
+
+def _find_separate_weight(spec: ModelSpec, descriptor: UpdateDescriptor) -> str | None:
+    """Return the key of a classifier's weight of several blocks, which is placed like a layer of its own.
+
+    With a feature map, no task reads both that weight and the class statistics.
+    """
+    if FEATURE_MAP_KEYS.slopes not in descriptor.tensors_by_key:
+        return None
+    weight = descriptor.tensors_by_key[WEIGHT_PREFIX + spec.class_tensor_names[0]]
+    return weight.key if len(weight.block_digests) > 1 else None

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Sequence
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, UnavailableError
@@ -11,7 +12,7 @@ from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.view import Membership
 from fedmerge.storage.chunk_store import Replica
 from fedmerge.storage.hedging import HedgeDelay
-from fedmerge.storage.placement import build_ring, list_candidates
+from fedmerge.storage.placement import LayerSpan, build_ring, find_primary_node, list_candidates
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.settings import StorageSettings
@@ -20,6 +21,11 @@ logger = logging.getLogger(__name__)
 
 _AVOIDANCE_SECONDS = 3.0
 _LIVENESS_POLL_SECONDS = 0.25
+# The merge would fetch a displaced replica over the same slow link, so a primary node gets more time.
+_PRIMARY_HEDGE_MULTIPLE = 4
+_BACKLOG_WRITE_COUNT = 3
+# More choices would make more pairs of nodes the only holders of some chunk.
+_TARGET_CHOICE_COUNT = 3
 
 
 class ChunkWriter:
@@ -28,18 +34,25 @@ class ChunkWriter:
         self._membership = membership
         self._settings = settings
         self._hedge_delay = HedgeDelay(settings.min_write_hedge_seconds)
+        self._write_counts: Counter[str] = Counter()  # The writes in progress, by target node.
         self._avoided_until: dict[str, float] = {}
+        self._slow_until: dict[str, float] = {}  # Such a node is still used as a primary node.
 
     def build_ring(self) -> list[str]:
         """Unreachable nodes stay on the ring, so that their failure moves no other node's chunks."""
         nodes = self._membership.list_nodes()
         return build_ring({node.name: node.host for node in nodes if node.state is NodeState.ACTIVE})
 
-    def list_candidates(self, position: float) -> list[NodeRecord]:
-        """Return the writable nodes in ring order, with full, failing and slow ones last."""
-        writable = {node.name: node for node in self._membership.list_writable_nodes()}
-        names = [name for name in list_candidates(self.build_ring(), position) if name in writable]
-        return [writable[name] for name in sorted(names, key=self._is_avoided)]
+    def list_candidates(self, position: float, span: LayerSpan | None = None) -> list[NodeRecord]:
+        """Return the writable nodes in order of preference, with full, failing and slow ones last."""
+        writable, ring = (
+            {node.name: node for node in self._membership.list_writable_nodes()},
+            self.build_ring(),
+        )
+        names = [name for name in list_candidates(ring, position, span) if name in writable]
+        primary = find_primary_node(ring, span)
+        names.sort(key=lambda name: self._is_avoided(name, is_primary=name == primary))
+        return [writable[name] for name in names]
 
     def get_available_hosts(self) -> set[str]:
         return {
@@ -61,13 +74,19 @@ class ChunkWriter:
         position: float,
         held_hosts: Collection[str] = (),
         replica_count: int = MIN_REPLICA_COUNT,
+        span: LayerSpan | None = None,
     ) -> list[NodeRecord]:
         """Write until ``replica_count`` hosts, ``held_hosts`` included, have the chunk durably.
 
         Returns the nodes written to. A replica beyond ``MIN_REPLICA_COUNT`` has low priority.
         """
         is_low_priority = len(held_hosts) >= MIN_REPLICA_COUNT
-        candidates = (self.list_low_priority_targets if is_low_priority else self.list_candidates)(position)
+        candidates = (
+            self.list_low_priority_targets(position)
+            if is_low_priority
+            else self.list_candidates(position, span)
+        )
+        primary = find_primary_node(self.build_ring(), span)
         hosts = set(held_hosts)
         written: list[NodeRecord] = []
         attempts: dict[asyncio.Task[None], tuple[NodeRecord, float]] = {}
@@ -75,12 +94,15 @@ class ChunkWriter:
         try:
             while len(hosts) < replica_count:
                 busy_hosts = hosts | {node.host for node, _ in attempts.values()}
-                timely_count = sum(not self._check_overdue(*attempt) for attempt in attempts.values())
-                node = next((node for node in candidates if node.host not in busy_hosts), None)
+                timely_count = sum(
+                    not self._check_overdue(*attempt, primary) for attempt in attempts.values()
+                )
+                node = self._choose_target(
+                    [item for item in candidates if item.host not in busy_hosts], primary
+                )
                 if node is not None and len(hosts) + timely_count < replica_count:
                     candidates.remove(node)
-                    task = asyncio.create_task(self._access.write_replica(node, replica, is_low_priority))
-                    attempts[task] = (node, time.monotonic())
+                    attempts[self._start_write(node, replica, is_low_priority)] = (node, time.monotonic())
                     continue
                 if not attempts:
                     raise UnavailableError(
@@ -108,17 +130,43 @@ class ChunkWriter:
             await cancel_tasks(attempts)
         return written
 
-    def _check_overdue(self, node: NodeRecord, start_time: float) -> bool:
+    def _choose_target(self, candidates: Sequence[NodeRecord], primary: str | None) -> NodeRecord | None:
+        """Return the first candidate, unless a following one has a smaller backlog of this node's writes.
+
+        A slow link then carries little but the chunks that its node merges, and no hedge has to waste bytes.
+        """
+        if candidates and (candidates[0].name == primary or self._access.is_local(candidates[0])):
+            return candidates[0]
+        return min(
+            candidates[:_TARGET_CHOICE_COUNT],
+            key=lambda node: (
+                self._is_avoided(node.name),
+                self._write_counts[node.name] // _BACKLOG_WRITE_COUNT,
+            ),
+            default=None,
+        )
+
+    def _start_write(self, node: NodeRecord, replica: Replica, is_low_priority: bool) -> asyncio.Task[None]:
+        self._write_counts[node.name] += 1
+        task = asyncio.create_task(self._access.write_replica(node, replica, is_low_priority))
+        task.add_done_callback(lambda _: self._write_counts.subtract([node.name]))
+        return task
+
+    def _check_overdue(self, node: NodeRecord, start_time: float, primary: str | None) -> bool:
         """Return whether an attempt needs a hedge. If so, later chunks avoid its node too."""
-        if self._membership.is_live(node.name) and time.monotonic() - start_time < self._hedge_delay.seconds:
-            return False
-        self._avoid_node(node)
-        return True
+        delay_multiple = (time.monotonic() - start_time) / self._hedge_delay.seconds
+        if not self._membership.is_live(node.name) or delay_multiple >= _PRIMARY_HEDGE_MULTIPLE:
+            self._avoid_node(node)
+            return True
+        if delay_multiple >= 1:
+            self._slow_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
+        return delay_multiple >= 1 and node.name != primary
 
     def _avoid_node(self, node: NodeRecord) -> None:
         self._avoided_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
 
-    def _is_avoided(self, name: str) -> bool:
+    def _is_avoided(self, name: str, is_primary: bool = False) -> bool:
         heartbeat = self._membership.get_heartbeat(name)
         is_full = heartbeat is not None and heartbeat.free_bytes < 1.25 * self._settings.reserved_disk_bytes
-        return is_full or time.monotonic() < self._avoided_until.get(name, 0.0)
+        is_slow = not is_primary and time.monotonic() < self._slow_until.get(name, 0.0)
+        return is_full or is_slow or time.monotonic() < self._avoided_until.get(name, 0.0)

@@ -1,10 +1,10 @@
 """fedmerge for PyTorch members. It needs the extra ``fedmerge[torch]``."""
 
-from fedmerge.torch.class_mapping import ClassMapping, map_classes
-from fedmerge.torch.derivation import derive_spec
+from fedmerge.torch.data.class_mapping import ClassMapping, map_classes
 from fedmerge.torch.evaluation import ClassScores, Scores, score_models
-from fedmerge.torch.member import Member
-from fedmerge.torch.model_state import load_model, save_model
+from fedmerge.torch.member.api import Member
+from fedmerge.torch.model.state import load_model, save_model
+from fedmerge.torch.spec.derivation import derive_spec
 from fedmerge.torch.updates import create_update
 
 __all__ = [

@@ -9,16 +9,17 @@ import numpy as np
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
+from fedmerge.client.reviews import Measurement
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import compute_log_prior
-from fedmerge.torch.batches import Batch, BatchUnpacker, LabeledBatches
-from fedmerge.torch.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
-from fedmerge.torch.classification import validate_targets
-from fedmerge.torch.classifier_rows import get_recorded_classes
-from fedmerge.torch.inference import add_log_prior, compute_logits, convert_class_counts
-from fedmerge.torch.model_state import (
+from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches
+from fedmerge.torch.data.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
+from fedmerge.torch.importance.classification import validate_targets
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.inference import add_log_prior, compute_logits, convert_class_counts
+from fedmerge.torch.model.state import (
     ModelSource,
     get_state_tensors,
     isolate_model,
@@ -88,7 +89,7 @@ def score_models(
         log_prior = None if class_counts is None else compute_log_prior(convert_class_counts(class_counts))
         published_arrays = read_model_arrays(published_model, tensors, row_names, spec)
         published_tensors = load_substitutes(tensors, published_arrays)
-        counts = _count_correct(root, batches, (published_tensors, None), lambda _: log_prior)
+        counts = _count_correct(root, batches, (published_tensors, None), lambda _: (log_prior,))
     scores = Scores(*(counts[1:].sum(axis=1) / counts[0].sum()).tolist())
     scores.classes = {
         (row_names and row_names[row]) or row: ClassScores(
@@ -104,26 +105,32 @@ def measure_accuracy(
     loader: Iterable[Any],
     unpack_batch: BatchUnpacker | None,
     mapping: ClassMapping | None,
-    compute_prior: PriorFunction,
-) -> tuple[float, int]:
-    """Return the top-1 accuracy with the log prior added, and the number of samples."""
+    compute_prior: PriorFunction | None,
+) -> Measurement:
+    """Return the mean top-1 accuracy of the classes in ``loader``, and as ``adjusted_score`` the accuracy
+    of all samples with the log prior added. The prior would hide a class that training no longer covers.
+    """
     with isolate_model(model, loader) as root:
         batches: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
         batches = mapping.map_batches(batches) if mapping else batches
-        get_log_prior = cache(lambda row_count: compute_prior(mapping, row_count).numpy())
-        sample_count, correct_count = (
-            _count_correct(root, batches, (None,), get_log_prior).sum(axis=1).tolist()
+        get_log_priors = cache(
+            lambda row_count: (None, compute_prior(mapping, row_count).numpy() if compute_prior else None)
         )
-    return correct_count / sample_count, sample_count
+        sample_counts, correct_counts, adjusted_counts = _count_correct(
+            root, batches, (None,), get_log_priors
+        )
+    rows, sample_count = np.flatnonzero(sample_counts), int(sample_counts.sum())
+    accuracy = float(np.mean(correct_counts[rows] / sample_counts[rows]))
+    return Measurement(accuracy, sample_count, "balanced_accuracy", int(adjusted_counts.sum()) / sample_count)
 
 
 def _count_correct(
     root: nn.Module,
     batches: Iterable[Batch],
     models: Sequence[Mapping[str, Tensor] | None],
-    get_log_prior: Callable[[int], Array | None],
+    get_log_priors: Callable[[int], Sequence[Array | None]],
 ) -> Array:
-    """Return int64 (1 + models, classes): each class's samples, then each model's correct predictions."""
+    """Return int64 (1 + models x priors, classes): each class's samples, then its correct predictions."""
     counts: Any = 0
     for batch in batches:
         labels = batch.get_class_indices()
@@ -131,7 +138,8 @@ def _count_correct(
         for substitutes in models:
             outputs = compute_logits(root, batch, substitutes=substitutes)
             validate_targets(batch.labels, outputs)
-            logits = add_log_prior(outputs, get_log_prior(outputs.shape[1]))
-            selections.append(labels[(logits.argmax(axis=1) == labels) & ~np.isnan(logits).any(axis=1)])
+            for log_prior in get_log_priors(outputs.shape[1]):
+                logits = add_log_prior(outputs.clone(), log_prior)
+                selections.append(labels[(logits.argmax(axis=1) == labels) & ~np.isnan(logits).any(axis=1)])
         counts += np.array([np.bincount(selection, minlength=logits.shape[1]) for selection in selections])
     return np.asarray(counts)

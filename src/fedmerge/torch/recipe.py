@@ -1,9 +1,10 @@
 """Helpers for a member's training loop. The merge does not depend on any of them.
 
     log_prior = recipe.compute_log_prior(class_counts)
+    margin = recipe.select_margin(client.get_spec())
     base_model = recipe.load_start_model(model, client, version)
     for inputs, labels in loader:
-        recipe.compute_loss(model(inputs), labels, log_prior).backward()
+        recipe.compute_loss(model(inputs), labels, log_prior, margin=margin).backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), recipe.MAX_GRADIENT_NORM)
         ...
 
@@ -23,10 +24,9 @@ from fedmerge import importance
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.importance.probe import PRIOR_OFFSET
-from fedmerge.torch.classifier_rows import get_recorded_classes
-from fedmerge.torch.inference import convert_class_counts
-from fedmerge.torch.model_state import (
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.inference import convert_class_counts
+from fedmerge.torch.model.state import (
     ModelSource,
     convert_to_tensor,
     get_state_tensors,
@@ -36,7 +36,11 @@ from fedmerge.torch.model_state import (
     unwrap_model,
 )
 
-LABEL_SMOOTHING = 0.02
+PRIOR_OFFSET = 0.1
+# Smoothing shrinks the features against a calibrated classifier in every round. At 0.02 it cost up to 13
+# points, and gained on no task; see journal/extrapolation.md.
+LABEL_SMOOTHING = 0.0
+MARGIN = 2.0
 MAX_GRADIENT_NORM = 2.0
 ROUND_MOMENTUM = 0.5
 CORRECTION_DECAY = 0.9
@@ -46,9 +50,9 @@ CORRECTION_DECAY = 0.9
 class Recipe:
     """The constants with which a member trains. docs/training-recipe.md has their formulas."""
 
-    prior_offset: float = 0.1
+    prior_offset: float = PRIOR_OFFSET
     label_smoothing: float = LABEL_SMOOTHING
-    margin: float = 2.0
+    margin: float = MARGIN
     max_gradient_norm: float = MAX_GRADIENT_NORM
     round_momentum: float = ROUND_MOMENTUM
     correction_decay: float = CORRECTION_DECAY
@@ -78,6 +82,11 @@ def compute_log_prior(class_counts: ArrayLike | Tensor, offset: float = PRIOR_OF
     return log_prior.to(class_counts.device) if isinstance(class_counts, Tensor) else log_prior
 
 
+def select_margin(spec: ModelSpec, margin: float = MARGIN) -> float:
+    """Return ``margin`` for a model with BatchNorm. In others it only enlarges the weights, so return 0."""
+    return margin if any(layer.kind == "batch_norm" for layer in spec.layers) else 0.0
+
+
 def compute_loss(
     logits: Tensor,
     labels: Tensor,
@@ -105,7 +114,7 @@ def compute_loss(
     if labels.shape == logits.shape and logits.shape[1] > 1:
         targets, weights = labels.float(), (labels >= 0).all(dim=1).float()
         log_probabilities = torch.log_softmax(logits - margin * targets, dim=1)
-        losses = -(log_probabilities * targets).sum(dim=1)
+        losses = _compute_cross_entropy(log_probabilities, targets)
     else:
         labels = labels.reshape(len(logits), 1).long()
         indices, weights = labels.clamp(min=0), (labels[:, 0] >= 0).float()
@@ -114,8 +123,15 @@ def compute_loss(
         log_probabilities = torch.log_softmax(logits, dim=1)
         losses = nn.functional.nll_loss(log_probabilities, indices[:, 0], reduction="none")
     if label_smoothing:
-        losses = torch.lerp(losses, -(log_probabilities * log_prior.exp()).sum(dim=1), label_smoothing)
+        losses = torch.lerp(
+            losses, _compute_cross_entropy(log_probabilities, log_prior.exp()), label_smoothing
+        )
     return (losses * weights).sum() / weights.sum().clamp(min=1)
+
+
+def _compute_cross_entropy(log_probabilities: Tensor, targets: Tensor) -> Tensor:
+    """A class whose logit is masked with -inf takes no part."""
+    return -(log_probabilities.masked_fill(log_probabilities.isneginf(), 0) * targets).sum(dim=1)
 
 
 def extrapolate_model(

@@ -16,6 +16,8 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.integers import parse_sample_count
+from fedmerge.formats.omission import find_omissible_names, omit_tensors
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest, describe_array
@@ -32,24 +34,32 @@ from fedmerge.importance import (
     compute_log_prior,
 )
 from fedmerge.importance.probe import holds_frequencies, validate_class_counts
-from fedmerge.torch.batches import (
+from fedmerge.torch.data.batches import (
     LOSS_FUNCTION_HINT,
     Batch,
     BatchUnpacker,
     LabeledBatches,
+    SelectedSamples,
     merge_batches,
+    read_item_labels,
     sample_loader,
 )
-from fedmerge.torch.class_mapping import ClassNames, predict_samples, resolve_mapping
-from fedmerge.torch.classification import refuse_embedding_output
-from fedmerge.torch.classifier_features import FeatureCollector
-from fedmerge.torch.classifier_rows import get_recorded_classes
-from fedmerge.torch.estimation import ImportanceEstimator
-from fedmerge.torch.inference import convert_class_counts
-from fedmerge.torch.layers import describe_layers
-from fedmerge.torch.loss_estimation import estimate_loss_importance
-from fedmerge.torch.losses import LossFunction, refuse_classifier_options, sample_batches
-from fedmerge.torch.model_state import (
+from fedmerge.torch.data.class_mapping import ClassNames, predict_samples, resolve_mapping
+from fedmerge.torch.data.stratification import create_stratified_loader, select_class_samples
+from fedmerge.torch.data.streams import limit_stream
+from fedmerge.torch.importance.classification import refuse_embedding_output
+from fedmerge.torch.importance.classifier_features import FeatureCollector
+from fedmerge.torch.importance.estimation import ImportanceEstimator
+from fedmerge.torch.importance.loss_estimation import estimate_loss_importance
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.inference import convert_class_counts
+from fedmerge.torch.model.losses import (
+    LossFunction,
+    count_batch_samples,
+    refuse_classifier_options,
+    sample_batches,
+)
+from fedmerge.torch.model.state import (
     ModelSource,
     convert_to_numpy,
     get_first_parameter,
@@ -58,8 +68,8 @@ from fedmerge.torch.model_state import (
     read_model_arrays,
     read_model_source,
 )
-from fedmerge.torch.stratification import create_stratified_loader, select_class_samples
-from fedmerge.torch.tracing import Trace, trace_model
+from fedmerge.torch.spec.layers import describe_layers
+from fedmerge.torch.spec.tracing import Trace, trace_model
 
 # A batch holds at most this many activations, unless the member trains with larger batches anyway.
 _BATCH_ELEMENT_COUNT = 2**24
@@ -92,6 +102,8 @@ def create_update(
     loss_function: LossFunction | None = None,
 ) -> Update:
     """Copy the model's tensors and estimate their importance. The model is left unchanged.
+
+    The update omits the tensors that are bit-identical in a published ``base_model``, and their importance.
 
     Args:
         model: A classifier. It returns logits [samples, classes], or an object with ``logits``.
@@ -128,7 +140,8 @@ def create_update(
         )
     counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
     version_number: Any = getattr(base_version, "number", base_version)
-    Update({}, 1 if sample_count is None else sample_count, version_number)  # Fails before the long work.
+    sample_count = None if sample_count is None else parse_sample_count(sample_count)
+    Update({}, 1, version_number)  # Fails before the long work.
     # The number 0 also stands for independent starts, but a Version always has a model.
     if base_model is None and (version_number or hasattr(base_version, "number")):
         raise InvalidInputError(
@@ -141,24 +154,32 @@ def create_update(
         require_class_names(spec, ())
     published = None if base_model is None else read_model_source(base_model)
 
-    generator = np.random.default_rng(0)
+    generator = np.random.default_rng(version_number or 0)  # Each round draws other samples.
     with isolate_model(model, loader) as root:
         tensors = get_state_tensors(root)
         # A forward pass may change tensors, so they are copied before the first one.
-        arrays = {WEIGHT_PREFIX + name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
+        weights = {name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
+        arrays = {WEIGHT_PREFIX + name: weight for name, weight in weights.items()}
         if loss_function is not None:
             if spec is not None:
-                weights = {name: arrays[WEIGHT_PREFIX + name] for name in tensors}
                 validate_model_entries(spec, [describe_array(*item) for item in weights.items()])
             base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
+            loader = limit_stream(loader, lambda item: np.zeros(count_batch_samples(item)), sample_count)
             whole_batches = sample_batches(loader, importance_sample_count, generator)
-            layout, importance_arrays = estimate_loss_importance(
-                root, tensors, loss_function, whole_batches, importance, spec, generator
+            base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, None)
+            select_names = partial(_select_omitted_names, base_version, base_model, base_digest, weights)
+            layout, omitted_names, importance_arrays = estimate_loss_importance(
+                root, tensors, loss_function, whole_batches, importance, spec, generator, select_names
             )
             _validate_arrays(layout, arrays | importance_arrays)
-            base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, None)
-            sample_count = sample_count or whole_batches.total_count
-            return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
+            arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
+            return Update(arrays, sample_count or whole_batches.total_count, version_number, base_digest)
+        # Only a sum above 100 is certain to count samples, and not to add up frequencies or percentages.
+        known_count = sample_count or (
+            round(counts.sum()) if counts is not None and counts.sum() > 101 else None
+        )
+        read_labels = partial(read_item_labels, root, unpack_batch)
+        loader = limit_stream(loader, read_labels, known_count, counts, 2 * importance_sample_count)
         sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
         if counts is not None:
             if holds_frequencies(counts, sample_count or sample.total_count):
@@ -188,13 +209,23 @@ def create_update(
             arrays[CLASS_NAMES_KEY] = encode_row_names(row_names)
         log_prior = None if counts is None else compute_log_prior(counts)
         base_arrays = None if base_model is None else read_model_arrays(base_model, tensors, row_names, spec)
+        base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, row_names)
+        omitted_names = _select_omitted_names(base_version, base_model, base_digest, weights, layout)
 
         estimator = ImportanceEstimator(
-            root, tensors, layout, importance, pair, sample.selected_count, log_prior, generator
+            root,
+            tensors,
+            layout,
+            importance,
+            pair,
+            sample.selected_count,
+            log_prior,
+            generator,
+            omitted_names,
         )
         collector = None
         if importance == "kronecker" and layout.classifier is not None:
-            collector = FeatureCollector(root, tensors, layout, base_arrays, log_prior)
+            collector = FeatureCollector(root, tensors, layout, base_arrays, log_prior, omitted_names)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
 
         def prepare_batches(batches: Iterable[Batch]) -> Iterable[Batch]:
@@ -212,14 +243,39 @@ def create_update(
                 missing_counts[counts == 0] = 0
             stratified: Iterable[Batch] = ()
             fraction = sample.selected_count / sample.total_count
-            if fraction < 1 and missing_counts.any():
+            if (fraction < 1 or isinstance(loader, SelectedSamples)) and missing_counts.any():
                 items = create_stratified_loader(loader, sample_labels, fraction, generator)
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
             importance_arrays.update(collector.compute_arrays(stratified, sample_count, noise_seed))
     _validate_arrays(layout, importance_arrays)
-    base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, row_names)
-    return Update(arrays | importance_arrays, sample_count, version_number, base_digest)
+    arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
+    return Update(arrays, sample_count, version_number, base_digest)
+
+
+def _select_omitted_names(
+    base_version: NumberedVersion | int | None,
+    base_model: ModelSource | None,
+    base_digest: str | None,
+    weights: Mapping[str, Array],
+    layout: ModelSpec,
+) -> frozenset[str]:
+    """Omit tensors only if ``base_model`` is the published model from which the merge will read them.
+
+    The number 0 also stands for a member's own start, which no cluster has.
+    """
+    is_published = hasattr(base_version, "number") or bool(base_version)
+    if base_model is None or base_digest is None or not is_published:
+        return frozenset()
+    published = read_model_source(base_model)
+    if not (names := find_omissible_names(layout, weights, published)):
+        return names
+    digest = (
+        compute_model_digest(published)
+        if isinstance(base_model, Mapping)
+        else compute_file_digest(base_model)
+    )
+    return names if digest == base_digest else frozenset()
 
 
 def _find_base_digest(

@@ -60,7 +60,9 @@ def create_arrays(spec, importance, generator, rank=3):
         values = np.asarray(generator.random(expected.resolve_shape(rank)))
         is_positive = key.startswith("fisher/") or key.endswith(("diagonal", "variance", "gain", "counts"))
         values = values + 0.1 if is_positive else 2 * values - 1
-        arrays[key] = np.asarray(values).astype(NUMPY_DTYPES[expected.dtypes[-1]])
+        # Golden digests depend on these arrays, so output factors keep the only dtype of release 0.1.0.
+        dtype = "F32" if key.endswith(("output_basis", "output_diagonal")) else expected.dtypes[-1]
+        arrays[key] = np.asarray(values).astype(NUMPY_DTYPES[dtype])
     return arrays
 
 

@@ -43,7 +43,7 @@ def normalize_factor(matrix, damping):
 class DenseLayer:
     """The Kronecker objective of the layer named ``layer``, with dense float64 matrices."""
 
-    def __init__(self, members, shares=SHARES, has_base=False):
+    def __init__(self, members, shares=SHARES, has_base=False, damping_factor=1):
         parameters = PARAMETERS if has_base else PARAMETERS.adapt_to_missing_base()
         self.shares = shares
         self.weights = np.array([fold_tensors(member, "weight/") for member in members])
@@ -54,13 +54,30 @@ class DenseLayer:
         self.second_moments = covariances + means[:, :, None] * means[:, None]
         self.means, self.mean = means, shares @ means
         self.covariance = np.tensordot(shares, self.second_moments, 1) - np.outer(self.mean, self.mean)
-        self.hessians = [
+        self.output_factors = [
+            normalize_factor(
+                expand_factor(m, "kronecker/layer/output"), damping_factor * parameters.output_damping
+            )
+            for m in members
+        ]
+        self.input_factors = [
+            normalize_factor(moment, damping_factor * parameters.input_damping)
+            for moment in self.second_moments
+        ]
+        self.elementwise_weights = [
             share
             * np.kron(
-                normalize_factor(expand_factor(member, "kronecker/layer/output"), PARAMETERS.output_damping),
-                normalize_factor(moment, parameters.input_damping),
+                m["kronecker/layer/output_diagonal"]
+                / expand_factor(m, "kronecker/layer/output").diagonal().mean()
+                + damping_factor * parameters.output_damping,
+                np.pad(m["kronecker/layer/input_diagonal"], padding) / moment.diagonal().mean()
+                + damping_factor * parameters.input_damping,
             )
-            for share, member, moment in zip(shares, members, self.second_moments, strict=True)
+            for share, m, moment in zip(shares, members, self.second_moments, strict=True)
+        ]
+        self.hessians = [
+            share * np.kron(*factors)
+            for share, *factors in zip(shares, self.output_factors, self.input_factors, strict=True)
         ]
 
     def solve(self):

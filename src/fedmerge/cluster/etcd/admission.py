@@ -10,22 +10,29 @@ needs its vote, and the winner has every committed write. The others start once 
 from collections.abc import Mapping
 from enum import Enum, auto
 
+from pydantic import ConfigDict, Field
+
 from fedmerge.cluster.etcd.wal import LogPosition
 from fedmerge.formats.schema import Schema
-from fedmerge.node.config import VoterRoster
+from fedmerge.node.config import VoterList
 
 
 class VoterReport(Schema):
     """``run_id`` is unique to one run of a node, and ``position`` is ``None`` without a usable log.
 
-    ``founder_run_ids`` are the runs that were all empty when this run created the cluster.
+    ``bootstrap_run_ids`` are the runs that were all empty when this run created the cluster. The aliases are
+    the JSON keys that voters of all releases exchange.
     """
+
+    model_config = ConfigDict(validate_by_name=True, serialize_by_alias=True)
 
     run_id: str
     is_running: bool
     position: LogPosition | None
-    roster: VoterRoster
-    founder_run_ids: frozenset[str] = frozenset()
+    voter_list: VoterList = Field(validation_alias="roster", serialization_alias="roster")
+    bootstrap_run_ids: frozenset[str] = Field(
+        default=frozenset(), validation_alias="founder_run_ids", serialization_alias="founder_run_ids"
+    )
 
     @property
     def is_empty(self) -> bool:
@@ -40,19 +47,21 @@ class Decision(Enum):
 
 def select_voters(reports: Mapping[str, VoterReport]) -> tuple[str, ...]:
     """Return the most recent list of voters that any report holds."""
-    return max((report.roster for report in reports.values()), key=lambda roster: roster.raft_index).voters
+    return max(
+        (report.voter_list for report in reports.values()), key=lambda voter_list: voter_list.raft_index
+    ).voters
 
 
 def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decision:
     """``reports`` holds the voters that answered, by client URL, and ``own_url`` itself."""
     own_report, voters = reports[own_url], select_voters(reports)
-    if any(own_report.run_id in report.founder_run_ids for report in reports.values()):
+    if any(own_report.run_id in report.bootstrap_run_ids for report in reports.values()):
         return Decision.BOOTSTRAP
     if own_url not in voters or not reports.keys() >= set(voters):
         return Decision.WAIT
-    if all(reports[url].is_empty and reports[url].roster.raft_index == 0 for url in voters):
+    if all(reports[url].is_empty and reports[url].voter_list.raft_index == 0 for url in voters):
         return Decision.BOOTSTRAP
-    vacancy_count = len(voters) // 2 + 1 - sum(reports[url].is_running for url in voters)
+    missing_vote_count = len(voters) // 2 + 1 - sum(reports[url].is_running for url in voters)
     candidates = sorted(
         (
             (position, url)
@@ -61,5 +70,5 @@ def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decisi
         ),
         reverse=True,
     )
-    is_chosen = own_url in [url for _, url in candidates[: max(vacancy_count, 0)]]
+    is_chosen = own_url in [url for _, url in candidates[: max(missing_vote_count, 0)]]
     return Decision.RESUME if is_chosen else Decision.WAIT

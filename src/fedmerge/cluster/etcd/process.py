@@ -13,6 +13,7 @@ from pathlib import Path
 
 from yarl import URL
 
+from fedmerge.cluster.etcd.crl import ensure_crl_file
 from fedmerge.errors import InvalidInputError
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from fedmerge.node.config import NodeConfig, format_url
@@ -139,6 +140,7 @@ def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: boo
         "auto-compaction-mode": "revision",
         "auto-compaction-retention": 10_000,
         "snapshot-count": 10_000,  # Bounds the log that etcd keeps in memory.
+        **dict.fromkeys(("client-crl-file", "peer-crl-file"), ensure_crl_file(config)),
         "logger": "zap",
         "log-level": "error",
     }

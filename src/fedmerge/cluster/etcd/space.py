@@ -6,10 +6,15 @@ shrinks it, and the alarm that blocks writes stays until it is deactivated. See 
 
 import asyncio
 import logging
+import random
 import shutil
 from contextlib import suppress
+from http import HTTPStatus
 from typing import Any
 
+from aiohttp import web
+
+from fedmerge.cluster.etcd.voter_api import collect_statuses
 from fedmerge.metadata.etcd_gateway import EtcdGateway, EtcdRefusedError
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.node.config import NodeConfig
@@ -22,6 +27,8 @@ CHECK_INTERVAL_SECONDS = 2.0
 _MIN_SIZE_FRACTION = 0.7
 _MIN_GAIN_FRACTION = 0.05
 _TIMEOUT_SECONDS = 600.0
+_MAX_BACKOFF_SECONDS = 0.5
+_ANNOUNCEMENT_PATH = "/defragmentation"
 _FULL_DISK_RETRY_SECONDS = 60.0  # Each compaction restarts the listings that are in progress.
 
 
@@ -32,17 +39,24 @@ class SpaceReclaimer:
         self._config = config
         self._gateway = gateway
         self._defragmented_bytes = 0
+        self._has_announced = False
+
+    def create_route(self) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.Response:
+            return web.Response(status=HTTPStatus.LOCKED if self._has_announced else HTTPStatus.NO_CONTENT)
+
+        return web.get(_ANNOUNCEMENT_PATH, handle_request)
 
     async def reclaim_space(self) -> None:
         quota_bytes = self._config.etcd_quota_bytes
         status = await self._gateway.call_member(self._url, "/v3/maintenance/status", {})
         size_bytes = int(status["dbSize"])
+        if size_bytes < CRITICAL_USAGE_FRACTION * quota_bytes and status.get("errors"):
+            await self._deactivate_alarms()
         # Old revisions count as in use, so all growth since the last defragmentation may be reclaimable.
         gain_bytes = size_bytes - min(self._defragmented_bytes, int(status["dbSizeInUse"]))
         if size_bytes >= _MIN_SIZE_FRACTION * quota_bytes and gain_bytes >= _MIN_GAIN_FRACTION * quota_bytes:
             await self._shrink_database(status["header"]["revision"])
-        elif size_bytes < CRITICAL_USAGE_FRACTION * quota_bytes and status.get("errors"):
-            await self._deactivate_alarms()
 
     async def _shrink_database(self, revision: str) -> None:
         with suppress(EtcdRefusedError):  # Another voter has compacted this revision.
@@ -52,9 +66,25 @@ class SpaceReclaimer:
             logger.warning("The disk has no space for a defragmented copy of %d bytes of etcd", used_bytes)
             await asyncio.sleep(_FULL_DISK_RETRY_SECONDS)
             return
-        await self._call_member("/v3/maintenance/defragment")
+        while not await self._try_defragmentation():
+            await asyncio.sleep(random.uniform(0, _MAX_BACKOFF_SECONDS))
         self._defragmented_bytes = int((await self._call_member("/v3/maintenance/status"))["dbSize"])
         logger.warning("Defragmented the etcd database to %d bytes", self._defragmented_bytes)
+
+    async def _try_defragmentation(self) -> bool:
+        """Return False if another voter may be defragmenting: two blocked members can stop the quorum.
+
+        A full etcd cannot store a lock. Instead each voter announces its attempt before it asks the others,
+        so of two concurrent attempts at least one sees the other.
+        """
+        self._has_announced = True
+        try:
+            if HTTPStatus.LOCKED in await collect_statuses(self._config, _ANNOUNCEMENT_PATH):
+                return False
+            await self._call_member("/v3/maintenance/defragment")
+            return True
+        finally:
+            self._has_announced = False
 
     async def _deactivate_alarms(self) -> None:
         """Those of other members too: one may have been removed, and one that is full raises it again."""

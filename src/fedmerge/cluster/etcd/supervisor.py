@@ -9,9 +9,10 @@ from collections.abc import Collection
 
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import find_etcd
-from fedmerge.cluster.etcd.roster import RosterUpdater
 from fedmerge.cluster.etcd.space import CHECK_INTERVAL_SECONDS, SpaceReclaimer
 from fedmerge.cluster.etcd.voter import Voter
+from fedmerge.cluster.etcd.voter_api import serve_routes
+from fedmerge.cluster.etcd.voter_list import VoterListUpdater
 from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.node.config import NodeConfig
@@ -36,15 +37,19 @@ async def supervise_etcd(config: NodeConfig, lost_urls: Collection[str] = ()) ->
 async def _run_components(config: NodeConfig, lost_urls: Collection[str]) -> None:
     gateway = config.create_etcd_gateway()
     client, store = MemberClient(gateway), EtcdStore(gateway)
-    roster_updater = RosterUpdater(config, client, store)
-    tasks: list[asyncio.Task[None]] = [asyncio.create_task(roster_updater.run())]
+    voter_list_updater = VoterListUpdater(config, client, store)
+    tasks: list[asyncio.Task[None]] = [asyncio.create_task(voter_list_updater.update_periodically())]
     try:
         if config.etcd_url is None:
             await tasks[0]
         else:
-            reclaim_space = SpaceReclaimer(config, gateway).reclaim_space
-            tasks.append(asyncio.create_task(repeat_step(reclaim_space, CHECK_INTERVAL_SECONDS)))
-            await Voter(config, client, store, roster_updater, lost_urls).run()
+            voter = Voter(config, client, store, voter_list_updater, lost_urls)
+            reclaimer = SpaceReclaimer(config, gateway)
+            async with serve_routes(config, [voter.create_route(), reclaimer.create_route()]):
+                tasks.append(
+                    asyncio.create_task(repeat_step(reclaimer.reclaim_space, CHECK_INTERVAL_SECONDS))
+                )
+                await voter.supervise_member()
     finally:
         await cancel_tasks(tasks)
         await gateway.close()

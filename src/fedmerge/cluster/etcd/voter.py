@@ -1,7 +1,7 @@
 """Runs a voter's etcd member, which starts only when its vote cannot erase an acknowledged write.
 
 * If the other voters have a quorum, a barrier write through them makes this disk's content irrelevant. The
-  member resumes; or, if its disk is empty or etcd refuses it, rejoins: remove, wipe, add as learner, promote.
+  member resumes; or, if its disk is empty or etcd refuses it, is removed and rejoins as an empty learner.
 * Otherwise ``admission.decide_admission`` compares the logs of all voters. A voter that cannot read its log
   gives no report, so none starts: that log may hold the only copy of a write.
 """
@@ -27,19 +27,18 @@ from fedmerge.cluster.etcd.process import (
     get_member_directory,
     run_member,
 )
-from fedmerge.cluster.etcd.roster import RosterUpdater
+from fedmerge.cluster.etcd.voter_api import REQUEST_TIMEOUT_SECONDS, create_session
+from fedmerge.cluster.etcd.voter_list import VoterListUpdater
 from fedmerge.cluster.etcd.wal import read_log_position
 from fedmerge.errors import FedmergeError, IntegrityError
 from fedmerge.formats.files import sync_directory, write_file_durably
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.config import NodeConfig
-from fedmerge.node.listener import serve_application
 
 logger = logging.getLogger(__name__)
 
 _REPORT_PATH = "/report"
-_REPORT_TIMEOUT = aiohttp.ClientTimeout(total=2)
 _RETRY_DELAY_SECONDS = 0.2
 _RESTART_DELAY_SECONDS = 0.5
 
@@ -52,7 +51,7 @@ class Voter:
         config: NodeConfig,
         client: MemberClient,
         store: MetadataStore,
-        roster_updater: RosterUpdater,
+        voter_list_updater: VoterListUpdater,
         lost_urls: Collection[str],
     ) -> None:
         assert config.etcd_url is not None
@@ -60,26 +59,25 @@ class Voter:
         self._url = config.etcd_url
         self._client = client
         self._store = store
-        self._roster_updater = roster_updater
+        self._voter_list_updater = voter_list_updater
         self._lost_urls = lost_urls
         self._directory = get_member_directory(config)
-        # Exists from before a rejoin's wipe until its promotion. Meanwhile the log cannot win an election.
+        # Exists from before a rejoin deletes the log until the promotion. That log cannot win an election.
         self._joining_marker = config.data_directory / "etcd-joining"
-        self._report = VoterReport(run_id="", is_running=False, position=None, roster=config.load_roster())
+        self._report = VoterReport(
+            run_id="", is_running=False, position=None, voter_list=config.load_voter_list()
+        )
         self._is_reporting = False
         self._is_log_refused = False
         self._last_wait_reason = ""
 
-    async def run(self) -> NoReturn:
-        application = web.Application()
-        application.router.add_get(_REPORT_PATH, self._handle_report)
-        port = URL(derive_admission_url(self._url)).port
-        assert port is not None
-        context = self._config.tls.create_peer_server_context()
-        async with serve_application(application, self._config.bind_address, port, context):
-            while True:
-                await self._run_member(await self._wait_for_admission())
-                await asyncio.sleep(_RESTART_DELAY_SECONDS)
+    def create_route(self) -> web.RouteDef:
+        return web.get(_REPORT_PATH, self._handle_report)
+
+    async def supervise_member(self) -> NoReturn:
+        while True:
+            await self._run_member(await self._wait_for_admission())
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
     async def _handle_report(self, request: web.Request) -> web.Response:
         if not self._is_reporting:
@@ -89,7 +87,7 @@ class Voter:
     def _get_report(self) -> VoterReport:
         is_running = self._report.is_running and not self._joining_marker.exists()
         return self._report.model_copy(
-            update={"roster": self._config.load_roster(), "is_running": is_running}
+            update={"voter_list": self._config.load_voter_list(), "is_running": is_running}
         )
 
     async def _wait_for_admission(self) -> list[str]:
@@ -103,8 +101,7 @@ class Voter:
         self._report = self._report.model_copy(
             update={"run_id": uuid.uuid4().hex, "is_running": False, "position": position}
         )
-        connector = aiohttp.TCPConnector(ssl=self._config.tls.create_client_context())
-        async with aiohttp.ClientSession(connector=connector, timeout=_REPORT_TIMEOUT) as session:
+        async with create_session(self._config) as session:
             while True:
                 try:
                     if command := await self._try_admission(await self._collect_reports(session)):
@@ -126,8 +123,10 @@ class Voter:
                     reports[url] = VoterReport.model_validate_json(await answer.read())
             except (aiohttp.ClientError, OSError):
                 if url in self._lost_urls:
-                    roster = reports[self._url].roster
-                    reports[url] = VoterReport(run_id="", is_running=False, position=None, roster=roster)
+                    voter_list = reports[self._url].voter_list
+                    reports[url] = VoterReport(
+                        run_id="", is_running=False, position=None, voter_list=voter_list
+                    )
 
         asked_urls = {self._url}
         while new_urls := set(select_voters(reports)) - asked_urls:
@@ -140,11 +139,11 @@ class Voter:
         decision = decide_admission(self._url, reports) if self._is_reporting else Decision.WAIT
         if decision is Decision.BOOTSTRAP:
             logger.info("All %d voters are empty; creating the etcd cluster", len(voters))
-            # Only a run that saw every voter empty names founders: one that is empty later may have voted.
+            # Only a run that saw every voter empty lists the runs: one that is empty later may have voted.
             if all(report.is_empty for report in reports.values()):
                 run_ids = frozenset(report.run_id for report in reports.values())
-                self._report = self._report.model_copy(update={"founder_run_ids": run_ids})
-            self._wipe_directory()
+                self._report = self._report.model_copy(update={"bootstrap_run_ids": run_ids})
+            self._clear_member_directory()
             self._unmark_joining()
             return build_command(self._config, voters, is_new_cluster=True)
         if decision is Decision.RESUME:
@@ -158,19 +157,19 @@ class Voter:
         return None
 
     async def _join_quorum(self, quorum_url: str) -> list[str]:
-        members = await self._roster_updater.refresh(quorum_url)
-        await check_not_retired(self._store, self._config.name)
+        members = await self._voter_list_updater.refresh(quorum_url)
+        await check_not_retired(self._store, self._config.name, self._config.tls.read_serial())
         own_member = next((member for member in members if member.url == self._url), None)
         if own_member and not own_member.is_learner and self._report.position and not self._is_log_refused:
             logger.info("Resuming the etcd member after a barrier write through the other voters")
             return build_resume_command(self._config)
         logger.warning("The etcd log is absent, unreadable or outdated; rejoining as a new member")
-        # The removal commits before the wipe, so a quorum of the others holds everything that is deleted.
+        # The removal commits first, so a quorum of the others holds everything that is deleted.
         if own_member:
             await self._client.remove_member(quorum_url, own_member.member_id)
         self._report = self._report.model_copy(update={"position": None})
         write_file_durably(self._joining_marker, b"")
-        self._wipe_directory()
+        self._clear_member_directory()
         await self._remove_abandoned_learners(quorum_url)
         await self._client.add_learner(quorum_url, self._url)
         urls = tuple(member.url for member in await self._client.list_members(quorum_url))
@@ -187,22 +186,22 @@ class Voter:
         self._is_reporting = True
         self._last_wait_reason = ""
         async with run_member(command) as process:
-            catch_up = asyncio.create_task(self._catch_up())
+            startup_task = asyncio.create_task(self._wait_until_current())
             try:
                 exit_code = await process.wait()
                 # etcd panics if the leader knows of entries that the log lacks, and exits if it was removed.
-                self._is_log_refused = not catch_up.done() and exit_code >= 0
+                self._is_log_refused = not startup_task.done() and exit_code >= 0
                 logger.warning("The etcd member exited with status %d", exit_code)
             finally:
                 self._is_reporting = False
-                catch_up.cancel()
+                startup_task.cancel()
 
-    async def _catch_up(self) -> None:
+    async def _wait_until_current(self) -> None:
         while True:
             with suppress(FedmergeError, OSError):
                 if self._joining_marker.exists():
                     await self._request_promotion()
-                await self._roster_updater.refresh(self._url)
+                await self._voter_list_updater.refresh(self._url)
                 self._unmark_joining()
                 logger.info("The etcd member is a current voter")
                 return
@@ -210,13 +209,13 @@ class Voter:
 
     async def _request_promotion(self) -> None:
         member_id, _ = await self._client.get_status(self._url)
-        other_urls = [url for url in self._config.load_roster().voters if url != self._url]
+        other_urls = [url for url in self._config.load_voter_list().voters if url != self._url]
         if quorum_url := await self._client.find_quorum(other_urls):
             # The leader refuses while the learner lags, and after an earlier attempt has succeeded.
             with suppress(FedmergeError):
                 await self._client.promote_learner(quorum_url, member_id)
 
-    def _wipe_directory(self) -> None:
+    def _clear_member_directory(self) -> None:
         if self._directory.exists():
             shutil.rmtree(self._directory)
         self._directory.mkdir(mode=0o700)
@@ -234,7 +233,7 @@ class Voter:
 
 async def _is_listening(url: str) -> bool:
     try:
-        async with asyncio.timeout(_REPORT_TIMEOUT.total):
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
             _, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
     except OSError:
         return False

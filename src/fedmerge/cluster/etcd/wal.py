@@ -1,6 +1,6 @@
-"""The position of the last entry in a stopped member's write-ahead log.
+"""The position of the last entry in a stopped member's write-ahead log, and the log's commit index.
 
-etcd reports it only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
+etcd reports both only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
 little-endian word with the record's length in its low 56 bits and the padding in the next three, then a
 protobuf ``Record``, whose ``crc`` is the CRC-32C of all ``data`` so far. The unused end of a file is zeros.
 
@@ -12,11 +12,12 @@ import re
 from collections.abc import Iterator, Mapping
 from itertools import islice, pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import google_crc32c
 
 from fedmerge.errors import IntegrityError
+from fedmerge.formats.files import write_file_durably
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES
 
 LogPosition = tuple[int, int]  # (term, index), which orders logs as Raft's election rule does.
@@ -36,10 +37,17 @@ _STATE_FIELDS = {1: 0, 2: 0, 3: 0}  # term, vote, commit
 _RECORD_HEADER = re.compile(rb"\x08[\x01-\x05](?:\x10[\x80-\xff]*[\0-\x7f])?\x1a([\x80-\xff]*[\0-\x7f])")
 
 
+class _Record(NamedTuple):
+    record_type: int
+    data: bytes
+    checksum: int
+    stop: int  # The offset of the next frame.
+
+
 def read_log_position(directory: Path) -> LogPosition | None:
     """Return ``None`` if the member in ``directory`` has no log. Raise if it has one that is unreadable."""
     position = (0, 0)
-    for file_index, path in enumerate(sorted((directory / "member" / "wal").glob("*.wal"), reverse=True)):
+    for file_index, path in enumerate(reversed(_list_log_files(directory))):
         try:
             entry_position, snapshot_position = _read_positions(path.read_bytes(), file_index == 0)
         except ValueError as error:
@@ -51,13 +59,33 @@ def read_log_position(directory: Path) -> LogPosition | None:
     return position if position > (0, 0) else None
 
 
+def write_commit_index(directory: Path, commit_index: int) -> None:
+    """Append a state record with ``commit_index`` to a log that ``read_log_position`` has accepted."""
+    path = _list_log_files(directory)[-1]
+    content = path.read_bytes()
+    records = list(_read_records(content, is_last_file=True))
+    state = next(record for record in reversed(records) if record.record_type == _STATE_RECORD)
+    term, vote, _ = _parse_message(state.data, _STATE_FIELDS)
+    data = b"\x08%b\x10%b\x18%b" % tuple(map(_encode_varint, (term, vote, commit_index)))
+    header_values = (_STATE_RECORD, google_crc32c.extend(records[-1].checksum, data), len(data))
+    message = b"\x08%b\x10%b\x1a%b" % tuple(map(_encode_varint, header_values)) + data
+    padding = -len(message) % _WORD_BYTES
+    word = (padding and 0x80 | padding) << 56 | len(message)
+    frame = word.to_bytes(_WORD_BYTES, "little") + message + bytes(padding)
+    write_file_durably(path, (content[: records[-1].stop] + frame).ljust(len(content), b"\0"))
+
+
+def _list_log_files(directory: Path) -> list[Path]:
+    return sorted((directory / "member" / "wal").glob("*.wal"))
+
+
 def _read_positions(content: bytes, is_last_file: bool) -> tuple[LogPosition | None, LogPosition]:
     """Return the positions of the file's last entry and of its latest snapshot."""
     entry_position, snapshot_position = None, (0, 0)
     records = _read_records(content, is_last_file)
-    if [record_type for record_type, _ in islice(records, 2)] != [_CRC_RECORD, _METADATA_RECORD]:
+    if [record.record_type for record in islice(records, 2)] != [_CRC_RECORD, _METADATA_RECORD]:
         raise ValueError("the file does not start with a checksum record and a metadata record")
-    for record_type, data in records:
+    for record_type, data, _, _ in records:
         if record_type == _ENTRY_RECORD:
             _, term, index, _ = _parse_message(data, _ENTRY_FIELDS)
             if term == 0 or index == 0:
@@ -74,8 +102,8 @@ def _read_positions(content: bytes, is_last_file: bool) -> tuple[LogPosition | N
     return entry_position, snapshot_position
 
 
-def _read_records(content: bytes, is_last_file: bool) -> Iterator[tuple[int, bytes]]:
-    """Yield the type and the data of each record whose checksum matches."""
+def _read_records(content: bytes, is_last_file: bool) -> Iterator[_Record]:
+    """Yield each record whose checksum matches."""
     offset = checksum = 0
     while word := int.from_bytes(content[offset : offset + _WORD_BYTES], "little"):
         start, length = offset + _WORD_BYTES, word & (2**56 - 1)
@@ -97,7 +125,7 @@ def _read_records(content: bytes, is_last_file: bool) -> Iterator[tuple[int, byt
             if is_last_file and _is_torn(content, start, length, stop):
                 return  # It was never acknowledged, and etcd discards it too.
             raise ValueError(f"the record at offset {offset}: {error}") from None
-        yield record_type, data
+        yield _Record(record_type, data, checksum, stop)
         offset = stop
     # In the last file, later sectors of a torn write can follow one that was not written.
     unused_stop = offset - offset % _SECTOR_BYTES + _SECTOR_BYTES if is_last_file else len(content)
@@ -140,3 +168,7 @@ def _parse_varint(message: bytes, offset: int) -> tuple[int, int]:
         if byte < 0x80:
             return value, offset + index + 1
     raise ValueError("an integer is truncated or longer than 10 bytes")
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)

@@ -34,8 +34,17 @@ MAX_GATHERED_BYTES = 256 * 2**20
 """Per group. ``find_movable_inputs`` reads the uncertain units of the remaining inputs itself."""
 
 
+def measure_separations(plan: MergePlan, step: Step, context: TaskContext) -> Arrays:
+    anchor = InputReader(context, plan, get_anchor_index(plan))
+    return {"squared_separations": compute_margins(step, anchor, np.arange(step.size), None)}
+
+
 def find_uncertain_units(
-    plan: MergePlan, step: Step, inspection_keys: Sequence[str], context: TaskContext
+    plan: MergePlan,
+    step: Step,
+    inspection_keys: Sequence[str],
+    separation_key: str | None,
+    context: TaskContext,
 ) -> Arrays:
     """Return bool ``is_movable`` (inputs,), ``units/<input>`` for the other inputs with uncertain units, and
     the group's restrictions. Return nothing if no input can need matching."""
@@ -46,8 +55,10 @@ def find_uncertain_units(
     if step.feature_count < MIN_CERTIFICATE_FEATURE_COUNT:
         return {"is_movable": np.ones(len(plan.inputs), np.bool_), **restrictions}
     distances = np.asarray(sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections))
-    anchor = InputReader(context, plan, get_anchor_index(plan))
-    is_uncertain = 4 * distances >= compute_margins(step, anchor, np.arange(step.size), None)
+    separations = (
+        context.get_result(separation_key) if separation_key else measure_separations(plan, step, context)
+    )
+    is_uncertain = 4 * distances >= separations["squared_separations"]
     counts = is_uncertain.sum(axis=1)
     is_movable = counts > MAX_UNCERTAIN_FRACTION * step.size
     units = {

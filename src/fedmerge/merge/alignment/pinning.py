@@ -18,7 +18,8 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differences
-from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.omission import is_omitted_by_all
+from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 
 _PREFIX_LENGTH = 1024  # Trained tensors differ within their first elements, so the rest is never compared.
 
@@ -41,11 +42,12 @@ def inspect_tensors(
     """
     result: Arrays = {}
     for tensor in tensors:
-        is_frozen = _is_frozen(plan, tensor, context)
+        is_unchanged = is_omitted_by_all(plan, [tensor.name])
+        is_frozen = is_unchanged or _is_frozen(plan, tensor, context)
         for axis, segment in _list_segments(tensor):
             size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
             if is_frozen:
-                array = context.read_tensor(0, WEIGHT_PREFIX + tensor.name)
+                array = context.read_tensor(BASE_INDEX if is_unchanged else 0, WEIGHT_PREFIX + tensor.name)
                 classes = _classify_units(array, axis, segment, size)
                 if classes.any():
                     classes = classes if align_equal_units else np.arange(size)
@@ -85,11 +87,16 @@ def _add_distances(plan: MergePlan, tensor: TensorSpec, context: TaskContext, re
             f"distances/{segment.group}", np.zeros((len(plan.inputs), size), np.float32)
         )
         targets.append((min(axis, 1), units, distances))
-    anchor = flatten_tensor(context.read_tensor(get_anchor_index(plan), key))
+    anchor_blocks = [
+        (rows, flatten_tensor(context.read_tensor(get_anchor_index(plan), key, rows)))
+        for rows in list_streaming_blocks(row_count, column_count)
+    ]
 
     def add_input_distances(index: int) -> None:
-        weights = flatten_tensor(context.read_tensor(index, key))
-        sums = sum_squared_differences(weights, anchor, row_count, column_count)
+        sums = np.zeros(row_count, np.float32), np.zeros(column_count, np.float32)
+        for rows, anchor in anchor_blocks:
+            weights = flatten_tensor(context.read_tensor(index, key, rows))
+            sum_squared_differences(weights, anchor, sums[0][rows], sums[1])
         for side, units, distances in targets:
             distances[index] += np.bincount(units, sums[side])[: distances.shape[1]]  # Adds in index order.
 

@@ -8,9 +8,11 @@ wavefront. How steps and inputs are packed into tasks never changes a result.
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
-from itertools import groupby
+from functools import lru_cache, partial
+from itertools import chain, groupby
 from typing import TypeVar
+
+import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, TensorSpec
@@ -21,19 +23,16 @@ from fedmerge.merge.alignment.certificate import (
     find_movable_inputs,
     find_uncertain_units,
     gather_uncertain_units,
+    measure_separations,
 )
+from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.alignment.pinning import get_anchor_index, inspect_tensors
 from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, MOVED_KEY, Locations
-from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.fusion import MAX_BATCH_SIZE, MAX_TINY_ELEMENT_COUNT
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.memory import estimate_matching_bytes
-from fedmerge.merge.permutation import get_tensor_groups
-from fedmerge.merge.shares import compute_size_weights, normalize_weights
-
-FOLD_COUNT = 4
-"""Realignment matches each of this many subsets of the inputs, in turn, to the mean of the other subsets."""
+from fedmerge.merge.permutation import create_identity, get_tensor_groups
 
 _TASK_SECONDS = 0.05
 """Work is packed into tasks of about this duration, which makes an executor's overhead negligible."""
@@ -70,33 +69,32 @@ class Alignment:
         }
 
 
-def build_alignment(plan: MergePlan, parameters: AveragingParameters) -> Alignment:
+def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: AlignmentParameters) -> Alignment:
     """Return the tasks that align every input; none if there is only one input or no group."""
     forward_steps, refinement_steps = list_steps(plan.spec)
     input_count = len(plan.inputs)
     if input_count < 2 or not refinement_steps:
         return Alignment((), {})
-    schedule = _Schedule(plan, parameters, refinement_steps)
+    schedule = _Schedule(plan, shares, refinement_steps)
     schedule.add_pinning(refinement_steps, parameters.align_equal_units)
 
-    steps = forward_steps + refinement_steps
+    # A refinement step waits for later groups. Without them, each group runs through the stages on its own.
+    sweep_count = plan.settings.realignment_count
+    is_deferred = parameters.defer_refinement and sweep_count > 0 and not plan.has_base
+    steps = forward_steps if is_deferred else forward_steps + refinement_steps
     if plan.has_base:
         schedule.add_stage("base", steps, [0], None)
     start = 1
     while start < input_count:
         schedule.add_stage(f"batch-{start}", steps, range(start, min(2 * start, input_count)), range(start))
         start *= 2
+    if is_deferred:
+        schedule.add_sweeps([*[steps] * sweep_count, refinement_steps], parameters.fold_count)
     result_keys = schedule.add_initial_results()
 
-    if plan.settings.realignment_count:
-        schedule.add_decision(result_keys)
-        fold_count = min(FOLD_COUNT, input_count)
-        for sweep in range(plan.settings.realignment_count):
-            for fold in range(fold_count):
-                others = [index for index in range(input_count) if index % fold_count != fold]
-                schedule.add_stage(
-                    f"sweep-{sweep}-{fold}", steps, range(fold, input_count, fold_count), others
-                )
+    if sweep_count and not is_deferred:
+        schedule.add_decision(result_keys, parameters.min_moved_fraction)
+        schedule.add_sweeps([steps] * sweep_count, parameters.fold_count)
         result_keys = schedule.add_final_results(result_keys)
     keys = tuple(result_keys.values())
     moved = Task(MOVED_KEY, partial(functions.find_moved_groups, keys), dependencies=keys)
@@ -106,12 +104,10 @@ def build_alignment(plan: MergePlan, parameters: AveragingParameters) -> Alignme
 class _Schedule:
     """Collects tasks, and tracks the task that holds the latest permutation of each input and group."""
 
-    def __init__(
-        self, plan: MergePlan, parameters: AveragingParameters, refinement_steps: Sequence[Step]
-    ) -> None:
+    def __init__(self, plan: MergePlan, shares: Sequence[float], refinement_steps: Sequence[Step]) -> None:
         self.tasks: list[Task] = []
         self._plan = plan
-        self._shares = normalize_weights(compute_size_weights(plan, parameters))
+        self._shares = shares
         self._group_sizes = {step.group: step.size for step in refinement_steps}
         self._locations: list[dict[str, tuple[str, int]]] = [{} for _ in plan.inputs]
         self._read_keys: dict[str, list[str]] = {}
@@ -155,12 +151,19 @@ class _Schedule:
         plan, tensors = self._plan, [attachment.tensor for attachment in step.attachments]
         uncertain = Task(
             f"align/uncertain/{step.group}",
-            partial(find_uncertain_units, plan, step, inspection_keys),
+            partial(find_uncertain_units, plan, step, inspection_keys, None),
             _list_weight_reads(inputs[:1], tensors),
             tuple(inspection_keys),
             step.cost_seconds,
             memory_bytes=estimate_matching_bytes(step.size),
         )
+        if step.cost_seconds > _TASK_SECONDS:  # The anchor's part need not wait for the inspections.
+            key, function = f"align/separations/{step.group}", partial(measure_separations, plan, step)
+            self.tasks.append(replace(uncertain, key=key, function=function, dependencies=()))
+            function = partial(find_uncertain_units, plan, step, inspection_keys, key)
+            self.tasks.append(Task(uncertain.key, function, dependencies=(*inspection_keys, key)))
+        else:
+            self.tasks.append(uncertain)
         indices_by_layer: dict[str, list[int]] = {}
         for index, attachment in enumerate(step.attachments):
             indices_by_layer.setdefault(attachment.layer.name, []).append(index)
@@ -187,7 +190,7 @@ class _Schedule:
             condition_key=uncertain.key,
             has_sparse_reads=True,
         )
-        self.tasks += [uncertain, *gathers, movable]
+        self.tasks += [*gathers, movable]
         return movable.key
 
     def add_stage(
@@ -210,16 +213,25 @@ class _Schedule:
                 key = f"align/{name}/match-{index}-{shard}"
                 self._add_match_task(key, task_steps, inputs[shard::task_count], reference_keys)
 
+    def add_sweeps(self, sweeps: Sequence[Sequence[Step]], fold_count: int) -> None:
+        """Run each sweep's steps for one fold after another, with the other folds as the reference."""
+        inputs = range(len(self._plan.inputs))
+        for sweep, steps in enumerate(sweeps):
+            for fold in inputs[:fold_count]:
+                others = [index for index in inputs if index % fold_count != fold]
+                self.add_stage(f"sweep-{sweep}-{fold}", steps, inputs[fold::fold_count], others)
+
     def add_initial_results(self) -> dict[str, str]:
         return {
             group: self._add_result_task("initial", group, functions.stack_permutations, ())
             for group in self._group_sizes
         }
 
-    def add_decision(self, initial_keys: Mapping[str, str]) -> None:
+    def add_decision(self, initial_keys: Mapping[str, str], min_moved_fraction: float) -> None:
         """Add the task that decides whether the stages after it run."""
         keys = tuple(initial_keys.values())
-        self.tasks.append(Task(DECISION_KEY, partial(functions.decide_realignment, keys), dependencies=keys))
+        function = partial(functions.decide_realignment, keys, min_moved_fraction)
+        self.tasks.append(Task(DECISION_KEY, function, dependencies=keys))
         self._is_realigning = True
         self._locations = [
             {group: (key, index) for group, key in initial_keys.items()}
@@ -241,7 +253,9 @@ class _Schedule:
             function, group, size, list(locations.values()), *extra_keys
         )
         dependencies = self._list_dependencies(locations, extra_keys)
-        self.tasks.append(Task(key, task_function, (), dependencies))
+        identities = np.broadcast_to(create_identity(size), (len(locations), size))
+        likely_result = {group: identities} if self._plan.has_base else None
+        self.tasks.append(Task(key, task_function, (), dependencies, likely_result=likely_result))
         return key
 
     def _add_reference_task(self, key: str, tensors: _LayerTensors, inputs: Sequence[int]) -> None:
@@ -333,5 +347,11 @@ def _list_weight_reads(inputs: Iterable[int], tensors: Iterable[TensorSpec]) -> 
 
 
 def _list_reads(inputs: Iterable[int], keys: Iterable[str]) -> tuple[TensorReference, ...]:
-    distinct_keys = dict.fromkeys(keys)
-    return tuple(TensorReference(index, key) for index in inputs for key in distinct_keys)
+    distinct_keys = tuple(dict.fromkeys(keys))
+    return tuple(chain.from_iterable(_list_input_references(index, distinct_keys) for index in inputs))
+
+
+@lru_cache(2**14)
+def _list_input_references(index: int, keys: tuple[str, ...]) -> tuple[TensorReference, ...]:
+    """Every stage reads the same tensors, and creating their references took half of a graph's time."""
+    return tuple(TensorReference(index, key) for key in keys)

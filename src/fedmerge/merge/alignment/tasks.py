@@ -25,10 +25,6 @@ DECISION_KEY = "align/decision"
 MOVED_KEY = "align/moved"
 """The task whose result is empty if every final permutation is the identity."""
 
-MIN_MOVED_UNIT_FRACTION = 0.25
-MIN_MOVED_INPUT_FRACTION = 0.25
-"""Realignment runs if this fraction of the inputs had more than that fraction of their units moved."""
-
 Locations = Mapping[str, tuple[str, int]]
 """Where one input's permutations are: the task key and the row, by group. Absent groups keep their order."""
 
@@ -111,12 +107,14 @@ def stack_permutations(group: str, size: int, inputs: Sequence[Locations], conte
     return {group: np.stack([read_permutations(context, item).get(group, identity) for item in inputs])}
 
 
-def decide_realignment(initial_keys: Sequence[str], context: TaskContext) -> Arrays:
+def decide_realignment(
+    initial_keys: Sequence[str], min_moved_fraction: float, context: TaskContext
+) -> Arrays:
     """From a shared start hardly any unit moves, and realignment would only repeat the first result."""
     stacks = merge_results(initial_keys, context).values()
     moved_counts = np.sum([(stack != np.arange(stack.shape[1])).sum(axis=1) for stack in stacks], axis=0)
-    is_moved = moved_counts > MIN_MOVED_UNIT_FRACTION * sum(stack.shape[1] for stack in stacks)
-    is_needed = is_moved.sum() >= MIN_MOVED_INPUT_FRACTION * is_moved.size
+    is_moved = moved_counts > min_moved_fraction * sum(stack.shape[1] for stack in stacks)
+    is_needed = is_moved.sum() >= min_moved_fraction * is_moved.size
     return {"moved_counts": moved_counts} if is_needed else {}
 
 

@@ -1,8 +1,6 @@
 """Rules for buffers that keep the shares and the members' counters out of the published model."""
 
-import statistics
 from collections import Counter
-from dataclasses import replace
 
 import numpy as np
 
@@ -17,7 +15,6 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
 from fedmerge.merge.parallel import list_row_blocks
 
 MIN_VOTE_COUNT = 3
-MAX_BUFFER_MAGNITUDE_RATIO = 100
 MAX_POWER_ITERATION_COUNT = 200
 _POWER_ITERATION_TOLERANCE = 1e-7
 
@@ -42,21 +39,13 @@ def vote_on_buffer(inputs: AlignedInputs, name: str) -> Array:
     if np.issubdtype(values.dtype, np.integer):
         vote_count = max(vote_count, min(MIN_VOTE_COUNT, len(values)))
     if not is_discrete(inputs.get_tensor_spec(name)):
-        default = average_finite_values(_exclude_exploded_buffers(inputs, name), name)
+        default = average_finite_values(inputs, name)
     elif inputs.plan.has_base:
         default = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)
     else:
         default = np.zeros_like(candidate)
     has_majority = (values == candidate).sum(axis=0) >= vote_count
     return np.where(has_majority & np.isfinite(candidate), candidate, default)
-
-
-def _exclude_exploded_buffers(inputs: AlignedInputs, name: str) -> AlignedInputs:
-    """Set the share to 0 where the largest finite magnitude is far above the median of the inputs'."""
-    arrays = (inputs.read_aligned(index, name).astype(np.float64) for index in inputs.indices)
-    magnitudes = [float(np.abs(array[np.isfinite(array)]).max(initial=0)) for array in arrays]
-    limit = MAX_BUFFER_MAGNITUDE_RATIO * statistics.median_high(magnitudes)
-    return replace(inputs, shares=np.where(np.array(magnitudes) > limit, 0, inputs.shares).tolist())
 
 
 def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:

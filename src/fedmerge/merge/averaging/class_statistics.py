@@ -22,12 +22,14 @@ _DENSE_SAMPLE_COUNT = 2048
 
 class ClassStatistics(NamedTuple):
     """The ascending ``classes`` (C',) with samples, their float64 ``frequencies``, and the within-class
-    covariance. ``read_means`` takes an index into ``classes``, and returns float32 means (selected, D)."""
+    covariance. ``read_means`` takes an index into ``classes``, and returns float32 means (selected, D).
+    ``stored_rows`` (C',) is the row of each class in the input's tensors."""
 
     classes: Array
     frequencies: Array
     read_means: Callable[[slice | Array], Array]
     covariance: Factor
+    stored_rows: Array
 
     def compute_energy(self) -> float:
         """Return the mean squared norm of the features."""
@@ -62,6 +64,21 @@ def _get_columns(inputs: AlignedInputs, layer: LayerSpec, index: int) -> Array |
     return compute_column_index(inputs.get_tensor_spec(str(layer.weight)), inputs.permutations[index])
 
 
+def read_stocked_classes(inputs: AlignedInputs, index: int) -> tuple[Array, Array]:
+    """Return the ascending classes of which an input has samples, and their rows in its statistics."""
+    keys, is_sparse = CLASS_STATISTIC_KEYS, _is_sparse(inputs, index)
+    counts = inputs.context.read_tensor(index, keys.counts if is_sparse else CLASS_COUNTS_KEY)
+    classes = inputs.context.read_tensor(index, keys.classes) if is_sparse else np.arange(len(counts))
+    rows = np.flatnonzero((counts > 0) & (classes >= 0))
+    rows = rows[np.argsort(classes[rows], kind="stable")]
+    return classes[rows], rows
+
+
+def convert_to_slice(rows: Array) -> slice | Array:
+    """Return consecutive ``rows`` as a slice, which is read without a copy, and other ones unchanged."""
+    return slice(int(rows[0]), int(rows[-1]) + 1) if rows.size and (np.diff(rows) == 1).all() else rows
+
+
 def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:
     keys = CLASS_STATISTIC_KEYS
     sparse_keys = (keys.counts, keys.means, keys.covariance_basis, keys.covariance_diagonal)
@@ -70,22 +87,24 @@ def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -
     counts, basis, diagonal = (
         inputs.context.read_tensor(index, key) for key in (counts_key, *covariance_keys)
     )
-    classes = inputs.context.read_tensor(index, keys.classes) if is_sparse else np.arange(len(counts))
-    rows = np.flatnonzero((counts > 0) & (classes >= 0))
-    rows = rows[np.argsort(classes[rows], kind="stable")]
+    classes, rows = read_stocked_classes(inputs, index)
     columns = _get_columns(inputs, layer, index)
 
     def read_means(selection: slice | Array) -> Array:
-        stored = inputs.context.read_tensor(index, means_key, rows[selection])
+        stored = inputs.context.read_tensor(index, means_key, convert_to_slice(rows[selection]))
         means = np.empty(stored.shape, np.float32)
         copy_matrix(create_permuted_matrix(stored, columns), means)
         return means
 
     return ClassStatistics(
-        classes[rows],
+        classes,
         counts[rows].astype(np.float64) / sum_floats(counts),
         read_means,
-        Factor(take_columns(basis, columns), take_columns(diagonal, columns).astype(np.float64)),
+        Factor(
+            take_columns(basis, columns).astype(np.float32, copy=False),
+            take_columns(diagonal, columns).astype(np.float64),
+        ),
+        rows,
     )
 
 

@@ -1,8 +1,10 @@
 """The partition of a model into components: sets of tensors that are merged together and add to J."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import has_statistics, pool_statistics, refit_statistics
@@ -10,17 +12,15 @@ from fedmerge.merge.averaging.buffers import (
     compute_singular_vectors,
     has_dissenting_minority,
     is_discrete,
-    vote_on_buffer,
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
-from fedmerge.merge.averaging.corrections import list_gradient_reads
-from fedmerge.merge.averaging.diagonal import merge_buffer, merge_diagonal_layer
+from fedmerge.merge.averaging.diagonal import merge_diagonal_layer
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.kronecker import KroneckerLayer
-from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.averaging.kronecker import KroneckerLayer, merge_layer_vectors
 from fedmerge.merge.averaging.rebasing import list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads
+from fedmerge.merge.omission import is_omitted_by_all
 
 
 @dataclass(frozen=True)
@@ -36,7 +36,16 @@ class Component:
     spectral_norms: tuple[SpectralNorm, ...] = ()
 
 
-def list_components(spec: ModelSpec, parameters: AveragingParameters) -> list[Component]:
+@dataclass(frozen=True)
+class ComponentPart:
+    """A step of a component's merge that has a task of its own, and sees the same inputs as the rest."""
+
+    name: str
+    reads: tuple[TensorReference, ...]
+    compute: Callable[[AlignedInputs], Arrays]
+
+
+def list_components(spec: ModelSpec) -> list[Component]:
     """Return components that hold every untied tensor once, in execution order."""
     layers_by_source: dict[str, list[LayerSpec]] = defaultdict(list)
     for layer in spec.layers:
@@ -49,8 +58,7 @@ def list_components(spec: ModelSpec, parameters: AveragingParameters) -> list[Co
         Component(f"layer/{name}", tuple(layers), tuple(n for layer in layers for n in layer.tensor_names))
         for name, layers in layers_by_source.items()
     ]
-    if parameters.use_buffer_rules:
-        components = [_add_spectral_norms(spec, component) for component in components]
+    components = [_add_spectral_norms(spec, component) for component in components]
     layer_tensors = {name for component in components for name in component.tensor_names}
     buffers = [tensor.name for tensor in spec.tensors if not (tensor.tied_to or tensor.name in layer_tensors)]
     components.append(Component("buffers", (), tuple(buffers)))
@@ -75,18 +83,14 @@ def _is_source(spec: ModelSpec, source: LayerSpec, batch_norm: LayerSpec) -> boo
     )
 
 
-def list_component_reads(
-    plan: MergePlan, parameters: AveragingParameters, component: Component
-) -> tuple[TensorReference, ...]:
+def list_component_reads(plan: MergePlan, component: Component) -> tuple[TensorReference, ...]:
     keys = [read.key for layer in component.layers for read in list_importance_reads(plan, 0, layer)]
     keys += [WEIGHT_PREFIX + name for name in component.tensor_names]
     reads = [TensorReference(index, key) for index in range(len(plan.inputs)) for key in keys]
     for layer in component.layers:
         reads += list_classifier_reads(plan, layer)
-        if parameters.gradient_step:
-            reads += list_gradient_reads(plan, layer)
-    reads += list_rebasing_reads(plan, parameters, component.tensor_names)
-    if parameters.use_buffer_rules and plan.has_base:
+    reads += list_rebasing_reads(plan, component.tensor_names)
+    if plan.has_base:
         names = (name for name in component.tensor_names if is_discrete(plan.spec.tensors_by_name[name]))
         reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
     return tuple(reads)
@@ -94,36 +98,45 @@ def list_component_reads(
 
 def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:
     """Return whether a member that plants a value in the component could read its share from the result."""
-    return inputs.parameters.use_buffer_rules and (
-        not component.layers or any(has_dissenting_minority(inputs, name) for name in component.tensor_names)
+    return not component.layers or any(
+        has_dissenting_minority(inputs, name) for name in component.tensor_names
     )
 
 
-def merge_component(inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
+def merge_component(
+    inputs: AlignedInputs,
+    component: Component,
+    layer_type: type[KroneckerLayer],
+    merge_buffer: Callable[[AlignedInputs, str], Array],
+) -> tuple[Arrays, float]:
     """Return the component's tensors as they would be published, and their term of J."""
     tensors: Arrays = {}
     objective = 0.0
     if component.layers:
         source, *batch_norms = component.layers
-        tensors, objective = _merge_layers(inputs, source, batch_norms)
+        tensors, objective = _merge_layers(inputs, source, batch_norms, layer_type)
     for norm in component.spectral_norms:
         tensors |= compute_singular_vectors(inputs, norm, tensors[norm.weight])
-    merge = vote_on_buffer if inputs.parameters.use_buffer_rules else merge_buffer
-    tensors |= {name: merge(inputs, name) for name in component.tensor_names if name not in tensors}
+    tensors |= {name: merge_buffer(inputs, name) for name in component.tensor_names if name not in tensors}
     return tensors, objective
 
 
 def _merge_layers(
-    inputs: AlignedInputs, source: LayerSpec, batch_norms: list[LayerSpec]
+    inputs: AlignedInputs, source: LayerSpec, batch_norms: list[LayerSpec], layer_type: type[KroneckerLayer]
 ) -> tuple[Arrays, float]:
+    def merge_factored_layer(batch_norm: LayerSpec | None) -> tuple[Arrays, float]:
+        if is_omitted_by_all(inputs.plan, [source.weight]):  # Without factors, the layer has no term of J.
+            return merge_layer_vectors(inputs, source, batch_norm), 0.0
+        return layer_type(inputs, source, batch_norm).merge()
+
     parameters = inputs.parameters
     if not has_kronecker_factors(inputs.plan, source):
         damping = parameters.batch_norm_source_damping if batch_norms else parameters.diagonal_damping
         tensors, objective = merge_diagonal_layer(inputs, source, damping)
     elif len(batch_norms) == 1 and batch_norms[0].is_only_consumer:
-        return KroneckerLayer(inputs, source, batch_norms[0]).merge()
+        return merge_factored_layer(batch_norms[0])
     else:
-        tensors, objective = KroneckerLayer(inputs, source, None).merge()
+        tensors, objective = merge_factored_layer(None)
     if has_statistics(inputs.plan.spec, source):
         tensors |= pool_statistics(inputs, source)
     for batch_norm in batch_norms:

@@ -60,15 +60,19 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
 
     H_k = F̂_k + damping. J is that of the rounded θ.
     """
-    scales = [read_fisher_scale(inputs.context, inputs.plan, index, layer) for index in inputs.indices]
+    sources = [inputs.get_importance_source(index, layer.name) for index in inputs.indices]
+    scales = [read_fisher_scale(inputs.context, inputs.plan, source, layer) for source in sources]
 
     def read_member(name: str, index: int, rows: slice) -> WeightedMatrix:
         values, share = inputs.read_matrix(index, name, rows), inputs.shares[index]
-        if (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
+        row_weights = (
+            inputs.read_row_weights(index, name, rows) if inputs.parameters.renormalize_rows else None
+        )
+        if row_weights is not None:
             unscaled = inputs.read_aligned_rows(index, name, rows, FISHER_PREFIX).astype(np.float64)
             weights = create_permuted_matrix((scales[index] * unscaled + damping) * row_weights)
             return WeightedMatrix(values, UNIT_SCALE, weights, np.array([share]), 0.0)
-        fisher = inputs.read_matrix(index, name, rows, FISHER_PREFIX)
+        fisher = inputs.read_matrix(sources[index], name, rows, FISHER_PREFIX)
         return WeightedMatrix(values, UNIT_SCALE, fisher, np.array([share * scales[index]]), share * damping)
 
     tensors, objective = {}, 0.0

@@ -11,12 +11,12 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.importance import compute_inverse_mean, list_importance_reads
+from fedmerge.merge.kernels.averaging import scale_values
 from fedmerge.merge.kernels.cholesky import UNBLOCKED_SIZE, invert_cholesky_factor
 from fedmerge.merge.kernels.float_gemm import (
     DEPTH_BLOCK,
     multiply_by_transpose,
     multiply_matrices,
-    read_contiguous_rows,
 )
 from fedmerge.merge.kernels.floats import (
     dot_all,
@@ -26,6 +26,7 @@ from fedmerge.merge.kernels.floats import (
     sum_rows,
     sum_weighted_squares,
 )
+from fedmerge.merge.kernels.transposition import read_contiguous_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index
 
@@ -46,7 +47,8 @@ class Factor:
         def scale_part(index: int) -> Array:
             return factors[index].scale(shares[index], basis[starts[index] : starts[index + 1]]).diagonal
 
-        diagonals = map_in_parallel(scale_part, range(len(factors)), basis.size // len(factors))
+        # The page faults of the new basis double the time per element.
+        diagonals = map_in_parallel(scale_part, range(len(factors)), 2 * basis.size // len(factors))
         return cls(basis, sum_rows(np.array(diagonals)))
 
     def compute_trace(self) -> float:
@@ -59,7 +61,7 @@ class Factor:
     def scale(self, multiplier: float, basis: Array | None = None) -> "Factor":
         """Return multiplier · self, with its basis rounded from float64 into ``basis`` if that is given."""
         basis = np.empty(self.basis.shape, np.float32) if basis is None else basis
-        np.multiply(self.basis, np.sqrt(np.float64(multiplier)), out=basis, dtype=np.float64)
+        scale_values(self.basis, float(np.sqrt(np.float64(multiplier))), basis)
         return Factor(basis, self.diagonal * multiplier)
 
     def normalize(self) -> "Factor":
@@ -106,8 +108,7 @@ class InverseFactor:
             self._reciprocal = (1 / factor.diagonal).astype(np.float32)
             self._matrix = _compute_woodbury_basis(factor)
         else:
-            root = factor.invert_cholesky_factor()
-            self._matrix = multiply_by_transpose(root, is_triangular=True)
+            self._matrix = multiply_by_transpose(factor.invert_cholesky_factor(), is_triangular=True)
 
     def multiply_right(self, matrix: Array) -> Array:
         """Return matrix · factor⁻¹."""
@@ -202,6 +203,7 @@ def read_factors(
 ) -> tuple[Moments, Factor]:
     """Return one input's aligned input moments and gradient factor G, raw and undamped."""
     assert layer.weight is not None
+    index = inputs.get_importance_source(index, layer.name)
     weight, permutations = inputs.get_tensor_spec(layer.weight), inputs.permutations[index]
     rows, columns = compute_axis_index(weight, 0, permutations), compute_column_index(weight, permutations)
     mean, input_basis, input_diagonal, output_basis, output_diagonal = (
@@ -213,7 +215,8 @@ def read_factors(
         take_columns(input_diagonal, columns, zero).astype(np.float64),
     )
     gradients = Factor(
-        take_columns(output_basis, rows), take_columns(output_diagonal, rows).astype(np.float64)
+        take_columns(output_basis, rows).astype(np.float32, copy=False),
+        take_columns(output_diagonal, rows).astype(np.float64),
     )
     return Moments(take_columns(mean, columns, one).astype(np.float64), covariance), gradients
 

@@ -11,7 +11,7 @@ from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
 from fedmerge.merge.averaging.diagonal import average_tensor, compute_weighted_mean
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
-from fedmerge.merge.graph import Arrays
+from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.averaging import WeightedMatrix, create_permuted_matrix
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import (
@@ -162,6 +162,30 @@ class FoldedLayer:
             values[self._bias_name] = bias
         tensors = {name: round_to_tensor(v, self.inputs.get_tensor_spec(name)) for name, v in values.items()}
         return tensors | {name: np.array(self.inputs.read_aligned(0, name)) for name in self.frozen_names}
+
+    def _read_base_rows(self, rows: slice) -> Array:
+        return self.inputs.read_stored_rows(BASE_INDEX, self._weight_name, rows).astype(np.float32)
+
+    def compute_norm_ratio(self) -> float:
+        """Return Σ n_k ‖W_k‖² / ‖W_base‖² for the unfolded weights, limited to the range from 1 to K."""
+        blocks = map(self._read_base_rows, list_streaming_blocks(self.row_count, self.input_count))
+        base_norm = sum_floats(np.concatenate([dot_rows(block, block) for block in blocks]))
+        norm, limit = sum_floats(self.inputs.average(self._squared_row_norms)), len(self.inputs.shares)
+        return max(norm / base_norm, 1.0) if norm < limit * base_norm else float(limit)
+
+    def subtract_base_weight(self, matrix: Array, input_mean: Array) -> Array:
+        """Return [W' - s W_base, 0], with the s of the tensors that ``unfold`` gives for ``matrix``."""
+        scale = np.ones(self.row_count)
+        if self._batch_norm:
+            tensors = self.unfold(matrix, input_mean)
+            scale, _ = self._fold_vectors({name: tensors[name].astype(np.float64) for name in self._vectors})
+        change, columns = np.zeros_like(matrix), slice(self.input_count)
+
+        def subtract_rows(rows: slice) -> None:
+            change[rows, columns] = matrix[rows, columns] - scale[rows, None] * self._read_base_rows(rows)
+
+        map_row_blocks(subtract_rows, matrix.shape)
+        return change
 
     def _compute_squared_row_norms(self) -> Array:
         """Return the float64 squared norms (K, O) of the rows of the unfolded weights."""

@@ -1,8 +1,8 @@
 """A task's view of the inputs under one alignment."""
 
 import math
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 
 import ml_dtypes
 import numpy as np
@@ -34,6 +34,11 @@ def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
     return tensor.shape[0], math.prod(tensor.shape[1:])
 
 
+def get_prefix_rows(tensor: TensorSpec) -> slice:
+    """Return the rows that ``AlignedInputs.read_prefix`` reads."""
+    return slice(0, -(-_PREFIX_LENGTH // max(get_matrix_shape(tensor)[1], 1)))
+
+
 def round_to_tensor(values: Array, tensor: TensorSpec) -> Array:
     """Return ``values`` as they are published: in the float dtype and shape of ``tensor``, saturated."""
     return round_to_dtype(values, tensor).reshape(tensor.shape)
@@ -47,13 +52,19 @@ def round_to_dtype(values: Array, tensor: TensorSpec) -> Array:
 
 @dataclass(frozen=True)
 class AlignedInputs:
-    """``shares`` and ``permutations`` have one entry per input, in canonical order."""
+    """``shares`` and ``permutations`` have one entry per input, in canonical order.
+
+    ``importance_sources`` maps a layer name and an input index to another input, whose importance it uses.
+    ``part_keys`` name the tasks of the component's parts.
+    """
 
     context: TaskContext
     plan: MergePlan
     parameters: AveragingParameters
     shares: Sequence[float]
     permutations: Sequence[Permutations]
+    importance_sources: Mapping[tuple[str, int], int] = field(default_factory=dict)
+    part_keys: Sequence[str] = ()
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""
@@ -68,6 +79,9 @@ class AlignedInputs:
 
     def iterate_batches(self) -> Iterator[range]:
         return (self.indices[start : start + BATCH_SIZE] for start in self.indices[::BATCH_SIZE])
+
+    def get_importance_source(self, index: int, layer_name: str) -> int:
+        return self.importance_sources.get((layer_name, index), index)
 
     def get_tensor_spec(self, name: str) -> TensorSpec:
         return self.plan.spec.tensors_by_name[name]
@@ -126,8 +140,7 @@ class AlignedInputs:
 
     def read_prefix(self, index: int, name: str) -> Array:
         """Return the first elements of an input's unaligned tensor, within which trained tensors differ."""
-        column_count = get_matrix_shape(self.get_tensor_spec(name))[1]
-        rows = slice(0, -(-_PREFIX_LENGTH // max(column_count, 1)))
+        rows = get_prefix_rows(self.get_tensor_spec(name))
         return self.read_stored_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
 
     def stack_vectors(self, name: str | None, size: int) -> Array:
@@ -144,6 +157,10 @@ class AlignedInputs:
 
     def is_frozen(self, name: str) -> bool:
         """Return whether all inputs hold the same aligned tensor."""
+        if not any(self.permutations) and not np.array_equal(
+            self.read_prefix(0, name), self.read_prefix(self.indices[-1], name)
+        ):
+            return False
         shape = get_matrix_shape(self.get_tensor_spec(name))
         for rows in list_row_blocks(*shape):
             first = self.read_aligned_rows(0, name, rows)

@@ -1,6 +1,5 @@
 """The merge of one layer with Kronecker importance, including the corrections and their terms of J."""
 
-import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -8,11 +7,9 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
+from fedmerge.merge.averaging.activation_scale import ActivationTarget
 from fedmerge.merge.averaging.batch_norm import pool_statistics
-from fedmerge.merge.averaging.classifier import compute_classifier_target
-from fedmerge.merge.averaging.corrections import ActivationTarget, compute_descent_direction
 from fedmerge.merge.averaging.diagonal import merge_buffer
-from fedmerge.merge.averaging.discriminant import compute_discriminant_target
 from fedmerge.merge.averaging.factors import (
     Factor,
     InverseFactor,
@@ -22,20 +19,34 @@ from fedmerge.merge.averaging.factors import (
 )
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.outliers import discount_outliers
-from fedmerge.merge.averaging.solver import KroneckerObjective, subtract_matrices
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.averaging.solver import KroneckerObjective
 from fedmerge.merge.catalog import read_row_weights
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.importance import compute_inverse_mean
+from fedmerge.merge.kernels.float_gemm import DEPTH_BLOCK
 from fedmerge.merge.kernels.floats import dot_rows
-from fedmerge.merge.parallel import map_in_parallel, map_row_blocks
+from fedmerge.merge.parallel import map_in_parallel
 
 Correction = tuple[Array, Callable[[Array], float]]
 """The corrected folded matrix, and the whole J of the layer as a function of a folded matrix."""
 
 
+def merge_layer_vectors(inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec | None) -> Arrays:
+    """Return the tensors of a layer whose weight is the same in all inputs.
+
+    The solution's rows would not be multiples of the frozen ones, so the vectors take their means.
+    """
+    tensors = pool_statistics(inputs, batch_norm) if batch_norm else {}
+    tensors[str(layer.weight)] = np.array(inputs.read_aligned(0, str(layer.weight)))
+    names = (*layer.tensor_names, *(batch_norm.tensor_names if batch_norm else ()))
+    return tensors | {name: merge_buffer(inputs, name) for name in names if name not in tensors}
+
+
 class KroneckerLayer:
     """One layer of all inputs, with the BatchNorm that alone reads it, and the importance term of its J."""
+
+    _objective_type = KroneckerObjective
 
     def __init__(self, inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec | None) -> None:
         self._layer, self._batch_norm, self._parameters = layer, batch_norm, inputs.parameters
@@ -45,8 +56,8 @@ class KroneckerLayer:
         )
         second_moments = [member.second_moment for member in self._moments]
         traces = [moment.compute_trace() for moment in second_moments]
-        inputs = discount_outliers(inputs, traces)
-        self._inputs = folded.inputs = inputs = discount_outliers(inputs, folded.compute_squared_norms())
+        self._inputs = folded.inputs = inputs = self._adjust_shares(inputs, traces)
+        self._parameters = self._adapt_parameters()
         self._pooled = pool_moments(inputs, self._moments)
         self._output_means, self._output_variances = np.empty((2, len(gradients), folded.row_count))
 
@@ -55,21 +66,27 @@ class KroneckerLayer:
         self._mean_input = Factor.average(normalized_inputs, inputs.shares)
         input_factors = [factor.add_damping(self._parameters.input_damping) for factor in normalized_inputs]
         self._mean_output, output_factors = self._weight_output_factors(gradients)
-        for index, factor in enumerate(output_factors):
+        for index, factor in enumerate(output_factors if self._parameters.renormalize_rows else ()):
             if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
                 output_factors[index] = Factor(factor.basis, factor.diagonal * weights)
         center, elementwise_value = folded.average(
             np.array([factor.diagonal for factor in output_factors]),
             np.array([factor.diagonal for factor in input_factors]),
         )
-        self._objective = KroneckerObjective(
+        # Below one block in each dimension, packing the operands costs as much as int16 products save.
+        is_quantized = (
+            self._parameters.quantize_products
+            and min(*center.shape, len(self._mean_output.basis)) >= DEPTH_BLOCK
+        )
+        self._objective = self._objective_type(
             output_factors,
             input_factors,
             self._mean_output.basis,
             center,
             elementwise_value,
             partial(self._project_member, output_factors),
-            self._parameters.evaluate_incrementally,
+            is_quantized,
+            self._parameters.reject_long_steps,
         )
 
     def _weight_output_factors(self, gradients: Sequence[Factor]) -> tuple[Factor, list[Factor]]:
@@ -99,11 +116,11 @@ class KroneckerLayer:
         """
         if not self._folded.has_free_weight:
             return self._merge_around_frozen_weight()
+        # A single step cannot correct the rounding errors of its preconditioner, so that stays in float32.
         plain, plain_value = self._objective.minimize(
             InverseFactor(self._mean_output.add_damping(self._parameters.output_damping)),
             InverseFactor(self._mean_input.add_damping(self._parameters.input_damping)),
-            self._parameters.get_max_solver_step_count(self._folded.row_count * self._folded.input_count),
-            self._parameters.solver_tolerance,
+            *self._parameters.get_solver_limits(self._folded.row_count * self._folded.input_count),
             self._folded.free_column_count,
         )
         if self._layer.name == self._inputs.plan.spec.classifier:
@@ -118,69 +135,32 @@ class KroneckerLayer:
         return unfold(matrices[index]), values[index]
 
     def _merge_around_frozen_weight(self) -> tuple[Arrays, float]:
-        """The solution's rows would not be multiples of the frozen ones, so the vectors take their means."""
-        tensors = pool_statistics(self._inputs, self._batch_norm) if self._batch_norm else {}
-        names = (*self._layer.tensor_names, *(self._batch_norm.tensor_names if self._batch_norm else ()))
-        tensors |= {name: merge_buffer(self._inputs, name) for name in names if name not in tensors}
+        tensors = merge_layer_vectors(self._inputs, self._layer, self._batch_norm)
         return tensors, self._objective.evaluate(self._folded.fold_tensors(tensors))
 
+    def _adjust_shares(self, inputs: AlignedInputs, input_traces: Sequence[float]) -> AlignedInputs:
+        """Return ``inputs`` with the shares for this layer, given the trace of each input's second moment."""
+        return inputs
+
+    def _adapt_parameters(self) -> AveragingParameters:
+        return self._parameters
+
     def _correct_classifier(self, plain: Array) -> Correction:
-        """J gains c ⟨W - V, H (W - V)⟩ for the target V, and is least at (plain + c V) / (1 + c)."""
-        objective, weight = self._objective, self._parameters.classifier_weight
-        if not weight:
-            target = None
-        elif self._parameters.use_shrunk_discriminant:
-            input_means = np.array([member.mean[: self._folded.input_count] for member in self._moments])
-            blend = compute_discriminant_target(self._inputs, self._layer, plain, input_means)
-            target, weight = blend or (None, weight)
-        else:
-            target = compute_classifier_target(self._inputs, self._layer, plain, self._pooled.mean)
-        if target is None:
-            return plain, objective.evaluate
-        corrected = np.empty_like(plain)
-        map_row_blocks(
-            lambda rows: np.divide(plain[rows] + weight * target[rows], 1 + weight, out=corrected[rows]),
-            plain.shape,
-        )
-        return (
-            corrected,
-            lambda matrix: (
-                objective.evaluate(matrix)
-                + weight * objective.compute_squared_norm(subtract_matrices(matrix, target))
-            ),
-        )
+        return plain, self._objective.evaluate
 
     def _correct_hidden_layer(self, plain: Array, plain_value: float) -> Correction:
-        """Every W_k in J advances by the gradient step, and J gains the activation penalty."""
-        objective, inputs = self._objective, self._inputs
-        step = self._compute_gradient_step(plain_value)
-        corrected = plain if step is None else plain + step
+        return self._scale_activations(plain, self._objective.evaluate)
 
-        def evaluate_importance(matrix: Array) -> float:
-            return objective.evaluate(matrix if step is None else matrix - step)
-
+    def _scale_activations(self, solution: Array, evaluate: Callable[[Array], float]) -> Correction:
+        """J gains the activation penalty."""
         if not self._parameters.activation_scale:
-            return corrected, evaluate_importance
-        mean = inputs.average(self._output_means)
-        variance = inputs.average(self._output_variances + np.square(self._output_means - mean))
+            return solution, evaluate
+        mean = self._inputs.average(self._output_means)
+        variance = self._inputs.average(self._output_variances + np.square(self._output_means - mean))
         target = ActivationTarget(mean, np.sqrt(variance), self._pooled)
         return (
-            target.match(corrected, self._folded.has_free_bias),
-            lambda matrix: evaluate_importance(matrix) + target.compute_penalty(matrix),
+            target.match(solution, self._folded.has_free_bias),
+            lambda matrix: (
+                evaluate(matrix) + target.compute_penalty(matrix, self._parameters.activation_penalty)
+            ),
         )
-
-    def _compute_gradient_step(self, plain_value: float) -> Array | None:
-        """Return the descent direction D, scaled so that ⟨D, H D⟩ = gradient_step² · J(plain).
-
-        The server cannot evaluate the loss, so the members' disagreement sets the length.
-        """
-        if not self._parameters.gradient_step:
-            return None
-        factors = (
-            f.add_damping(self._parameters.gradient_damping) for f in (self._mean_output, self._mean_input)
-        )
-        direction = compute_descent_direction(self._inputs, self._layer, self._folded, *factors)
-        squared_norm = 0.0 if direction is None else self._objective.compute_squared_norm(direction)
-        if direction is None or not 0 < squared_norm < math.inf:
-            return None
-        return direction * np.float32(self._parameters.gradient_step * math.sqrt(plain_value / squared_norm))

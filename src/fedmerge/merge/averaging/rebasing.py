@@ -13,23 +13,21 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.inputs import round_to_dtype
-from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import (
     BASE_INDEX,
-    Arrays,
     MergePlan,
     Rows,
-    TaskContext,
     TensorReference,
     select_rows,
 )
 from fedmerge.merge.kernels.averaging import rebase_values
 from fedmerge.merge.permutation import Permutations, compute_axis_index, is_identity, permute_tensor
+from fedmerge.merge.views import ContextView
 
 
-def list_rebased_inputs(plan: MergePlan, parameters: AveragingParameters) -> dict[int, int]:
+def list_rebased_inputs(plan: MergePlan) -> dict[int, int]:
     """Return the index of the old base of each input that has one."""
-    if not (parameters.rebase_stale_inputs and plan.has_base):
+    if not plan.has_base:
         return {}
     base_indices = enumerate(map(plan.get_base_index, range(len(plan.inputs))))
     return {index: base for index, base in base_indices if base is not None and base != BASE_INDEX}
@@ -39,10 +37,8 @@ def _is_trained(tensor: TensorSpec) -> bool:
     return tensor.has_importance or tensor.role in ("running_mean", "running_var")
 
 
-def list_rebasing_reads(
-    plan: MergePlan, parameters: AveragingParameters, names: Iterable[str]
-) -> list[TensorReference]:
-    old_indices = sorted(set(list_rebased_inputs(plan, parameters).values()))
+def list_rebasing_reads(plan: MergePlan, names: Iterable[str]) -> list[TensorReference]:
+    old_indices = sorted(set(list_rebased_inputs(plan).values()))
     return [
         TensorReference(index, WEIGHT_PREFIX + name)
         for name in names
@@ -52,7 +48,7 @@ def list_rebasing_reads(
 
 
 @dataclass(frozen=True)
-class RebasedContext:
+class RebasedContext(ContextView):
     """Reads a weight w of an input from the old base θ' as θ + s (w - θ'), in the input's own unit order.
 
     The step is s = 1 / (1 + age): the newer versions have learned a part of an old change, and every round of
@@ -60,7 +56,6 @@ class RebasedContext:
     stays positive and bounded.
     """
 
-    context: TaskContext
     plan: MergePlan
     permutations: Sequence[Permutations]
 
@@ -74,9 +69,6 @@ class RebasedContext:
             }
             for by_group in self.permutations
         ]
-
-    def get_result(self, task_key: str) -> Arrays:
-        return self.context.get_result(task_key)
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         array = self.context.read_tensor(input_index, key, rows)

@@ -6,7 +6,8 @@ With G_k = U_kᵀ U_k + diag(g_k) and A_k = V_kᵀ V_k + diag(a_k), the Hessian 
 
 Stacking the members' bases turns the first two sums into four large matrix products. Only U X couples the
 rows of X, so all other work runs on blocks of rows, in parallel and with small temporary arrays. Matrices
-are float32; inner products accumulate in float64.
+are float32; inner products accumulate in float64. In a quantised objective the four products run in int16.
+Their operands are differences between models, so the error is relative to the members' disagreement.
 """
 
 from collections.abc import Callable, Sequence
@@ -16,10 +17,10 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.factors import Factor, InverseFactor, list_rank_slices
+from fedmerge.merge.averaging.products import bind_left, bind_right
 from fedmerge.merge.kernels.float_gemm import (
     multiply_blocks_by_factors,
     multiply_matrices,
-    read_contiguous_rows,
     scale_column_blocks,
 )
 from fedmerge.merge.kernels.floats import dot_all, sum_floats
@@ -33,28 +34,26 @@ STACK_SIZE = 64
 class FactorStack:
     """The factors of up to ``STACK_SIZE`` members, and the two low-rank terms of their Hessian.
 
-    ``output_basis`` is the concatenation of the bases of ``outputs``.
+    ``output_basis`` is the concatenation of the bases of ``outputs``. ``project_right`` returns X Vᵀ for a
+    block of the rows of X, and ``project_left`` returns U X.
     """
 
-    def __init__(self, outputs: Sequence[Factor], inputs: Sequence[Factor], output_basis: Array) -> None:
+    def __init__(
+        self, outputs: Sequence[Factor], inputs: Sequence[Factor], output_basis: Array, is_quantized: bool
+    ) -> None:
         self.output_basis = output_basis
         self.input_basis = np.concatenate([factor.basis for factor in inputs])
         self.output_diagonals = np.array([factor.diagonal for factor in outputs], np.float32).T.copy()
         self.input_diagonals = np.array([factor.diagonal for factor in inputs], np.float32)
         self.output_slices, self.input_slices = list_rank_slices(outputs), list_rank_slices(inputs)
-        self._input_basis_transposed = read_contiguous_rows(self.input_basis.T, slice(None))
+        self.project_right = bind_right(self.input_basis.T, is_quantized)
+        self.project_left = bind_left(output_basis, is_quantized)
+        self.expand_right = bind_right(self.input_basis, is_quantized)
+        self.expand_left = bind_left(output_basis.T, is_quantized)
         self._output_offsets, self._input_offsets = (
             np.array([0, *(rows.stop for rows in slices)])
             for slices in (self.output_slices, self.input_slices)
         )
-
-    def project_right(self, block: Array) -> Array:
-        """Return X Vᵀ for a ``block`` of the rows of X."""
-        return multiply_matrices(block, self._input_basis_transposed)
-
-    def project_left(self, matrix: Array) -> Array:
-        """Return U X."""
-        return multiply_matrices(self.output_basis, matrix)
 
     def weight_right(self, right: Array, rows: slice) -> Array:
         """Return ``rows`` of the blocks diag(g_k) X V_kᵀ, from the same rows of X Vᵀ."""
@@ -81,18 +80,12 @@ class FactorStack:
         map_in_parallel(weight_members, starts, 4 * left.size // len(starts))
         return weighted
 
-    def add_expansion(self, right: Array, left: Array, rows: slice, output: Array) -> None:
-        """Add right · V + Uᵀ · left to ``rows`` of ``output``. ``right`` has only those rows."""
-        multiply_matrices(right, self.input_basis, add_to=output[rows])
-        multiply_matrices(read_contiguous_rows(self.output_basis.T, rows), left, add_to=output[rows])
-
     def add_hessian_product(self, matrix: Array, output: Array) -> None:
-        left = self.weight_left(self.project_left(matrix))
-
         def add_rows(rows: slice) -> None:
-            self.add_expansion(self.weight_right(self.project_right(matrix[rows]), rows), left, rows, output)
+            self.expand_right(self.weight_right(self.project_right(matrix[rows]), rows), add_to=output[rows])
 
-        map_row_blocks(add_rows, matrix.shape)
+        map_row_blocks(add_rows, (len(matrix), max(self.input_basis.shape)))
+        self.expand_left(self.weight_left(self.project_left(matrix)), add_to=output)
 
 
 class KroneckerObjective:
@@ -110,29 +103,33 @@ class KroneckerObjective:
         center: Array,
         elementwise_value: float,
         project_member: Callable[[int], tuple[Array, Array]],
-        is_incremental: bool,
+        is_quantized: bool = False,
+        rejects_long_steps: bool = False,
     ) -> None:
         """``outputs`` are the damped n_k G_k, with the concatenated bases ``output_basis``, and ``inputs``
         the damped A_k.
 
         ``center`` is the members' mean with the weights g_k a_kᵀ, so the elementwise term adds nothing to B,
         and ``elementwise_value`` to J(W₀). ``project_member(k)`` returns W_k V_kᵀ and U_k W_k.
-        ``is_incremental`` is ``AveragingParameters.evaluate_incrementally``.
         """
-        self._center, self._center_value, self._is_incremental = center, elementwise_value, is_incremental
+        self._center, self._center_value = center, elementwise_value
+        # The mean squared distance between two members is twice their variance.
+        self._max_step_norm = 2 * elementwise_value if rejects_long_steps else None
         self._right_side = np.zeros(center.shape, np.float32)
         self._stacks: list[FactorStack] = []
         slices = list_rank_slices(outputs)
         for start in range(0, len(outputs), STACK_SIZE):
             members = slice(start, start + STACK_SIZE)
             basis = output_basis[slices[start].start : slices[members][-1].stop]
-            self._stacks.append(FactorStack(outputs[members], inputs[members], basis))
+            self._stacks.append(FactorStack(outputs[members], inputs[members], basis, is_quantized))
             self._add_members(self._stacks[-1], start, project_member)
 
     def _add_members(
         self, stack: FactorStack, first_index: int, project_member: Callable[[int], tuple[Array, Array]]
     ) -> None:
-        right, left = stack.project_right(self._center), stack.project_left(self._center)
+        # These products are subtracted from nearly equal ones, so they are never quantised.
+        right = multiply_matrices(self._center, stack.input_basis.T)
+        left = multiply_matrices(stack.output_basis, self._center)
 
         def subtract_from_member(index: int) -> None:
             member_right, member_left = project_member(first_index + index)
@@ -145,15 +142,14 @@ class KroneckerObjective:
 
         def add_rows(rows: slice) -> float:
             weighted_right = stack.weight_right(right[rows], rows)
-            stack.add_expansion(weighted_right, weighted_left, rows, self._right_side)
+            stack.expand_right(weighted_right, add_to=self._right_side[rows])
             return dot_all(weighted_right, right[rows])
 
         self._center_value += self._sum_over_rows(add_rows) + dot_all(weighted_left, left)
+        stack.expand_left(weighted_left, add_to=self._right_side)
 
     def _sum_over_rows(self, compute_term: Callable[[slice], float]) -> float:
-        if self._is_incremental:
-            return sum_floats(np.array(map_row_blocks(compute_term, self._center.shape)))
-        return compute_term(slice(0, len(self._center)))
+        return sum_floats(np.array(map_row_blocks(compute_term, self._center.shape)))
 
     def _weight_elements(self, matrix: Array, rows: slice, output: Array | None = None) -> Array:
         """Return ``rows`` of X ⊙ Σ_k g_k a_kᵀ. Computing the weights costs 1% of H X, and saves a matrix."""
@@ -161,6 +157,9 @@ class KroneckerObjective:
         for stack in self._stacks:
             multiply_matrices(stack.output_diagonals[rows], stack.input_diagonals, add_to=weights)
         return np.multiply(matrix[rows], weights, out=weights if output is None else output[rows])
+
+    def _compute_elementwise_norm(self, matrix: Array) -> float:
+        return self._sum_over_rows(lambda rows: dot_all(self._weight_elements(matrix, rows), matrix[rows]))
 
     def apply_hessian(self, matrix: Array, output: Array) -> None:
         """Write H · ``matrix`` to ``output``."""
@@ -175,7 +174,7 @@ class KroneckerObjective:
             right = stack.project_right(matrix[rows])
             return dot_all(stack.weight_right(right, rows), right)
 
-        total = self._sum_over_rows(lambda rows: dot_all(self._weight_elements(matrix, rows), matrix[rows]))
+        total = self._compute_elementwise_norm(matrix)
         for stack in self._stacks:
             left = stack.project_left(matrix)
             left_term = dot_all(stack.weight_left(left), left)
@@ -200,11 +199,12 @@ class KroneckerObjective:
         """Return W and J(W), by conjugate gradients from the center with the preconditioner R ↦ Ḡ⁻¹ R Ā⁻¹.
 
         The iteration stops after a step that lowers J by less than the fraction ``tolerance``. Columns from
-        ``free_column_count`` on keep their values. An incremental objective makes W its center.
+        ``free_column_count`` on keep their values. W becomes the center.
+
+        With ``rejects_long_steps``, it also stops before a step that is longer than the root mean square
+        distance between two members. J approximates a member's loss only near that member's weights.
         """
         solution, residual, value = self._center, self._right_side, self._center_value
-        if not self._is_incremental:
-            solution, residual = solution.copy(), residual.copy()
         direction, previous_norm = np.zeros(solution.shape, np.float32), np.inf
         product = np.empty_like(solution)  # The preconditioned residual, and then H · direction.
 
@@ -233,13 +233,14 @@ class KroneckerObjective:
             curvature = dot_all(direction, product)
             if not curvature > 0:
                 break
-            step = norm / curvature
+            step, limit = norm / curvature, self._max_step_norm
+            if limit is not None and step * step * self._compute_elementwise_norm(direction) > limit:
+                break
             map_row_blocks(partial(apply_step, np.float32(step)), solution.shape)
             value, previous_norm = value - step * norm, norm
             if step * norm < tolerance * value:
                 break
-        if self._is_incremental:
-            self._center_value = value
+        self._center_value = value
         return solution, max(value, 0.0)
 
 

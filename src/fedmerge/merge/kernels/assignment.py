@@ -9,6 +9,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.kernels import compile_kernel
+from fedmerge.merge.kernels.prefetching import prefetch_bytes
 
 MAX_COST = 2**26
 """Costs lie in [0, MAX_COST]. Prices and path lengths stay within a few times that, far from overflow."""
@@ -118,6 +119,8 @@ def _run_auction(costs: Array, prices: Array, columns: Array, rows: Array, epsil
         row = first_row
         while row != _UNASSIGNED:
             minimum, best = _find_best_column(costs[row], prices, reduced)
+            next_row = first_row + 1 if rows[best] == _UNASSIGNED else rows[best]
+            prefetch_bytes(costs, next_row * costs.strides[0], costs.strides[0])
             reduced[best] = _INFINITY
             second_minimum = _INFINITY
             for column in range(size):

@@ -4,9 +4,16 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.kernels import compile_kernel
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.float_gemm import (
+    LOWER_LEFT,
+    LOWER_OUTPUT,
+    LOWER_RIGHT,
+    SUPERDIAGONAL_COUNT,
+    UPPER_RIGHT,
+    multiply_matrices,
+)
 
-UNBLOCKED_SIZE = 64
+UNBLOCKED_SIZE = SUPERDIAGONAL_COUNT
 
 
 @compile_kernel
@@ -31,21 +38,25 @@ def invert_cholesky_factor(matrix: Array, minimum_eigenvalue: float) -> Array:
     ``minimum_eigenvalue`` is a positive lower bound, such as the damping. No exact pivot is below it, so
     pivots are clamped to it, and rounding cannot make the factorisation fail.
     """
-    size = len(matrix)
-    if size <= UNBLOCKED_SIZE:
-        inverse = np.eye(size)
-        _invert_small_factor(np.array(matrix, np.float64, order="C"), minimum_eigenvalue, inverse)
-        return inverse.astype(matrix.dtype)
-    half = size // 2
-    upper = invert_cholesky_factor(matrix[:half, :half], minimum_eigenvalue)
-    coupling = multiply_matrices(matrix[half:, :half], upper.T)
-    complement = multiply_matrices(-coupling, coupling.T, add_to=matrix[half:, half:].copy())
-    lower = invert_cholesky_factor(complement, minimum_eigenvalue)
-    inverse = np.zeros((size, size), matrix.dtype)
-    inverse[:half, :half] = upper
-    inverse[half:, half:] = lower
-    inverse[half:, :half] = multiply_matrices(lower, multiply_matrices(-coupling, upper))
+    inverse = np.zeros(matrix.shape, matrix.dtype)
+    _invert_factor(matrix, minimum_eigenvalue, inverse)
     return inverse
+
+
+def _invert_factor(matrix: Array, minimum_eigenvalue: float, inverse: Array) -> None:
+    size, half = len(matrix), len(matrix) // 2
+    if size <= UNBLOCKED_SIZE:
+        small = np.eye(size)
+        _invert_small_factor(np.array(matrix, np.float64, order="C"), minimum_eigenvalue, small)
+        inverse[:] = small
+        return
+    upper = inverse[:half, :half] = invert_cholesky_factor(matrix[:half, :half], minimum_eigenvalue)
+    coupling = multiply_matrices(matrix[half:, :half], upper.T, structure=UPPER_RIGHT)
+    negated = -coupling
+    complement = multiply_matrices(negated, coupling.T, matrix[half:, half:].copy(), LOWER_OUTPUT)
+    _invert_factor(complement, minimum_eigenvalue, inverse[half:, half:])
+    product = multiply_matrices(negated, upper, structure=LOWER_RIGHT)
+    inverse[half:, :half] = multiply_matrices(inverse[half:, half:], product, structure=LOWER_LEFT)
 
 
 def invert_damped_factor(matrix: Array, damping: float) -> Array:

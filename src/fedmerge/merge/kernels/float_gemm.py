@@ -19,6 +19,8 @@ from numba.extending import intrinsic
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.kernels import compile_kernel
 from fedmerge.merge.kernels.floats import prepare_floats
+from fedmerge.merge.kernels.prefetching import CACHE_LINE_BYTES, emit_prefetch, prefetch_bytes
+from fedmerge.merge.kernels.transposition import read_contiguous_rows, transpose_block
 from fedmerge.merge.parallel import ROW_BLOCK_ALIGNMENT, get_core_share, map_in_parallel
 
 MIN_PART_PRODUCT_COUNT = 1 << 26  # About a millisecond.
@@ -27,8 +29,15 @@ _MAX_PART_ROW_COUNT = 512  # It bounds the copy of a left operand that is stride
 PANEL_BYTES = 512 * 1024
 """The size of the packed part of the right operand, which stays in the L2 cache."""
 
-CACHE_LINE_BYTES = 64
-_TRANSPOSE_TILE_SIZE = 8
+
+DENSE, LOWER_LEFT, LOWER_RIGHT, UPPER_RIGHT, LOWER_OUTPUT = range(5)
+"""The structures of a product: which operand is triangular, or that only the output's lower part is needed.
+
+Tiles that are 0 or unneeded are skipped, which changes no other bit.
+"""
+
+SUPERDIAGONAL_COUNT = 64
+"""``LOWER_OUTPUT`` leaves the output undefined above this many superdiagonals."""
 
 # The accumulators of a tile fill 16 of 32 registers with AVX-512, and 12 of 16 with AVX2.
 _HAS_AVX512 = "+avx512f" in cpu_target.target_context.codegen().magic_tuple()[2]
@@ -67,9 +76,6 @@ def _multiply_tile(
         fma = builder.module.declare_intrinsic(
             f"llvm.fma.v{lane_count}f{bit_width}", fnty=ir.FunctionType(vector, [vector] * 3)
         )
-        prefetch = builder.module.declare_intrinsic(
-            "llvm.prefetch.p0", fnty=ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, int32, int32, int32])
-        )
 
         def get_pointer(array: Any, start: Any, row: Any) -> Any:
             row_offset = builder.mul(row, builder.extract_value(array.shape, 1))
@@ -83,12 +89,15 @@ def _multiply_tile(
             output_row = get_pointer(output_array, output_start, row)
             for offset in range(0, TILE_BYTES + 1, CACHE_LINE_BYTES):
                 line = builder.gep(builder.bitcast(output_row, cgutils.voidptr_t), [int32(offset)])
-                builder.call(prefetch, [line, int32(1), int32(3), int32(1)])
+                emit_prefetch(builder, line)
             output_rows.append(builder.bitcast(output_row, vector.as_pointer()))
             sums.append(cgutils.alloca_once_value(builder, vector(None)))
         panel_rows = builder.bitcast(builder.gep(panel_array.data, [panel_start]), vector.as_pointer())
         broadcast_mask = ir.VectorType(int32, lane_count)(None)
         with cgutils.for_range(builder, steps) as loop:
+            # Over the steps, these addresses cover the same part of the next tile's rows.
+            next_row = builder.add(builder.urem(loop.index, rows.type(TILE_ROWS)), rows.type(TILE_ROWS))
+            emit_prefetch(builder, get_pointer(left_array, builder.add(left_start, loop.index), next_row))
             right = builder.load(builder.gep(panel_rows, [loop.index]), align=1)
             for left_row, total in zip(left_rows, sums, strict=True):
                 scalar = builder.load(builder.gep(left_row, [loop.index]), align=1)
@@ -137,20 +146,31 @@ def _pack_panel(
     if width % tile_width:
         panel[full_tile_count, :depth] = 0
     if is_transposed:
-        for column in range(width):
-            tile, lane = divmod(column, tile_width)
-            source = right[start + column, depth_start : depth_start + depth]
-            for step in range(depth):
-                panel[tile, step, lane] = source[step]
+        for tile in range(-(-width // tile_width)):
+            offset = (start + tile * tile_width) * right.shape[1] + depth_start
+            column_count = min(tile_width, width - tile * tile_width)
+            transpose_block(right, offset, column_count, depth, panel[tile], np.intp(0))
         return
     for step in range(depth):
         offset = (depth_start + step) * right.shape[1] + start
+        prefetch_bytes(right, (offset + 4 * right.shape[1]) * right.itemsize, width * right.itemsize)
         for tile in range(full_tile_count):
             _copy_tile_row(right, offset + tile * tile_width, panel, (tile * tile_depth + step) * tile_width)
         for lane in range(width % tile_width):
             panel[full_tile_count, step, lane] = right[
                 depth_start + step, start + full_tile_count * tile_width + lane
             ]
+
+
+@compile_kernel
+def _is_skipped(structure: int, end_row: int, column: int, width: int, depth_start: int, depth: int) -> bool:
+    """Return whether ``structure`` excludes a part of the product, whose rows are below ``end_row``."""
+    return (
+        (structure == LOWER_LEFT and depth_start >= end_row)
+        or (structure == LOWER_RIGHT and depth_start + depth <= column)
+        or (structure == UPPER_RIGHT and depth_start >= column + width)
+        or (structure == LOWER_OUTPUT and column >= end_row + SUPERDIAGONAL_COUNT)
+    )
 
 
 @compile_kernel
@@ -163,6 +183,8 @@ def _multiply_panel(
     start: int,
     width: int,
     accumulate: bool,
+    structure: int,
+    first_row: int,
 ) -> None:
     row_count, column_count = output.shape
     _, tile_depth, tile_width = panel.shape
@@ -176,6 +198,10 @@ def _multiply_panel(
             for tile in range(-(-width // tile_width)):
                 column = start + tile * tile_width
                 columns = min(tile_width, column_count - column)
+                if _is_skipped(
+                    structure, first_row + row + rows, column, columns, depth_start + block_start, steps
+                ):
+                    continue
                 panel_offset = (tile * tile_depth + block_start) * tile_width
                 if rows == TILE_ROWS and columns == tile_width:
                     offset = row * column_count + column
@@ -190,7 +216,15 @@ def _multiply_panel(
 
 
 @compile_kernel
-def _multiply(left: Array, right: Array, is_transposed: Any, output: Array, accumulate: Any) -> None:
+def _multiply(
+    left: Array,
+    right: Array,
+    is_transposed: Any,
+    output: Array,
+    accumulate: Any,
+    structure: Any,
+    first_row: Any,
+) -> None:
     """A narrow output gets a deep panel, so that the rows of ``left`` are read in long runs."""
     column_count, total_depth = output.shape[1], left.shape[1]
     tile_width = TILE_BYTES // output.itemsize
@@ -206,34 +240,26 @@ def _multiply(left: Array, right: Array, is_transposed: Any, output: Array, accu
         width = min(tile_count * tile_width, column_count - start)
         for depth_start in range(0, total_depth, max(panel_depth, 1)):
             depth = min(panel_depth, total_depth - depth_start)
+            if _is_skipped(structure, first_row + len(left), start, width, depth_start, depth):
+                continue
             _pack_panel(right, is_transposed, depth_start, depth, start, width, panel)
             _multiply_panel(
-                left, depth_start, depth, panel, output, start, width, accumulate or depth_start > 0
+                left,
+                depth_start,
+                depth,
+                panel,
+                output,
+                start,
+                width,
+                accumulate or depth_start > 0,
+                structure,
+                first_row,
             )
 
 
-@compile_kernel
-def _transpose_columns(source: Array, start: int, target: Array) -> None:
-    """Write the columns of ``source`` from ``start`` on to the rows of ``target``, in cache-line tiles."""
-    for first_row in range(0, len(source), _TRANSPOSE_TILE_SIZE):
-        rows = source[first_row : first_row + _TRANSPOSE_TILE_SIZE]
-        for column in range(len(target)):
-            line = target[column, first_row : first_row + _TRANSPOSE_TILE_SIZE]
-            for index in range(len(rows)):
-                line[index] = rows[index, np.uintp(start + column)]
-
-
-def read_contiguous_rows(matrix: Array, rows: slice) -> Array:
-    """Return ``matrix[rows]`` as a C-contiguous array. It is fast if ``matrix`` is a transposed view."""
-    block = matrix[rows]
-    if matrix.dtype != np.float32 or block.flags.c_contiguous or not matrix.flags.f_contiguous:
-        return np.ascontiguousarray(block)
-    target = np.empty(block.shape, np.float32)
-    _transpose_columns(prepare_floats(matrix.T), rows.indices(len(matrix))[0], target)
-    return target
-
-
-def multiply_matrices(left: Array, right: Array, add_to: Array | None = None) -> Array:
+def multiply_matrices(
+    left: Array, right: Array, add_to: Array | None = None, structure: int = DENSE
+) -> Array:
     """Return ``left`` (M, K) · ``right`` (K, N), or add it in place to the C-contiguous ``add_to`` (M, N).
 
     The result is float32 if both operands are, else float64. ``right`` may be a transposed view at no cost;
@@ -241,9 +267,9 @@ def multiply_matrices(left: Array, right: Array, add_to: Array | None = None) ->
     """
     dtype = np.result_type(left, right, np.float32)
     shape = (left.shape[0], right.shape[1])
-    output = add_to
+    output, accumulates = add_to, add_to is not None or structure != DENSE
     if output is None:
-        output = np.empty(shape, dtype) if left.shape[1] else np.zeros(shape, dtype)
+        output = np.empty(shape, dtype) if left.shape[1] and not accumulates else np.zeros(shape, dtype)
     if left.shape[1] != right.shape[0] or (output.shape, output.dtype) != (shape, dtype):
         raise ValueError(f"Cannot multiply {left.shape} by {right.shape} into {output.dtype} {output.shape}.")
     is_transposed = not right.flags.c_contiguous and right.flags.f_contiguous
@@ -252,7 +278,7 @@ def multiply_matrices(left: Array, right: Array, add_to: Array | None = None) ->
     def multiply_part(start: int) -> None:
         rows = slice(start, start + part_size)
         part = prepare_floats(read_contiguous_rows(left, rows).astype(dtype, copy=False))
-        _multiply(part, right, is_transposed, output[rows], add_to is not None)
+        _multiply(part, right, is_transposed, output[rows], accumulates, structure, start)
 
     # Each element has a fixed summation order, so any split of the rows gives the same bits.
     part_count = max(1, min(get_core_share(), output.size * left.shape[1] // MIN_PART_PRODUCT_COUNT))
@@ -272,14 +298,18 @@ def multiply_by_transpose(matrix: Array, add_to: Array | None = None, is_triangu
     output = np.zeros((size, size), matrix.dtype) if add_to is None else add_to
 
     def multiply_band(start: int) -> None:
-        band, stop = slice(start, start + DEPTH_BLOCK), min(start + DEPTH_BLOCK, size)
-        rows = matrix[start if is_triangular else 0 :]
+        band, rows = slice(start, start + DEPTH_BLOCK), matrix[start if is_triangular else 0 :]
         left = prepare_floats(read_contiguous_rows(rows.T, band))
-        block = output[band, :stop].copy()
-        _multiply(left, prepare_floats(rows), is_transposed=False, output=block, accumulate=True)
-        output[band, :stop], output[:start, band] = block, block[:, :start].T
+        _multiply(left, prepare_floats(rows), False, output[band], True, LOWER_OUTPUT, start)
+
+    def mirror_band(start: int) -> None:
+        row_count = min(SUPERDIAGONAL_COUNT, size - start)
+        transpose_block(prepare_floats(output), start * size, row_count, start, output, start)
 
     map_in_parallel(multiply_band, range(0, size, DEPTH_BLOCK)[::-1], DEPTH_BLOCK * len(matrix))
+    map_in_parallel(
+        mirror_band, range(SUPERDIAGONAL_COUNT, size, SUPERDIAGONAL_COUNT), SUPERDIAGONAL_COUNT * size
+    )
     return output
 
 
@@ -311,5 +341,5 @@ def multiply_blocks_by_factors(
                 result[row, column] = rows[row, column] * diagonals[block, column]
         core = np.empty((len(rows), len(factor)), np.float32)
         # Numba would compile the callee once for each literal argument.
-        _multiply(rows, factor, is_transposed=np.True_, output=core, accumulate=np.False_)
-        _multiply(core, factor, is_transposed=np.False_, output=result, accumulate=np.True_)
+        _multiply(rows, factor, np.True_, core, np.False_, np.intp(DENSE), np.intp(0))
+        _multiply(core, factor, np.False_, result, np.True_, np.intp(DENSE), np.intp(0))

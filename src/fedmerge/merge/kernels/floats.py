@@ -46,7 +46,7 @@ def load_float(typing_context: Any, value: Any) -> tuple[Any, Callable[..., Any]
 
 
 @intrinsic
-def _sum_products(typing_context: Any, *factors: Any) -> tuple[Any, Callable[..., Any]]:
+def sum_products(typing_context: Any, *factors: Any) -> tuple[Any, Callable[..., Any]]:
     """Return the float64 sum of the elementwise product of contiguous vectors, over whole blocks of lanes."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -82,7 +82,7 @@ def _sum_products(typing_context: Any, *factors: Any) -> tuple[Any, Callable[...
 
 @compile_kernel
 def _sum_flat(values: Array) -> float:
-    total: float = _sum_products(values)
+    total: float = sum_products(values)
     for value in values[values.size - values.size % LANE_COUNT :]:
         total += load_float(value)
     return total
@@ -112,7 +112,7 @@ def _dot_rows(left: Array, right: Array, totals: Array) -> None:
     column_count = left.shape[1]
     for row in range(len(left)):
         left_row, right_row = left[row], right[row % len(right)]
-        total = _sum_products(left_row, right_row)
+        total = sum_products(left_row, right_row)
         for column in range(column_count - column_count % LANE_COUNT, column_count):
             total += np.float64(left_row[column]) * np.float64(right_row[column])
         totals[row] = total
@@ -122,7 +122,7 @@ def _dot_rows(left: Array, right: Array, totals: Array) -> None:
 def _sum_weighted_squares(matrix: Array, weights: Array, totals: Array) -> None:
     for row in range(len(matrix)):
         values = matrix[row]
-        total = _sum_products(weights, values, values)
+        total = sum_products(weights, values, values)
         for column in range(weights.size - weights.size % LANE_COUNT, weights.size):
             total += weights[column] * values[column] * values[column]
         totals[row] = total
@@ -142,8 +142,8 @@ def _sum_squares_and_distance(values: Array, reference: Array) -> tuple[float, f
             differences[index] = block[index] - reference_block[index]
         padded_values[block.size :] = 0
         differences[block.size :] = 0
-        norm += _sum_products(padded_values, padded_values)
-        distance += _sum_products(differences, differences)
+        norm += sum_products(padded_values, padded_values)
+        distance += sum_products(differences, differences)
     return norm, distance
 
 
@@ -181,8 +181,14 @@ def dot_all(left: Array, right: Array) -> float:
 @intrinsic
 def _reset_environment(typing_context: Any) -> tuple[Any, Callable[..., Any]]:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        function_type = ir.FunctionType(ir.VoidType(), [])
-        builder.call(builder.module.declare_intrinsic("llvm.reset.fpenv", fnty=function_type), [])
+        # On x86, llvm.reset.fpenv also marks every x87 register as occupied, so the next load would give NaN.
+        if builder.module.triple.startswith("x86_64"):
+            default_mxcsr = cgutils.alloca_once_value(builder, ir.IntType(32)(0x1F80))
+            name, operands = "llvm.x86.sse.ldmxcsr", [builder.bitcast(default_mxcsr, cgutils.voidptr_t)]
+        else:
+            name, operands = "llvm.reset.fpenv", []
+        function_type = ir.FunctionType(ir.VoidType(), [operand.type for operand in operands])
+        builder.call(builder.module.declare_intrinsic(name, fnty=function_type), operands)
         return context.get_dummy_value()
 
     return types.none(), generate

@@ -37,10 +37,10 @@ _VALUE_BITS = 32 // _VALUES_PER_WORD
 _LEFT_OFFSET = 128 if HAS_VNNI else 0  # vpdpbusd multiplies unsigned by signed bytes.
 _WORD_COUNT = BLOCK_SIZE // _VALUES_PER_WORD
 _SCALE_ROW, _INITIAL_ROW = _WORD_COUNT, _WORD_COUNT + 1
-_LANE_COUNT = 16 if HAS_VNNI else 8
+VECTOR_WORD_COUNT = 16 if HAS_VNNI else 8
 _TILE_ROWS = 4
 _TILE_VECTORS = 4 if HAS_VNNI else 2
-_TILE_COLUMNS = _TILE_VECTORS * _LANE_COUNT
+_TILE_COLUMNS = _TILE_VECTORS * VECTOR_WORD_COUNT
 _STRIP_COUNT = PANEL_SIZE // _TILE_COLUMNS
 _STRIP_BYTES = 4 * (_WORD_COUNT + 2) * _TILE_COLUMNS
 _BAND_BYTES = 5 * 2**18  # About one hardware thread's share of the L3 cache.
@@ -100,21 +100,21 @@ def pack_block(tile: Array, feature_count: int, is_left: bool, block: Array) -> 
             block[strip, _INITIAL_ROW, unit] = -_LEFT_OFFSET * sums[strip * _TILE_COLUMNS + unit]
 
 
-def _emit_dot_product(builder: Any, accumulator: Any, left: Any, right: Any) -> Any:
-    """Return accumulator + the dot product of the values in each pair of words."""
+def emit_dot_product(builder: Any, accumulator: Any, left: Any, right: Any, value_bits: int) -> Any:
+    """Return accumulator + the dot product of each pair of words. ``value_bits`` is 16, or 8 with VNNI."""
     vector_type = accumulator.type
     if HAS_VNNI:
         # LLVM 22 changed the operands from words to bytes, and upgrades the older declaration.
         function_type = ir.FunctionType(vector_type, [vector_type] * 3)
-        name = "llvm.x86.avx512.vpdpbusd.512"
+        name = f"llvm.x86.avx512.{'vpdpbusd' if value_bits == 8 else 'vpdpwssd'}.512"
         return builder.call(
             cgutils.get_or_insert_function(builder.module, function_type, name), [accumulator, left, right]
         )
     # LLVM selects pmaddwd for this pattern on x86, and a widening multiply elsewhere.
-    narrow_type, wide_type = (ir.VectorType(ir.IntType(bits), 2 * _LANE_COUNT) for bits in (16, 32))
+    narrow_type, wide_type = (ir.VectorType(ir.IntType(bits), 2 * VECTOR_WORD_COUNT) for bits in (16, 32))
     products = builder.mul(*(builder.sext(builder.bitcast(x, narrow_type), wide_type) for x in (left, right)))
     even, odd = (
-        builder.shuffle_vector(products, products, vector_type(list(range(start, 2 * _LANE_COUNT, 2))))
+        builder.shuffle_vector(products, products, vector_type(list(range(start, 2 * VECTOR_WORD_COUNT, 2))))
         for start in (0, 1)
     )
     return builder.add(accumulator, builder.add(even, odd))
@@ -129,7 +129,10 @@ def _multiply_tile(typing_context: Any, *argument_types: Any) -> tuple[Any, Call
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         left, right, output, output_stride, word_count = cgutils.unpack_tuple(builder, arguments[0])
-        integers, floats = ir.VectorType(_INT32, _LANE_COUNT), ir.VectorType(_FLOAT32, _LANE_COUNT)
+        integers, floats = (
+            ir.VectorType(_INT32, VECTOR_WORD_COUNT),
+            ir.VectorType(_FLOAT32, VECTOR_WORD_COUNT),
+        )
         index_type = left.type
 
         def get_pointer(base: Any, row: Any, column: int, value_type: Any, stride: Any = None) -> Any:
@@ -138,7 +141,7 @@ def _multiply_tile(typing_context: Any, *argument_types: Any) -> tuple[Any, Call
             return builder.bitcast(pointer, value_type.as_pointer())
 
         def load_vectors(row: Any, vector_type: Any) -> list[Any]:
-            columns = range(0, _TILE_COLUMNS, _LANE_COUNT)
+            columns = range(0, _TILE_COLUMNS, VECTOR_WORD_COUNT)
             return [builder.load(get_pointer(right, row, column, vector_type), align=4) for column in columns]
 
         def load_broadcast(row: Any, column: int, vector_type: Any) -> Any:
@@ -153,14 +156,18 @@ def _multiply_tile(typing_context: Any, *argument_types: Any) -> tuple[Any, Call
             for row, accumulators in enumerate(tile):
                 left_vector = load_broadcast(loop.index, row, integers)
                 for accumulator, right_vector in zip(accumulators, right_vectors, strict=True):
-                    total = _emit_dot_product(builder, builder.load(accumulator), left_vector, right_vector)
+                    total = emit_dot_product(
+                        builder, builder.load(accumulator), left_vector, right_vector, _VALUE_BITS
+                    )
                     builder.store(total, accumulator)
         right_scales = load_vectors(index_type(_SCALE_ROW), floats)
         for row, accumulators in enumerate(tile):
             left_scale = load_broadcast(index_type(_SCALE_ROW), row, floats)
             for index, accumulator in enumerate(accumulators):
                 product = builder.fmul(builder.sitofp(builder.load(accumulator), floats), left_scale)
-                pointer = get_pointer(output, index_type(row), index * _LANE_COUNT, floats, output_stride)
+                pointer = get_pointer(
+                    output, index_type(row), index * VECTOR_WORD_COUNT, floats, output_stride
+                )
                 total = builder.fadd(
                     builder.load(pointer, align=4), builder.fmul(product, right_scales[index])
                 )

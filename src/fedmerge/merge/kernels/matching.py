@@ -19,6 +19,7 @@ from fedmerge.merge.kernels.integer_gemm import (
     multiply_operands,
     pack_block,
 )
+from fedmerge.merge.kernels.prefetching import prefetch_bytes
 
 FlatTensor = tuple[Array, bool]
 """A tensor's memory as read-only uint16, and whether it holds bfloat16 rather than float32.
@@ -63,9 +64,10 @@ def allocate_costs(row_count: int, column_count: int) -> Array:
 def _gather_tile(values: Array, unit_count: int, unit_stride: int, offsets: Array, tile: Array) -> None:
     if unit_stride == 1:
         for feature in range(offsets.size):
-            row = values[offsets[feature] :]
+            offset, next_offset = offsets[feature], offsets[min(feature + _STRIP_SIZE, offsets.size - 1)]
+            prefetch_bytes(values, next_offset * values.itemsize, (unit_count + 1) * values.itemsize)
             for unit in range(unit_count):
-                tile[feature, unit] = load_float(row[unit])
+                tile[feature, unit] = load_float(values[np.uint64(offset + unit)])
     else:
         strip_end = unit_count - unit_count % _STRIP_SIZE
         flat_tile = tile.reshape(-1)
@@ -165,6 +167,8 @@ def accumulate_costs(
         for panel in range(left.shape[0]):
             first_unit = first_row + panel * PANEL_SIZE
             panel_size = min(PANEL_SIZE, end_row - first_unit)
+            if unit_stride == offsets.size <= features_per_gemm:  # Whole rows are read, in a permuted order.
+                _prefetch_elements(weights, first_unit * unit_stride, panel_size * unit_stride)
             for index, start in enumerate(starts):
                 block_offsets = offsets[start : start + BLOCK_SIZE]
                 factors = feature_factors[start : start + BLOCK_SIZE]
@@ -292,6 +296,12 @@ def _decode_row(tensor: FlatTensor, start: int, row: Array) -> None:
 
 
 @compile_kernel
+def _prefetch_elements(tensor: FlatTensor, start: int, element_count: int) -> None:
+    item_size = 2 if tensor[1] else 4
+    prefetch_bytes(tensor[0], start * item_size, element_count * item_size)
+
+
+@compile_kernel
 def accumulate_reference(
     numerators: Array,
     denominators: Array,
@@ -315,6 +325,7 @@ def accumulate_reference(
     for row in range(row_index.size):
         start = row_index[row] * column_count
         _decode_row(weights, start, values)
+        _prefetch_elements(weights, row_index[(row + 1) % row_index.size] * column_count, column_count)
         if fisher[0].size > 0:
             _decode_row(fisher, start, importance)
             scale, source = np.float32(min(fisher_scale, _MAX_SCALE)), importance
@@ -335,14 +346,16 @@ def accumulate_reference(
 
 @compile_kernel
 def sum_squared_differences(
-    first: FlatTensor, second: FlatTensor, row_count: int, column_count: int
-) -> tuple[Array, Array]:
-    """Return the float32 row sums and column sums of (first - second)², both viewed as one matrix."""
-    row_sums, column_sums = np.zeros(row_count, np.float32), np.zeros(column_count, np.float32)
+    first: FlatTensor, second: FlatTensor, row_sums: Array, column_sums: Array
+) -> None:
+    """Write the float32 row sums of the matrix (first - second)², and add its rows to ``column_sums``."""
+    row_count, column_count = row_sums.size, column_sums.size
     values, others = np.empty(column_count, np.float32), np.empty(column_count, np.float32)
     for row in range(row_count):
         _decode_row(first, row * column_count, values)
         _decode_row(second, row * column_count, others)
+        _prefetch_elements(first, (row + 2) * column_count, column_count)
+        _prefetch_elements(second, (row + 2) * column_count, column_count)
         for column in range(column_count):
             difference = _clamp_weight(values[column]) - _clamp_weight(others[column])
             values[column] = difference * difference
@@ -355,4 +368,3 @@ def sum_squared_differences(
                 values[column] += upper_half[column]
             length -= upper_half.size
         row_sums[row] = values[0]
-    return row_sums, column_sums

@@ -93,6 +93,8 @@ class Api:
         async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
             await call.authenticate_caller()
             result = await handler(call)
+        if route.access == "operator" and route.method != "GET":
+            await self._node.revocations.refresh_all_nodes()
         if isinstance(result, Schema):
             return web.json_response(text=result.model_dump_json())
         return web.Response(status=204) if result is None else result

@@ -4,10 +4,12 @@ import asyncio
 import tempfile
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
 
+from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
 from fedmerge.formats.tensor_file import parse_header_size
 
@@ -59,7 +61,7 @@ async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: in
                     if buffered_bytes >= _WRITE_BYTES or len(pieces) >= _MAX_PIECE_COUNT:
                         await asyncio.to_thread(file.writelines, pieces)
                         pieces, buffered_bytes = [], 0
-                await asyncio.to_thread(file.writelines, pieces)
+                await run_computation(partial(file.writelines, pieces), buffered_bytes)
         except OSError as error:
             raise UnavailableError(
                 "disk_full", f"Writing the request body failed: {error.strerror}.", 5

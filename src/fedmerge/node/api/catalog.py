@@ -1,17 +1,20 @@
 """Handlers for the catalog: the names of the classifier's rows."""
 
+from fedmerge.errors import ConflictError
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.node.api import limits
 from fedmerge.node.api.call import Call
 from fedmerge.node.capacity import check_merge_fits
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange, ClassList
 from fedmerge.rounds import catalog
+from fedmerge.rounds.merge_requests import select_algorithm_version
 
 
 async def get_catalog(call: Call) -> Catalog:
-    digest = call.federation.spec_digest
-    spec = await call.node.get_spec(call.federation.name, digest)
-    return Catalog(spec_digest=digest, class_count=spec.class_count, class_names=spec.class_names)
+    return catalog.describe_catalog(
+        await call.node.get_spec(call.federation.name, call.federation.spec_digest)
+    )
 
 
 async def add_classes(call: Call) -> CatalogChange:
@@ -26,6 +29,16 @@ async def add_classes(call: Call) -> CatalogChange:
         return changed
 
     return await _change_catalog(call, append_classes)
+
+
+async def retire_classes(call: Call) -> CatalogChange:
+    version = select_algorithm_version(call.node.membership.list_nodes())
+    if not get_algorithm(version).retires_classes:
+        raise ConflictError(
+            "unsupported_algorithm_version",
+            f"A node implements only algorithm_version {version}, which cannot retire classes. Upgrade it.",
+        )
+    return await _change_catalog(call, catalog.retire_classes)
 
 
 async def name_classes(call: Call) -> CatalogChange:

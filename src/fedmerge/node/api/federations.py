@@ -147,7 +147,7 @@ async def _validate_staged_model(node: NodeContext, model_id: str, spec: ModelSp
     def validate_file(path: str) -> None:
         arrays = ModelArrays.load(path, "The initial model")
         validate_model(spec, arrays)
-        if arrays.metadata != build_model_metadata(spec.class_names, spec.class_tensor_names):
+        if arrays.metadata != build_model_metadata(spec):
             raise InvalidInputError(
                 "invalid_class_names",
                 "The initial model's metadata class_names and class_tensors do not match the spec. "

@@ -6,7 +6,12 @@ from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import MAX_HEADER_BYTES
-from fedmerge.formats.update_schema import MAX_RANK, list_expected_tensors
+from fedmerge.formats.update_schema import (
+    MAX_FEATURE_COUNT,
+    MAX_RANK,
+    list_class_statistics,
+    list_expected_tensors,
+)
 
 MAX_FEDERATION_REQUEST_BYTES = 8 * 2**20
 MAX_MODEL_BYTES = 64 * 2**30
@@ -20,6 +25,8 @@ _DESCRIPTOR_BYTES_PER_BLOCK = 128
 def compute_update_limit(spec: ModelSpec) -> int:
     """Count the tensors of both importance kinds, each at the highest rank and in its widest dtype."""
     tensors = list_expected_tensors(spec, "diagonal") | list_expected_tensors(spec, "kronecker")
+    if spec.classifier is not None:
+        tensors |= list_class_statistics(spec, spec.class_count, MAX_FEATURE_COUNT)
     return MAX_HEADER_BYTES + sum(
         math.prod(tensor.resolve_shape(MAX_RANK)) * max(NUMPY_DTYPES[name].itemsize for name in tensor.dtypes)
         for tensor in tensors.values()

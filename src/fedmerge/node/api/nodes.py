@@ -53,12 +53,16 @@ async def add_node(call: Call) -> None:
     record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump())
 
     async def prepare(transaction: StoreTransaction) -> None:
+        changes = {}
         for other in await _read_guarded_records(call.node, transaction):
             if other.is_member and (other.name == name or other.url == record.url):
                 if (other.name, other.url, other.etcd_url) == (name, record.url, record.etcd_url):
                     return
                 raise ConflictError("node_exists", f"Node {other.name} at {other.url} is {other.state}.")
-        transaction.include_operations([], build_record_writes(record))
+            if other.name == name:
+                serials = other.revoked_serials + other.certificate_serials
+                changes = {"generation": other.generation + 1, "revoked_serials": serials}
+        transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
         transaction.add_audit_entry("node_added", None, node=name, url=record.url, etcd_url=record.etcd_url)
 
     await call.node.repository.run_transaction(prepare)

@@ -12,9 +12,10 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.statements import ManifestStatement, ReceiptStatement, SignedStatement
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.versions import get_version_number
-from fedmerge.protocol.messages import ChainEntry, ChainPage, ChainQuery
+from fedmerge.protocol.messages import ChainEntry, ChainPage, ChainQuery, UploadStatus
 from fedmerge.rounds import uploads
 from fedmerge.rounds.administration import read_version
+from fedmerge.rounds.records import Upload
 
 _MAX_PAGE_VERSION_COUNT = 100
 _MAX_PAGE_INPUT_COUNT = 5000  # A manifest has about 100 bytes per member.
@@ -55,9 +56,13 @@ def _sign_manifest(call: Call, manifest: Manifest) -> SignedStatement:
 async def get_signed_receipt(call: Call) -> SignedStatement:
     federation, upload_id = call.federation, call.request.match_info["upload_id"]
     upload = await uploads.read_visible_upload(call.node.repository, federation, upload_id, call.member)
-    # A commit writes the statistics and a later rejection keeps them, so it cannot withhold the receipt.
-    if upload.state != "accepted" and upload.statistics is None:
+    if not (upload.was_accepted or upload.statistics or upload.state == "accepted"):
         raise ConflictError("upload_not_accepted", f"Upload {upload_id} is {upload.state}.")
+    return sign_receipt(call, upload)
+
+
+def sign_receipt(call: Call, upload: Upload | UploadStatus) -> SignedStatement:
+    federation = call.federation
     return call.node.signer.sign_statement(
         ReceiptStatement(
             federation_id=federation.id,

@@ -1,12 +1,14 @@
 """Handlers for uploads: in chunks, or as one file."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
+from pathlib import Path
 
 from aiohttp import web
 
+from fedmerge.concurrency import run_computation
 from fedmerge.errors import (
     ConflictError,
     InvalidInputError,
@@ -16,21 +18,35 @@ from fedmerge.errors import (
     UploadRejectedError,
 )
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update, validate_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
-    WEIGHT_PREFIX,
+    find_omitted_names,
     require_class_names,
     validate_descriptor,
 )
+from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import send_file, spool_tensor_file
 from fedmerge.node.api.call import Call
+from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
-from fedmerge.protocol.messages import ChunkTarget, ErrorDetail, Receipt, UploadStatus, WaitQuery
-from fedmerge.rounds import administration, lifecycle, screening, uploads
+from fedmerge.protocol.messages import (
+    INCLUDING_VERSION_HEADER,
+    SIGNED_RECEIPT_HEADER,
+    ChunkTarget,
+    ErrorDetail,
+    Receipt,
+    UploadFileQuery,
+    UploadStatus,
+    WaitQuery,
+)
+from fedmerge.rounds import administration, lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import UpdateStatistics, Upload
+from fedmerge.rounds.merge_requests import select_algorithm_version
+from fedmerge.rounds.records import Upload
 from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.records import StoredObject
 
@@ -87,13 +103,14 @@ async def put_chunk(call: Call) -> None:
 
 
 async def commit_upload(call: Call) -> Receipt:
-    return await _commit_upload(call, call.request.match_info["upload_id"])
+    return _get_receipt(await _commit_upload(call, call.request.match_info["upload_id"]))
 
 
-async def upload_file(call: Call) -> Receipt:
+async def upload_file(call: Call) -> web.Response:
     node, name, owner = call.node, call.federation.name, _get_owner(call)
     spec = await node.get_spec(name, call.federation.spec_digest)
-    max_bytes = limits.compute_update_limit(spec)
+    expected_digest = call.parse_query(UploadFileQuery).digest
+    max_bytes, written = limits.compute_update_limit(spec), None
     async with node.spool_budget.reserve_bytes(
         owner, min(call.request.content_length or max_bytes, max_bytes)
     ):
@@ -101,20 +118,23 @@ async def upload_file(call: Call) -> Receipt:
             _record_refusal(call),
             spool_tensor_file(call.request, node.spool_directory, max_bytes) as path,
         ):
-            update = await asyncio.to_thread(
-                Update.load, path, "The request body"
-            )  # The map outlives the path.
-            await asyncio.to_thread(update.validate_class_names, spec)
-            status, _ = await _register_update(call, await asyncio.to_thread(update.describe))
+            arrays, descriptor = await run_computation(
+                partial(_load_update, path, spec, expected_digest), path.stat().st_size
+            )
+            status, _ = await _register_update(call, descriptor)
         if status.state == "pending":
             async with _explain_failure(call, status.upload_id):
-                await node.storage.store_update(
-                    await node.get_upload_plan(name, status.upload_id), update.arrays
+                written = await node.storage.store_update(
+                    await node.get_upload_plan(name, status.upload_id), arrays
                 )
     try:
-        return await _commit_upload(call, status.upload_id)
+        status = await _commit_upload(call, status.upload_id, written)
     except ConflictError as error:  # Nodes failed since the chunks were stored.
         raise UnavailableError(error.code, error.message) from error
+    headers = {SIGNED_RECEIPT_HEADER: sign_receipt(call, status).model_dump_json()}
+    if status.version is not None:
+        headers[INCLUDING_VERSION_HEADER] = str(status.version)
+    return web.json_response(text=_get_receipt(status).model_dump_json(), headers=headers)
 
 
 async def get_upload(call: Call) -> UploadStatus:
@@ -155,6 +175,25 @@ def _get_owner(call: Call) -> str:
     return f"{call.federation.name}/{call.get_member()}"
 
 
+def _get_receipt(status: UploadStatus) -> Receipt:
+    assert status.receipt is not None
+    return status.receipt
+
+
+def _load_update(
+    path: Path, spec: ModelSpec, expected_digest: str | None
+) -> tuple[Mapping[str, Array], UpdateDescriptor]:
+    """The arrays are memory maps, which outlive ``path``."""
+    update = Update.load(path, "The request body")
+    if expected_digest not in (None, update.digest):
+        raise InvalidInputError(
+            "digest_mismatch",
+            f"The request body has the update digest {update.digest}, expected {expected_digest}.",
+        )
+    update.validate_class_names(spec)
+    return update.arrays, update.describe()
+
+
 async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[UploadStatus, bool]:
     federation = call.federation
     spec = await call.node.get_spec(federation.name, federation.spec_digest)
@@ -164,8 +203,19 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
         if await call.node.repository.read_record(receipt_key) is None:
             require_class_names(spec, descriptor.tensors_by_key)
     validate_descriptor(spec, federation.settings.importance, descriptor)
-    status, is_new = await call.run_transaction(
-        uploads.start_upload, call.get_member(), descriptor, spec.digest
+    if find_omitted_names(descriptor.tensors_by_key):
+        version = select_algorithm_version(call.node.membership.list_nodes())
+        if not get_algorithm(version).accepts_reduced_updates:
+            raise ConflictError(
+                "unsupported_algorithm_version",
+                f"The update omits tensors, but a node implements only algorithm_version {version}. "
+                "Send it again once the operator has upgraded every node.",
+            )
+    status, is_new = await call.node.repository.run_transaction(
+        lambda transaction: uploads.start_upload(
+            transaction, federation.name, call.get_member(), descriptor, spec.digest
+        ),
+        is_groupable=True,
     )
     return status.raise_if_rejected(), is_new
 
@@ -176,27 +226,23 @@ async def _advance_upload(call: Call, upload_id: str) -> UploadStatus:
     return status.raise_if_rejected()
 
 
-async def _commit_upload(call: Call, upload_id: str) -> Receipt:
+async def _commit_upload(call: Call, upload_id: str, written: StoredObject | None = None) -> UploadStatus:
+    """``written`` has the replicas that this request stored, so the first attempt asks no node for them."""
     node, name = call.node, call.federation.name
 
-    async def confirm_chunks(_: Upload) -> tuple[StoredObject, UpdateStatistics]:
+    async def confirm_chunks(_: Upload) -> StoredObject:
         plan = await node.get_upload_plan(name, upload_id)
         async with node.verification_permits:
-            confirmed = await node.storage.confirm_replicas(plan)
+            stored_object = written or await node.storage.confirm_replicas(plan)
             if CLASS_NAMES_KEY in plan.descriptor.tensors_by_key:
-                names = await read_tensor(plan, confirmed.stored_object, node.storage, CLASS_NAMES_KEY)
+                names = await read_tensor(plan, stored_object, node.storage, CLASS_NAMES_KEY)
                 await asyncio.to_thread(validate_row_names, plan.spec, names, plan.descriptor)
-            signature: tuple[float, ...] = ()
-            if tensor := screening.find_signature_tensor(plan.spec):
-                weight = await read_tensor(
-                    plan, confirmed.stored_object, node.storage, WEIGHT_PREFIX + tensor.name
-                )
-                signature = screening.compute_signature(weight)
-        sums_of_squares = screening.scale_to_catalog(plan.spec, plan.descriptor, confirmed.sums_of_squares)
-        return confirmed.stored_object, screening.compute_statistics(plan.spec, sums_of_squares, signature)
+        return stored_object
 
     async def prepare_commit(transaction: Transaction) -> UploadStatus:
+        nonlocal written
         if transaction.attempt_index > 0:  # The failed guard may have been that of a node.
+            written = None
             await node.membership.refresh()
         # This read becomes a guard, so a token that is revoked meanwhile commits nothing.
         if (await transaction.read_federation(name)).token_generation != call.federation.token_generation:
@@ -204,10 +250,8 @@ async def _commit_upload(call: Call, upload_id: str) -> Receipt:
         return await uploads.advance_upload(transaction, name, upload_id, call.get_member(), confirm_chunks)
 
     async with _explain_failure(call, upload_id):
-        status = await node.repository.run_transaction(prepare_commit)
-    receipt = status.raise_if_rejected().receipt
-    assert receipt is not None
-    return receipt
+        status = await node.repository.run_transaction(prepare_commit, is_groupable=True)
+    return status.raise_if_rejected()
 
 
 @asynccontextmanager
@@ -215,7 +259,7 @@ async def _record_refusal(call: Call) -> AsyncIterator[None]:
     try:
         yield
     except (InvalidInputError, LimitExceededError, UploadRejectedError) as error:
-        if error.code != "incomplete_body":
+        if error.code not in ("incomplete_body", "digest_mismatch"):  # These concern only the transfer.
             reason = ErrorDetail(code=error.code, message=error.message[:1000])
             await call.run_transaction(uploads.record_refusal, call.get_member(), reason)
         raise

@@ -5,14 +5,15 @@ from functools import partial
 
 from aiohttp import web
 
-from fedmerge.errors import ConflictError, NotFoundError
-from fedmerge.formats.manifest import Manifest
+from fedmerge.errors import NotFoundError
+from fedmerge.formats.side_outputs import FileKind
 from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import (
+    BestVersion,
     Evaluation,
     EvaluationList,
     LatestVersion,
@@ -56,6 +57,14 @@ async def get_approved_version(call: Call) -> LatestVersion:
     return LatestVersion(version=None if number is None else await _describe_version(call, number))
 
 
+async def get_best_version(call: Call) -> BestVersion:
+    number = call.federation.get_best_number()
+    return BestVersion(
+        version=None if number is None else await _describe_version(call, number),
+        is_refitted=await queries.is_best_refitted(call.node, call.federation),
+    )
+
+
 async def list_versions(call: Call) -> VersionList:
     return VersionList(versions=await queries.read_versions(call.node, call.federation, call.member))
 
@@ -70,22 +79,15 @@ async def get_manifest(call: Call) -> web.Response:
 
 
 async def download_model(call: Call) -> web.StreamResponse:
-    node, name, number = call.node, call.federation.name, get_version_number(call)
-    version, model = await node.get_version(name, number), await node.get_model_object(name, number)
-    return await send_file(
-        call.request, model.size, version.manifest.model_digest, partial(node.storage.iterate_range, model)
-    )
+    return await _send_version_file(call, "model")
 
 
 async def download_mean_step(call: Call) -> web.StreamResponse:
-    node, name, number = call.node, call.federation.name, get_version_number(call)
-    version, mean_step = await node.get_version(name, number), await node.get_mean_step_object(name, number)
-    if mean_step is None:
-        raise NotFoundError("no_mean_step", f"Version {number} has no mean step.")
-    digest = str(version.manifest.mean_step_digest)
-    return await send_file(
-        call.request, mean_step.size, digest, partial(node.storage.iterate_range, mean_step)
-    )
+    return await _send_version_file(call, "mean_step")
+
+
+async def download_refitted_classifier(call: Call) -> web.StreamResponse:
+    return await _send_version_file(call, "refitted_classifier")
 
 
 async def report_evaluation(call: Call) -> None:
@@ -177,17 +179,11 @@ def get_version_number(call: Call) -> int:
     return number
 
 
-def _check_client(call: Call, manifest: Manifest) -> None:
-    """The SDK of release 0.1.0 verifies only format 1, cannot say so, and sends urllib3's own User-Agent."""
-    if manifest.format_version > 1 and call.request.headers.get("User-Agent", "").startswith(
-        "python-urllib3/"
-    ):
-        raise ConflictError(
-            "sdk_too_old",
-            f"fedmerge 0.1.0 cannot verify the manifest of version {manifest.version}. Upgrade fedmerge; "
-            "credentials and the state directory stay valid. A program that calls urllib3 directly must set "
-            "its own User-Agent header.",
-        )
+async def _send_version_file(call: Call, kind: FileKind) -> web.StreamResponse:
+    node, name, number = call.node, call.federation.name, get_version_number(call)
+    version, file = await node.get_version(name, number), await node.get_file_object(name, number, kind)
+    digest = str(version.manifest.get_file_digest(kind))
+    return await send_file(call.request, file.size, digest, partial(node.storage.iterate_range, file))
 
 
 async def _describe_changed_version(call: Call, number: int) -> VersionInfo:
@@ -206,15 +202,18 @@ def _list_ranges(node: NodeContext, stored_object: StoredObject) -> tuple[ModelR
 
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
-    version, model = await node.get_version(name, number), await node.get_model_object(name, number)
-    _check_client(call, version.manifest)
-    manifest, mean_step = version.manifest, await node.get_mean_step_object(name, number)
+    version = await node.get_version(name, number)
+    files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
+    manifest, ranges = version.manifest, {kind: _list_ranges(node, file) for kind, file in files.items()}
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),
         model_digest=manifest.model_digest,
-        model_size=model.size,
+        model_size=files["model"].size,
         manifest=manifest,
-        ranges=_list_ranges(node, model),
-        mean_step_ranges=_list_ranges(node, mean_step) if mean_step else (),
+        ranges=ranges["model"],
+        mean_step_ranges=ranges.get("mean_step", ()),
+        refitted_classifier_ranges=ranges.get("refitted_classifier", ()),
+        refitted_by=await queries.find_refitting_version(node, call.federation, number),
+        unchanged_mask=version.unchanged_mask,
     )

@@ -74,7 +74,7 @@ async def record_attempt(
     try:
         yield
     except (MemoryError, FedmergeError) as error:
-        if isinstance(error, MemoryError) or error.code == "insufficient_memory":
+        if isinstance(error, MemoryError) or error.code in ("insufficient_memory", "merge_crashed"):
             await node.repository.run_transaction(fail_attempt)
         elif error.code == "chunk_unavailable":  # No task ran, so a node that ends now has another cause.
             await node.repository.run_transaction(withdraw_attempt)

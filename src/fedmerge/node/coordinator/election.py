@@ -118,7 +118,7 @@ class Election:
     def _compute_timeout_factor(self) -> int:
         """Double the timeout for each lease that this process lost recently although it was running.
 
-        Each takeover restarts the merge, so overloaded nodes would otherwise take turns and never finish.
+        Each takeover interrupts the merge, so overloaded nodes would otherwise take turns and never finish.
         """
         horizon = time.monotonic() - _DOUBLING_WINDOW_SECONDS
         return 1 << sum(loss_time > horizon for loss_time in self._lease_loss_times)

@@ -1,4 +1,4 @@
-"""Finds the carried inputs and old bases that keep a merge from finishing. A round never waits for them."""
+"""Finds the old bases that keep a merge from finishing. A round never waits for them."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -18,13 +18,12 @@ Reference = RequestInput | ModelReference
 async def find_excluded_digests(
     node: NodeContext, federation_name: str, request: MergeRequest, failure_count: int
 ) -> list[str]:
-    """Return the update and model digests to merge without, after ``failure_count`` failed merges.
+    """Return the model digests to merge without, after ``failure_count`` failed merges.
 
     The first test asks whether every chunk has a live node, and the second reads the chunks. If neither
     explains repeated failures, the round's own uploads are merged alone.
     """
-    optional: dict[str, Reference] = {item.digest: item for item in request.list_inputs("carried")}
-    optional |= {model.model_digest: model for model in request.old_bases}
+    optional = {model.model_digest: model for model in request.old_bases}
     required: list[Reference] = [*request.list_inputs("current"), *filter(None, [request.base])]
     is_reachable = partial(_is_reachable, node, federation_name)
     if not optional or not all(await asyncio.gather(*map(is_reachable, required))):

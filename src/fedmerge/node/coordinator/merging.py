@@ -1,9 +1,12 @@
 """Runs a merge request on the cluster, for publication and for replay."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Container
+from functools import partial
 
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
@@ -23,8 +26,30 @@ async def read_object(
     node: NodeContext, federation_name: str, reference: RequestInput | ModelReference
 ) -> StoredObject:
     if isinstance(reference, ModelReference):
-        return await node.get_model_object(federation_name, reference.version)
+        return await node.get_file_object(federation_name, reference.version, "model")
     return await node.storage.get_object(str(reference.upload_id))
+
+
+async def load_job(
+    node: NodeContext, federation_name: str, request: MergeRequest, pending_ids: Container[str] = ()
+) -> MergeJob:
+    """``pending_ids`` are the uploads of ``request`` that are not accepted yet."""
+
+    async def load_input(item: RequestInput) -> JobInput:
+        if item.upload_id in pending_ids:
+            plan = await node.get_upload_plan(federation_name, str(item.upload_id))
+            predicted = node.storage.predict_object(plan)
+            return JobInput(plan.descriptor.sample_count, plan.descriptor.entries, predicted, is_pending=True)
+        descriptor, stored_object = await asyncio.gather(
+            node.read_descriptor(federation_name, str(item.upload_id)),
+            read_object(node, federation_name, item),
+        )
+        return JobInput(descriptor.sample_count, descriptor.entries, stored_object)
+
+    inputs = await asyncio.gather(*map(load_input, request.inputs))
+    specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
+    models = {model.version: await read_object(node, federation_name, model) for model in request.models}
+    return MergeJob(request, specs, tuple(inputs), models)
 
 
 async def merge_on_cluster(
@@ -34,13 +59,10 @@ async def merge_on_cluster(
     activities: Activities,
     activity_id: str,
     store_files: bool = False,
+    may_resume: bool = False,
+    finish_early_merge: Callable[[ProgressCallback], Awaitable[MergeOutput]] | None = None,
 ) -> MergeOutput:
-    async def load_input(item: RequestInput) -> JobInput:
-        descriptor, stored_object = await asyncio.gather(
-            node.read_descriptor(federation_name, str(item.upload_id)),
-            read_object(node, federation_name, item),
-        )
-        return JobInput(descriptor.sample_count, descriptor.entries, stored_object)
+    """``finish_early_merge`` awaits a running merge of ``request``, which then replaces a new one."""
 
     def report_progress(completed_task_count: int, task_count: int) -> None:
         progress = MergeProgress(completed_task_count=completed_task_count, task_count=task_count)
@@ -48,9 +70,12 @@ async def merge_on_cluster(
         error = activities.get(activity_id, MergeActivity()).error
         activities[activity_id] = MergeActivity(progress=progress, error=error)
 
-    inputs = await asyncio.gather(*map(load_input, request.inputs))
-    specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
-    models = {model.version: await read_object(node, federation_name, model) for model in request.models}
-    job = MergeJob(request, specs, tuple(inputs), models)
-    async with record_attempt(node, federation_name, activity_id, request, specs[request.spec_digest]):
-        return await node.executor.run_merge(job, report_progress, store_files)
+    run_merge = finish_early_merge or partial(
+        node.executor.run_merge,
+        await load_job(node, federation_name, request),
+        store_files=store_files,
+        may_resume=may_resume,
+    )
+    spec = await node.get_spec(federation_name, request.spec_digest)
+    async with record_attempt(node, federation_name, activity_id, request, spec):
+        return await run_merge(report_progress)

@@ -1,4 +1,4 @@
-"""Advances the rounds of one federation: open, screen, seal, merge, publish."""
+"""Advances the rounds of one federation: open, seal, merge, publish."""
 
 import asyncio
 import logging
@@ -9,19 +9,26 @@ from functools import partial
 from fedmerge.concurrency import TaskSet
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.formats.side_outputs import FileKind
+from fedmerge.formats.tensor_masks import encode_tensor_mask
 from fedmerge.merge.api import MergeResult
+from fedmerge.merge.graph import InputReport
+from fedmerge.merge.outliers.tasks import convert_to_report
 from fedmerge.node.activity import IDLE_INTERVAL_SECONDS
 from fedmerge.node.context import NodeContext
+from fedmerge.node.coordinator.early_merge import EarlyMerger
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.coordinator.exclusions import find_excluded_digests
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
-from fedmerge.node.executor.outputs import store_file
+from fedmerge.node.coordinator.repetitions import measure_noise_variance
+from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
-from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.storage.health import has_lost_chunk
 from fedmerge.storage.records import StoredFile
+from fedmerge.storage.service import owner_deletion_key
 
 logger = logging.getLogger(__name__)
 
@@ -36,13 +43,17 @@ class RoundDriver:
         self._name = federation_name
         self._activities = activities
         self._publications = TaskSet()
+        self._early_merger = EarlyMerger(node)
         self._counted_state: object = None
         self._reviewed_state: object = None
         self._checked_retired_names: set[str] = set()
 
     async def run_rounds(self) -> None:
-        async with self._publications:
-            await self._node.activity.repeat_poll(self._advance_round, POLL_INTERVAL_SECONDS)
+        try:
+            async with self._publications:
+                await self._node.activity.repeat_poll(self._advance_round, POLL_INTERVAL_SECONDS)
+        finally:
+            await self._early_merger.cancel_merge()
 
     async def _advance_round(self) -> None:
         federation, last_acceptance = await asyncio.gather(
@@ -68,6 +79,7 @@ class RoundDriver:
         seal_ids = [current.seal_id] if current.seal_id and current.request_digest and can_publish else []
         self._publications.reconcile_tasks(seal_ids, partial(self._publish_round, federation))
         if current.is_scheduled:
+            await self._early_merger.cancel_merge()
             if now >= lifecycle.get_earliest_open_time(federation):
                 await self._repository.run_transaction(
                     partial(progression.open_round, federation_name=self._name)
@@ -75,10 +87,14 @@ class RoundDriver:
             return
         await self._reject_lost_inputs(federation)
         if current.seal_id and not current.request_digest:
-            await self._create_request(progression.write_request)
+            measure_variance = partial(measure_noise_variance, self._node)
+            await self._create_request(
+                partial(progression.write_request, measure_noise_variance=measure_variance)
+            )
         state = (federation, last_acceptance, lifecycle.is_past_deadline(current, now))
         if current.is_open and state != self._counted_state and await self._try_sealing(federation, now):
             self._counted_state = state
+        await self._early_merger.update_prediction(federation)
 
     async def _try_sealing(self, federation: Federation, now: float) -> bool:
         """Return whether the round has to wait for an upload, the deadline or the operator."""
@@ -86,7 +102,7 @@ class RoundDriver:
         participations = await self._repository.list_participations(self._name, current.number)
         missing_members = lifecycle.list_missing_members(current.members, participations)
         if lifecycle.is_ready_to_seal(current, participations, now):
-            await self._create_request(progression.screen_and_seal_round)
+            await self._create_request(progression.seal_round)
             return False
         if lifecycle.is_past_deadline(current, now):
             await self._repository.run_transaction(
@@ -124,6 +140,7 @@ class RoundDriver:
 
     async def _publish_round(self, federation: Federation, seal_id: str) -> None:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
+        owner_deletion_key.set(get_deletion_key(federation.id).path)
         request, result, failure_count = None, None, 0
         try:
             while True:
@@ -131,10 +148,23 @@ class RoundDriver:
                     request = request or await merge_requests.read_request(
                         self._repository, self._name, str(federation.round.request_digest)
                     )
+                    if request.list_inputs(
+                        "carried"
+                    ):  # An earlier release sealed it; no update merges twice.
+                        return await self._run_transaction(
+                            progression.exclude_digests, seal_id=seal_id, digests=()
+                        )
                     files = None
                     if result is None:
                         result, files = await merge_on_cluster(
-                            self._node, self._name, request, self._activities, seal_id, store_files=True
+                            self._node,
+                            self._name,
+                            request,
+                            self._activities,
+                            seal_id,
+                            store_files=True,
+                            may_resume=not failure_count,  # A kept result may have caused the failure.
+                            finish_early_merge=self._early_merger.find_merge(request),
                         )
                     return await self._store_and_publish(request, result, files, seal_id)
                 except Exception as error:
@@ -146,8 +176,8 @@ class RoundDriver:
                         exc_info=not isinstance(error, FedmergeError),
                     )
                     self._activities[seal_id] = MergeActivity(error=describe_error(error))
-                    if isinstance(error, FedmergeError) and error.code == "merge_overflow":
-                        await self._reject_overflow_cause(seal_id)
+                    if request and (report := convert_to_report(error)):
+                        await self._reject_all_inputs(seal_id, request, report)
                     if request is not None and result is None:
                         failure_count += 1
                         await self._exclude_unusable_data(seal_id, request, failure_count)
@@ -158,27 +188,25 @@ class RoundDriver:
         finally:
             self._activities.pop(seal_id, None)
 
-    async def _reject_overflow_cause(self, seal_id: str) -> None:
-        with suppress(UnavailableError):  # The next attempt overflows again.
-            await self._repository.run_transaction(
-                partial(
-                    progression.reject_overflow_cause,
-                    repository=self._repository,
-                    federation_name=self._name,
-                    seal_id=seal_id,
-                )
+    async def _reject_all_inputs(self, seal_id: str, request: MergeRequest, report: InputReport) -> None:
+        reports = {item.digest: report for item in request.inputs}
+        with suppress(UnavailableError):  # The next attempt fails in the same way.
+            await self._run_transaction(
+                progression.reject_reported_inputs, seal_id=seal_id, request=request, reports=reports
             )
 
     async def _exclude_unusable_data(self, seal_id: str, request: MergeRequest, failure_count: int) -> None:
         with suppress(UnavailableError, NotFoundError):  # The next attempt fails again.
             if digests := await find_excluded_digests(self._node, self._name, request, failure_count):
-                logger.warning(
-                    "%s is merged without the carried updates or old bases %s", self._name, digests
-                )
+                logger.warning("%s is merged without the old bases %s", self._name, digests)
                 await self._run_transaction(progression.exclude_digests, seal_id=seal_id, digests=digests)
 
     async def _store_and_publish(
-        self, request: MergeRequest, result: MergeResult, files: list[StoredFile] | None, seal_id: str
+        self,
+        request: MergeRequest,
+        result: MergeResult,
+        files: dict[FileKind, StoredFile] | None,
+        seal_id: str,
     ) -> None:
         if any(report.rejection_code for report in result.input_reports.values()):
             await self._run_transaction(
@@ -189,14 +217,13 @@ class RoundDriver:
             )
             return
 
-        async def store_files(is_retry: bool) -> tuple[StoredFile, StoredFile | None]:
+        async def store_files(is_retry: bool) -> dict[FileKind, StoredFile]:
             """The merge has usually stored them. A retry needs new replicas on the active nodes."""
             if is_retry:
                 await self._node.membership.refresh()
-            outputs = filter(None, (result.tensors, result.mean_step))
-            writes = (store_file(self._node.storage, arrays) for arrays in outputs)
-            model, *mean_steps = await asyncio.gather(*writes) if is_retry or files is None else files
-            return model, mean_steps[0] if mean_steps else None
+            elif files is not None:
+                return files
+            return await outputs.store_files(self._node.storage, result.files, delegates={})
 
         await self._repository.run_transaction(
             partial(
@@ -207,6 +234,7 @@ class RoundDriver:
                 request=request,
                 store_files=store_files,
                 reports=result.input_reports,
+                unchanged_mask=encode_tensor_mask(result.omitted_names, result.tensors),
                 merge_fields={
                     "objective": result.objective,
                     "unaligned_objective": result.unaligned_objective,

@@ -38,6 +38,8 @@ def _read_range(extents: list[Extent], start: int, stop: int, read_extent: Exten
 
 
 def _gather_rows(extents: list[Extent], rows: Array, row_bytes: int, read_extent: ExtentReader) -> Array:
+    if len(extents) == 1 and row_bytes:
+        return np.frombuffer(read_extent(extents[0]), np.uint8).reshape(-1, row_bytes).take(rows, 0)
     data = np.empty((len(rows), row_bytes), np.uint8)
     starts, is_pending = rows.astype(np.int64) * row_bytes, np.ones(len(rows), np.bool_)
     position = 0

@@ -1,39 +1,39 @@
-"""Gives tasks, which run on threads, the input tensors that the event loop reads from storage."""
+"""Opens the chunks of a job's inputs on the event loop, for the threads that serve its tasks."""
 
 import asyncio
-import mmap
 import shutil
 import tempfile
 import threading
 from collections import OrderedDict
+from collections.abc import Iterable
 from concurrent.futures import Future
-from functools import partial
 from itertools import accumulate
 from pathlib import Path
-from typing import NamedTuple
 
 from fedmerge.errors import InvalidInputError, UnavailableError
-from fedmerge.formats.dtypes import Array
 from fedmerge.formats.tensor_file import parse_tensor_offsets
-from fedmerge.merge.graph import Arrays, Rows, Task
-from fedmerge.node.executor.checksums import SegmentChecksums
-from fedmerge.node.executor.extents import read_rows
-from fedmerge.node.executor.job import ChunkReference, Extent, InputCatalog
-from fedmerge.storage.chunk_store import verify_payload
-from fedmerge.storage.records import ChunkDescriptor, StoredObject
+from fedmerge.merge.graph import Task
+from fedmerge.node.executor.job import ChunkReference, InputCatalog
+from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
+from fedmerge.storage.checksums import SegmentChecksums
+from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile, verify_payload
+from fedmerge.storage.records import StoredObject
 from fedmerge.storage.service import StorageService
 
 _MAX_COPIED_BYTES = 2 * 2**30
-_MIN_SPILL_BYTES = 2**20
 _MIN_FREE_DISK_BYTES = 2**30
-_MAX_OPEN_CHUNK_COUNT = 8192  # Each memory map holds a file descriptor.
+_MAX_OPEN_CHUNK_COUNT = 8192  # Each large chunk holds a file descriptor.
 _PREFETCH_BYTES = 256 * 2**20
-_PREFETCH_CHUNK_COUNT = 64
+_PREFETCH_CHUNK_COUNT = 1024
+_MAX_BATCH_COPIED_BYTES = 8 * 2**20
 
 
-def list_task_chunks(catalog: InputCatalog, task: Task) -> list[ChunkReference]:
+def list_task_chunks(
+    catalog: InputCatalog, task: Task, include_unlikely: bool = False
+) -> list[ChunkReference]:
     """Return the distinct chunks that a task may read, in the order of first use."""
-    return list(dict.fromkeys(chunk for read in task.reads for chunk in catalog.list_chunks(*read)))
+    reads = (read for read in task.reads if include_unlikely or read not in task.unlikely_reads)
+    return list(dict.fromkeys(chunk for read in reads for chunk in catalog.list_chunks(*read)))
 
 
 async def read_model_offsets(storage: StorageService, model: StoredObject) -> dict[str, int]:
@@ -50,20 +50,6 @@ async def read_model_offsets(storage: StorageService, model: StoredObject) -> di
     return await asyncio.to_thread(parse_verified_copy, await storage.open_chunk(model, 0))
 
 
-class OpenChunk(NamedTuple):
-    """Verified bytes. ``checksums`` is None if they are in private memory, and so cannot change."""
-
-    payload: memoryview
-    checksums: SegmentChecksums | None = None
-
-
-def _verify_mapped_chunk(payload: memoryview, descriptor: ChunkDescriptor) -> OpenChunk:
-    # In this order, a change at any time fails either the digest or a later comparison of the checksums.
-    checksums = SegmentChecksums(payload)
-    verify_payload(payload, descriptor, "A local replica")
-    return OpenChunk(payload, checksums)
-
-
 class OpenChunks:
     """The chunks that a job used last on this node. Create it inside the event loop.
 
@@ -77,12 +63,16 @@ class OpenChunks:
         self._spill_directory = spill_directory
         self._loop = asyncio.get_running_loop()
         self._lock = threading.Lock()
-        self._futures: OrderedDict[ChunkReference, Future[OpenChunk]] = OrderedDict()
+        self._futures: OrderedDict[ChunkReference, Future[ChunkFile | memoryview]] = OrderedDict()
         self._copied_sizes: dict[ChunkReference, int] = {}
         self._copied_byte_count = 0
+        self._is_closed = False
+        self._must_verify = False
 
-    def request_chunk(self, chunk: ChunkReference) -> Future[OpenChunk]:
+    def request_chunk(self, chunk: ChunkReference) -> Future[ChunkFile | memoryview]:
         with self._lock:
+            if self._is_closed:
+                raise UnavailableError("run_closed", "The run has ended.")
             future = self._futures.get(chunk)
             if future is None or (future.done() and (future.cancelled() or future.exception())):
                 future = self._futures[chunk] = asyncio.run_coroutine_threadsafe(
@@ -93,77 +83,77 @@ class OpenChunks:
                 self._copied_byte_count -= self._copied_sizes.pop(self._futures.popitem(last=False)[0], 0)
             return future
 
+    def find_open_chunk(self, chunk: ChunkReference) -> ChunkFile | memoryview | None:
+        future = self._futures.get(chunk)
+        is_open = future and future.done() and not future.cancelled() and not future.exception()
+        return future.result() if future and is_open else None
+
+    def invalidate_chunks(self, chunks: Iterable[ChunkReference]) -> None:
+        """Verify these chunks at their next request, which replaces a corrupt one by another node's."""
+        with self._lock:
+            self._must_verify = True
+            for chunk in chunks:
+                self._futures.pop(chunk, None)
+                self._copied_byte_count -= self._copied_sizes.pop(chunk, 0)
+
     def close(self) -> None:
         with self._lock:
+            self._is_closed = True
             for future in self._futures.values():
                 future.cancel()
             self._futures.clear()
             self._copied_sizes.clear()
             self._copied_byte_count = 0
 
-    async def _open_chunk(self, chunk: ChunkReference) -> OpenChunk:
+    async def _open_chunk(self, chunk: ChunkReference) -> ChunkFile | memoryview:
         stored_object = self.catalog.objects[chunk.input_index]
-        payload = await self._storage.open_chunk(stored_object, chunk.chunk_index)
-        if isinstance(payload.obj, mmap.mmap):  # A local replica.
-            return await asyncio.to_thread(
-                _verify_mapped_chunk, payload, stored_object.chunks[chunk.chunk_index]
-            )
+        source = await self._storage.open_uncached_chunk(stored_object, chunk.chunk_index, self._must_verify)
+        if isinstance(source, ChunkFile):
+            return source
         with self._lock:
             if chunk in self._futures and chunk not in self._copied_sizes:
-                self._copied_sizes[chunk] = len(payload)
-                self._copied_byte_count += len(payload)
-        return (
-            await asyncio.to_thread(self._spill_chunk, payload)
-            if len(payload) >= _MIN_SPILL_BYTES
-            else OpenChunk(payload)
-        )
+                self._copied_sizes[chunk] = len(source)
+                self._copied_byte_count += len(source)
+        if len(source) < MIN_MAPPED_BYTES:
+            return source
+        return await asyncio.to_thread(self._spill_chunk, source)
 
-    def _spill_chunk(self, payload: memoryview) -> OpenChunk:
+    def _spill_chunk(self, payload: memoryview) -> ChunkFile | memoryview:
         if shutil.disk_usage(self._spill_directory).free < _MIN_FREE_DISK_BYTES:
-            return OpenChunk(payload)
+            return payload
         with tempfile.TemporaryFile(dir=self._spill_directory) as file:
             file.write(payload)
             file.flush()
-            mapped_payload = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        return OpenChunk(mapped_payload, SegmentChecksums(payload))
+            return ChunkFile(file.fileno(), SegmentChecksums(payload))
 
 
-class TensorReader:
-    """Reads one task's tensors. Each read also requests the chunks that follow in ``Task.reads``."""
+class ChunkPrefetcher:
+    """Opens one task's chunks. Each call also requests the chunks that follow in ``Task.reads``."""
 
     def __init__(self, open_chunks: OpenChunks, task: Task) -> None:
         self._open_chunks = open_chunks
-        self._catalog = open_chunks.catalog
-        self._chunks = list_task_chunks(self._catalog, task)
+        self._chunks = list_task_chunks(open_chunks.catalog, task)
         self._positions = {chunk: position for position, chunk in enumerate(self._chunks)}
-        self._offsets = list(accumulate(map(self._catalog.get_chunk_size, self._chunks)))
+        self._offsets = list(accumulate(map(open_chunks.catalog.get_chunk_size, self._chunks)))
         self._prefetched_count = 0
-        self._mapped_extents: dict[tuple[SegmentChecksums, int, int], memoryview] = {}
+        self._returned_chunks: set[ChunkReference] = set()
 
-    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
-        location = self._catalog.locations[input_index][key]
-        array = read_rows(location, rows, partial(self._read_extent, input_index))
-        array.flags.writeable = False
-        return array
-
-    def _read_extent(self, input_index: int, extent: Extent) -> memoryview:
-        chunk = ChunkReference(input_index, extent.chunk_index)
-        future = self._open_chunks.request_chunk(chunk)
-        self._prefetch_after(self._positions[chunk])
-        payload, checksums = future.result()
-        if checksums is not None:
-            self._mapped_extents[checksums, extent.offset, extent.size] = payload
-        return payload[extent.offset : extent.offset + extent.size]
-
-    def detach_result(self, result: Arrays) -> Arrays:
-        """Copy the arrays that may be views of an input, because they outlive ``verify_reads``."""
-        return {name: array if array.flags.writeable else array.copy() for name, array in result.items()}
-
-    def verify_reads(self) -> None:
-        """Raise ``UnavailableError`` if bytes that the task read have changed since their verification."""
-        for (checksums, offset, size), payload in self._mapped_extents.items():
-            if not checksums.is_unchanged(payload, offset, size):
-                raise UnavailableError("chunk_unavailable", "An input chunk changed on disk during the task.")
+    def open_batch(self, chunk: ChunkReference) -> dict[ChunkReference, ChunkFile | memoryview]:
+        """Wait for ``chunk``. Also return the following open chunks, which saves the task a request each."""
+        future, position = self._open_chunks.request_chunk(chunk), self._positions.get(chunk)
+        if position is None:  # It is one of the task's unlikely reads.
+            return {chunk: future.result()}
+        self._prefetch_after(position)
+        batch, copied_bytes = {chunk: future.result()}, 0
+        for following in self._chunks[position + 1 : position + MAX_DESCRIPTOR_COUNT]:
+            source = self._open_chunks.find_open_chunk(following)
+            copied_bytes += len(source) if isinstance(source, memoryview) else 0
+            if source is None or following in self._returned_chunks or copied_bytes > _MAX_BATCH_COPIED_BYTES:
+                break
+            batch[following] = source
+        self._returned_chunks.update(batch)
+        self._prefetch_after(position + len(batch) - 1)
+        return batch
 
     def _prefetch_after(self, position: int) -> None:
         """Request each chunk once: later passes over the inputs find them open."""

@@ -17,9 +17,12 @@ from fedmerge.storage.records import StoredObject
 
 @dataclass(frozen=True)
 class JobInput:
+    """With ``is_pending``, the upload's chunks are still arriving, and its replicas are predictions."""
+
     sample_count: int
     entries: tuple[TensorEntry, ...]
     stored_object: StoredObject
+    is_pending: bool = False
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,7 @@ class InputDocument(Schema):
     sample_count: int
     table_index: int
     stored_object: StoredObject
+    is_pending: bool = False
 
 
 class EntryTable(Schema):
@@ -64,6 +68,7 @@ class JobDocument(Schema):
                     (requested.spec_digest, item.entries), len(table_indices)
                 ),
                 stored_object=item.stored_object,
+                is_pending=item.is_pending,
             )
             for requested, item in zip(job.request.inputs, job.inputs, strict=True)
         )
@@ -110,15 +115,15 @@ class InputCatalog:
             InputSummary(requested.digest, item.sample_count, keys[item.table_index])
             for requested, item in zip(request.inputs, job.inputs, strict=True)
         ]
-        self.plan, order = create_plan(request, job.specs[request.spec_digest], summaries)
+        base_specs = {index: job.specs[m.spec_digest] for index, m in get_models_by_index(request).items()}
+        self.plan, order = create_plan(request, job.specs[request.spec_digest], summaries, base_specs)
         inputs = [job.inputs[position] for position in order]
         self.objects = {index: item.stored_object for index, item in enumerate(inputs)}
+        self.pending_indices = frozenset(index for index, item in enumerate(inputs) if item.is_pending)
         self.locations = {index: tables[item.table_index] for index, item in enumerate(inputs)}
         for index, model in get_models_by_index(request).items():
             self.objects[index] = job.models[model.version]
-            self.locations[index] = _locate_model_tensors(
-                job.specs[model.spec_digest], job.model_offsets[model.version]
-            )
+            self.locations[index] = _locate_model_tensors(base_specs[index], job.model_offsets[model.version])
 
     def list_chunks(self, input_index: int, key: str) -> list[ChunkReference]:
         extents = self.locations[input_index][key].extents

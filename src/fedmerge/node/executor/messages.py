@@ -7,14 +7,19 @@ from pydantic import Field
 
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.records import NodeRecord
+from fedmerge.node.executor.job import ChunkReference
 from fedmerge.storage.records import ChunkHeader
 
 
 @dataclass(frozen=True)
 class StartJob:
-    """The first command. ``document`` is a ``JobDocument`` as JSON, which the worker parses on a thread."""
+    """The first command. ``document`` is a ``JobDocument`` as JSON, which the worker parses on a thread.
+
+    With ``may_resume``, a worker that already has a run with the channel's id continues that one.
+    """
 
     document: str
+    may_resume: bool = False
     type: Literal["job"] = "job"
 
 
@@ -36,6 +41,14 @@ class TaskResult:
 
 
 @dataclass(frozen=True)
+class PrefetchBase:
+    """Fetch the chunks of base models that task ``key`` will read."""
+
+    key: str
+    type: Literal["prefetch"] = "prefetch"
+
+
+@dataclass(frozen=True)
 class ReleaseResult:
     key: str
     type: Literal["release"] = "release"
@@ -48,8 +61,19 @@ class Keepalive:
 
 @dataclass(frozen=True)
 class WorkerReady:
+    """``task_keys`` are the started tasks of a resumed run. The finished ones were reported just before."""
+
     thread_count: int
+    task_keys: tuple[str, ...] = ()
     type: Literal["ready"] = "ready"
+
+
+@dataclass(frozen=True)
+class ChunksArrived:
+    """The worker's node has these chunks of pending uploads."""
+
+    chunks: tuple[ChunkReference, ...]
+    type: Literal["arrived"] = "arrived"
 
 
 @dataclass(frozen=True)
@@ -69,6 +93,7 @@ class TaskFailed:
     key: str
     holder: str | None
     message: str
+    has_crashed: bool = False
     type: Literal["failed"] = "failed"
 
 
@@ -104,6 +129,6 @@ class ChunkStored(Schema):
     holders: list[NodeRecord]
 
 
-Command = StartJob | RunTask | TaskResult | ReleaseResult | Keepalive
-Report = WorkerReady | TaskCompleted | TaskFailed | JobRefused
+Command = StartJob | RunTask | TaskResult | PrefetchBase | ReleaseResult | Keepalive
+Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused
 Message = Annotated[Command | Report, Field(discriminator="type")]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from fedmerge.formats.byte_ranges import locate_range
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.side_outputs import FileKind
 from fedmerge.formats.tensor_file import compute_model_digest, list_file_order, serialize_tensors
 from fedmerge.membership.records import NodeRecord
 from fedmerge.merge.graph import Arrays
@@ -23,9 +24,15 @@ class ResultSource(NamedTuple):
     holder: str
 
 
-async def store_file(
-    storage: StorageService, arrays: Arrays, delegate: ChunkDelegate | None = None
-) -> StoredFile:
+async def store_files(
+    storage: StorageService, files: Mapping[FileKind, Arrays], delegates: Mapping[FileKind, ChunkDelegate]
+) -> dict[FileKind, StoredFile]:
+    """This node sends the replicas of each file that has no delegate."""
+    writes = (_store_file(storage, arrays, delegates.get(kind)) for kind, arrays in files.items())
+    return dict(zip(files, await asyncio.gather(*writes), strict=True))
+
+
+async def _store_file(storage: StorageService, arrays: Arrays, delegate: ChunkDelegate | None) -> StoredFile:
     parts = await asyncio.to_thread(list, serialize_tensors(arrays))
     stored_object, digest = await asyncio.gather(
         storage.store_parts(parts, delegate), asyncio.to_thread(compute_model_digest, arrays)

@@ -7,15 +7,17 @@ here can change a result, because tasks are pure.
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from itertools import chain
+from typing import Any, NamedTuple
 
 MAX_INLINE_BYTES = 512 * 2**10
 
 _NETWORK_BYTES_PER_SECOND = 150e6
 _REQUEST_OVERHEAD_BYTES = 300e3  # A fetch occupies two event loops for about as long as this many bytes.
-_VERIFICATION_FRACTION = 0.07  # The time to verify a local chunk, relative to fetching it.
+_VERIFICATION_FRACTION = 0.01  # The time to verify a local chunk, relative to fetching it.
 # Tasks beyond a worker's thread count keep its cores busy during round trips and fetches.
 _EXTRA_SLOT_COUNT = 1
 _QUEUE_SECONDS_PER_THREAD = 0.01
@@ -40,6 +42,7 @@ class TaskInfo:
 
     If the dependency ``condition_key`` has an empty result, so has the task, and it is not dispatched.
     With ``has_sparse_reads``, running the task does not bring its ``chunks`` to the worker.
+    ``unlikely_chunks`` are further ones that it may read. They must exist, but do not decide its location.
     """
 
     dependencies: tuple[str, ...]
@@ -48,6 +51,7 @@ class TaskInfo:
     priority: float
     condition_key: str | None = None
     has_sparse_reads: bool = False
+    unlikely_chunks: Iterable[Chunk] = ()
 
 
 @dataclass
@@ -79,7 +83,8 @@ class _Worker:
 class Scheduler:
     """Schedules ``tasks`` until all of ``final_key``'s dependencies are available.
 
-    The caller runs the final task itself. ``chunk_holders`` names the nodes that have each chunk.
+    The caller runs the final task itself. ``chunk_holders`` names the nodes that have each chunk, or, for
+    ``absent_chunks``, those that will probably have it. A task waits for the absent chunks that it reads.
     """
 
     def __init__(
@@ -88,11 +93,13 @@ class Scheduler:
         final_key: str,
         thread_counts: Mapping[str, int],
         chunk_holders: Mapping[Hashable, Iterable[str]],
+        absent_chunks: Iterable[Hashable] = (),
     ) -> None:
         self._tasks = tasks
         self._final_key = final_key
         self._workers = {name: _Worker(count) for name, count in thread_counts.items()}
         self._chunk_holders = {identity: set(holders) for identity, holders in chunk_holders.items()}
+        self._blocked_keys: dict[Hashable, set[str]] = {identity: set() for identity in absent_chunks}
         self._chunk_openers: defaultdict[Hashable, set[str]] = defaultdict(set)
         self._dependents: defaultdict[str, list[str]] = defaultdict(list)
         for key, task in tasks.items():
@@ -115,9 +122,44 @@ class Scheduler:
     def pending_count(self) -> int:
         return len(self._missing_counts) - 1
 
+    @property
+    def has_absent_chunks(self) -> bool:
+        return bool(self._blocked_keys)
+
     def get_holder(self, key: str) -> str | None:
         """Return the worker that has a large result, or None for an inline one."""
         return self._holders.get(key)
+
+    def is_result_empty(self, key: str) -> bool:
+        """Return whether the task returned no arrays, or was skipped because its condition did."""
+        return key in self._empty_keys
+
+    def add_chunks(self, chunk_holders: Mapping[Any, Iterable[str]]) -> None:
+        """Record the holders of chunks that were absent."""
+        self._chunk_holders |= {identity: set(holders) for identity, holders in chunk_holders.items()}
+        keys = {key for identity in chunk_holders for key in self._blocked_keys.pop(identity, ())}
+        for key in sorted(keys & self._missing_counts.keys()):
+            self._enqueue_if_ready(key)
+
+    def predict_blocked_assignments(self) -> list[tuple[str, str]]:
+        """Return likely (worker, task key) pairs for the tasks that wait only for absent chunks."""
+        keys = sorted(set().union(*self._blocked_keys.values()))
+        return [(name, key) for key in keys for name in self._list_nearest_workers(key)]
+
+    @contextmanager
+    def resume_tasks(self, assignments: Iterable[tuple[str, str]], now: float) -> Iterator[None]:
+        """Record the (worker, task key) pairs that an earlier coordinator started.
+
+        Complete the finished ones within the block, in any order. What only they needed is then dropped.
+        """
+        is_resumed = False
+        for name, key in assignments:
+            self._remove_ready(key)
+            self._start_task(name, key, now)
+            is_resumed = True
+        yield
+        if is_resumed:
+            self._plan_pending_tasks()
 
     def assign_tasks(self, now: float) -> list[tuple[str, str]]:
         """Return (worker, task key) pairs to start."""
@@ -138,7 +180,12 @@ class Scheduler:
         return assignments
 
     def hedge_tasks(self, now: float) -> list[tuple[str, str]]:
-        """Return (worker, task key) pairs that duplicate overdue tasks on idle workers."""
+        """Return (worker, task key) pairs that duplicate overdue tasks on idle workers.
+
+        While chunks arrive, tasks are slow because the links are full, and a duplicate would add to that.
+        """
+        if self._blocked_keys:
+            return []
         assignments = []
         slowdown = max(1.0, self._measured_seconds / self._estimated_seconds)
         for key, start_times in list(self._start_times.items()):
@@ -223,6 +270,10 @@ class Scheduler:
         self._enqueue_if_ready(key)
         return True
 
+    def add_worker(self, name: str, thread_count: int) -> None:
+        self._workers[name] = _Worker(thread_count)
+        self._plan_pending_tasks()
+
     def remove_worker(self, name: str) -> None:
         for key in list(self._workers[name].running):
             self._stop_task(name, key)
@@ -253,7 +304,6 @@ class Scheduler:
             self._enqueue_if_ready(key)
 
     def _enqueue_if_ready(self, key: str) -> None:
-        """Queue a task on every worker that has about as much of its input as any other."""
         if (
             self._missing_counts[key]
             or key == self._final_key
@@ -262,13 +312,21 @@ class Scheduler:
         ):
             return
         task = self._tasks[key]
-        transfer_seconds = self._estimate_transfer_seconds(key)
-        tolerance = min(max(_MIN_TASK_SECONDS, task.cost_seconds / 2), _MAX_OPTIONAL_TRANSFER_SECONDS)
-        limit = min(transfer_seconds.values()) + tolerance
-        names = self._ready[key] = [name for name, seconds in transfer_seconds.items() if seconds <= limit]
+        for chunk in chain(task.chunks, task.unlikely_chunks) if self._blocked_keys else ():
+            if chunk.identity in self._blocked_keys:
+                self._blocked_keys[chunk.identity].add(key)
+                return
+        names = self._ready[key] = self._list_nearest_workers(key)
         for name in names:
             heapq.heappush(self._workers[name].queue, (-task.priority, key))
             self._workers[name].backlog_seconds += task.cost_seconds / len(names)
+
+    def _list_nearest_workers(self, key: str) -> list[str]:
+        """Return every worker that has about as much of the task's input as any other."""
+        transfer_seconds, cost_seconds = self._estimate_transfer_seconds(key), self._tasks[key].cost_seconds
+        tolerance = min(max(_MIN_TASK_SECONDS, cost_seconds / 2), _MAX_OPTIONAL_TRANSFER_SECONDS)
+        limit = min(transfer_seconds.values()) + tolerance
+        return [name for name, seconds in transfer_seconds.items() if seconds <= limit]
 
     def _remove_ready(self, key: str) -> None:
         names = self._ready.pop(key, [])
@@ -299,14 +357,14 @@ class Scheduler:
         return worker.queue[0][1] if worker.queue else None
 
     def _find_task_to_steal(self, name: str) -> str | None:
-        """Take from the longest queue, if the thief would finish before that queue does."""
-        victim = max(self._workers.values(), key=lambda worker: worker.backlog_seconds / worker.thread_count)
-        key = self._peek_queue(victim)
-        if key is None or victim.has_capacity:
+        """Take from the longest queue, if worker ``name`` would finish before that queue does."""
+        busiest = max(self._workers.values(), key=lambda worker: worker.backlog_seconds / worker.thread_count)
+        key = self._peek_queue(busiest)
+        if key is None or busiest.has_capacity:
             return None
-        # The thief's threads share one link, so each transfer that it already runs slows the next.
+        # A worker's tasks share one link, so each transfer that it already runs slows the next.
         transfer_seconds = self._estimate_transfer_seconds(key)[name] * (2 + len(self._workers[name].running))
-        return key if transfer_seconds < victim.backlog_seconds / victim.thread_count else None
+        return key if transfer_seconds < busiest.backlog_seconds / busiest.thread_count else None
 
     def _estimate_transfer_seconds(self, key: str) -> dict[str, float]:
         task = self._tasks[key]

@@ -1,52 +1,31 @@
-"""Runs the tasks that a coordinator sends, and serves their results to other workers."""
+"""Connects coordinators to this node's runs, and serves their results to other workers."""
 
 import asyncio
 import ctypes
 import gc
-import logging
 import threading
-import time
-from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from aiohttp import ClientError, StreamReader, web
 
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
-from fedmerge.formats.dtypes import Array
 from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
-from fedmerge.merge.algorithms import build_task_graph
-from fedmerge.merge.graph import Arrays, Rows, Task, TaskGraph
-from fedmerge.merge.parallel import TaskPool
+from fedmerge.merge.graph import Arrays, TaskGraph
 from fedmerge.node.capacity import TASK_MEMORY_FRACTION
 from fedmerge.node.executor import channel, messages
-from fedmerge.node.executor.inputs import OpenChunks, TensorReader
-from fedmerge.node.executor.job import InputCatalog, JobDocument
-from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
+from fedmerge.node.executor.job import InputCatalog
+from fedmerge.node.executor.process_pool import ForkServer
+from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerResources, WorkerRun
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
 from fedmerge.system import get_memory_limit
 
-logger = logging.getLogger(__name__)
-
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
+_DETACHED_POLL_SECONDS = 0.1
 _RELEASE_DELAY_SECONDS = 10.0  # Until the publication and the first downloads are over.
-
-
-class ResultUnavailableError(UnavailableError):
-    def __init__(self, holder: str, key: str, cause: object) -> None:
-        super().__init__("result_unavailable", f"Node {holder} did not return the result of {key}: {cause}")
-        self.holder = holder
-
-
-@dataclass(frozen=True)
-class _Context:
-    read_tensor: Callable[..., Array]
-    get_result: Callable[[str], Arrays]
 
 
 class Worker:
@@ -60,15 +39,15 @@ class Worker:
     ) -> None:
         self._membership = membership
         self._peers = peers
-        self._storage = storage
-        self._spill_directory = spill_directory
-        self._thread_count = thread_count
-        self.task_memory = MemoryBudget(
-            int(get_memory_limit() * TASK_MEMORY_FRACTION), None, shared_fraction=1
+        self.fork_server = ForkServer()
+        task_memory = MemoryBudget(int(get_memory_limit() * TASK_MEMORY_FRACTION), None, shared_fraction=1)
+        self._resources = WorkerResources(
+            storage, thread_count, spill_directory, task_memory, self.fork_server, self.fetch_result
         )
-        self._runs: dict[str, _Run] = {}
-        self._preparations: dict[str, asyncio.Task[tuple[InputCatalog, TaskGraph]]] = {}
+        self._runs: dict[str, WorkerRun] = {}
+        self._expirations: dict[str, asyncio.Task[None]] = {}  # For the runs without a channel.
         self._command_streams: set[StreamReader] = set()
+        self._memory_release: asyncio.TimerHandle | None = None
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(channel.CHANNEL_PATH, self._handle_channel)
@@ -78,22 +57,14 @@ class Worker:
     def close_channels(self) -> None:
         for stream in self._command_streams:
             stream.set_exception(EOFError("The node is stopping."))
+        for run_id in list(self._expirations):
+            self._close_run(run_id)
 
-    async def prepare_job(
-        self, run_id: str, get_document: Callable[[], JobDocument]
-    ) -> tuple[InputCatalog, TaskGraph]:
-        """Build the run's graph once for this worker and, on its own node, the coordinator."""
-
-        def build_graph() -> tuple[InputCatalog, TaskGraph]:
-            catalog = InputCatalog(get_document())
-            return catalog, build_task_graph(catalog.plan)
-
-        if run_id not in self._preparations:
-            self._preparations[run_id] = asyncio.create_task(asyncio.to_thread(build_graph))
-        return await asyncio.shield(self._preparations[run_id])
-
-    def release_job(self, run_id: str) -> None:
-        self._preparations.pop(run_id, None)
+    async def wait_for_graph(self, run_id: str) -> tuple[InputCatalog, TaskGraph]:
+        """The coordinator uses the graph of its own worker."""
+        if run_id not in self._runs:
+            raise UnavailableError("run_closed", f"Run {run_id} has ended.")
+        return await self._runs[run_id].wait_for_graph()
 
     async def fetch_result(self, run_id: str, holder: str, key: str) -> Arrays:
         try:
@@ -135,42 +106,68 @@ class Worker:
         parts = [
             get_array_bytes(results[item.key][item.name])[item.start : item.stop] for item in command.ranges
         ]
-        holders = await self._storage.store_chunk(command.header, parts, command.position)
+        holders = await self._resources.storage.store_chunk(command.header, parts, command.position)
         return web.json_response(text=messages.ChunkStored(holders=holders).model_dump_json())
 
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
-        """A run's results live exactly as long as this request."""
-        run_id = request.match_info["run_id"]
-        response = web.StreamResponse()
-        with suppress(EOFError, ConnectionError, ClientError, TimeoutError):
+        """The end of the request's body ends the run. After a lost connection, it awaits a successor."""
+        run_id, response, run = request.match_info["run_id"], web.StreamResponse(), None
+        is_connection_lost = False
+        self._command_streams.add(request.content)
+        try:
             command, _ = await _read_command(request.content)
             assert isinstance(command, messages.StartJob)
-            try:
-                catalog, graph = await self.prepare_job(
-                    run_id, partial(JobDocument.decode_stored, command.document)
-                )
-            finally:
-                self.release_job(run_id)
             await response.prepare(request)
-            run = self._runs[run_id] = _Run(
-                self,
-                run_id,
-                graph,
-                OpenChunks(catalog, self._storage, self._spill_directory),
-                self._thread_count,
-                response,
-            )
-            self._command_streams.add(request.content)
-            try:
-                await run.send_message(messages.WorkerReady(self._thread_count))
-                while True:
-                    run.handle_command(*await _read_command(request.content))
-            finally:
-                self._command_streams.remove(request.content)
-                del self._runs[run_id]
-                run.close()
-                asyncio.get_running_loop().call_later(_RELEASE_DELAY_SECONDS, _start_memory_release)
+            run = self._open_run(run_id, command)
+            # Commands wait in the stream meanwhile, so that the slowest node does not delay the others.
+            await run.attach_channel(response)
+            while run.response is response:
+                command, arrays = await _read_command(request.content)
+                if not isinstance(command, messages.Keepalive):
+                    await run.wait_for_graph()
+                    if run.response is response:  # Otherwise another coordinator has taken the run over.
+                        run.handle_command(command, arrays)
+        except (ConnectionError, ClientError):
+            is_connection_lost = True
+        except (EOFError, TimeoutError):
+            pass
+        finally:
+            self._command_streams.remove(request.content)
+            if run is not None and run.response is response:
+                run.response = None
+                if is_connection_lost:
+                    self._expirations[run_id] = asyncio.create_task(self._expire_run(run_id))
+                else:
+                    self._close_run(run_id)
         return response
+
+    def _open_run(self, run_id: str, command: messages.StartJob) -> WorkerRun:
+        """Other runs without a channel end here, so that they take no memory from this one."""
+        for other_id in self._expirations.keys() - {run_id}:
+            self._close_run(other_id)
+        if run_id in self._runs and not command.may_resume:
+            self._close_run(run_id)
+        if expiration := self._expirations.pop(run_id, None):
+            expiration.cancel()
+        if run_id not in self._runs:
+            self._runs[run_id] = WorkerRun(self._resources, run_id, command.document)
+        return self._runs[run_id]
+
+    async def _expire_run(self, run_id: str) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
+                while not self._runs[run_id].has_deleted_input:
+                    await asyncio.sleep(_DETACHED_POLL_SECONDS)
+        self._close_run(run_id)
+
+    def _close_run(self, run_id: str) -> None:
+        if expiration := self._expirations.pop(run_id, None):
+            expiration.cancel()
+        self._runs.pop(run_id).close()
+        if self._memory_release is not None:  # A collection blocks the event loop, so runs share one.
+            self._memory_release.cancel()
+        loop = asyncio.get_running_loop()
+        self._memory_release = loop.call_later(_RELEASE_DELAY_SECONDS, _start_memory_release)
 
 
 def _start_memory_release() -> None:
@@ -183,118 +180,3 @@ def _start_memory_release() -> None:
 async def _read_command(stream: StreamReader) -> tuple[messages.Message, Arrays]:
     async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
         return await channel.read_message(stream)
-
-
-class _Run:
-    """One job on one worker."""
-
-    def __init__(
-        self,
-        worker: Worker,
-        run_id: str,
-        graph: TaskGraph,
-        open_chunks: OpenChunks,
-        thread_count: int,
-        response: web.StreamResponse,
-    ) -> None:
-        self.results: dict[str, Arrays] = {}
-        self._worker = worker
-        self._run_id = run_id
-        self._graph = graph
-        self._open_chunks = open_chunks
-        self._response = response
-        self._loop = asyncio.get_running_loop()
-        # The extra thread computes while another waits for the network.
-        self._pool = TaskPool(thread_count, extra_task_count=1)
-        self._executions: set[asyncio.Task[None]] = set()
-        self._fetches: dict[str, asyncio.Task[Arrays]] = {}
-        self._is_closed = False
-
-    def handle_command(self, command: messages.Message, arrays: Arrays) -> None:
-        match command:
-            case messages.RunTask(key, holders):
-                execution = asyncio.create_task(self._execute_task(self._graph.tasks[key], holders))
-                self._executions.add(execution)
-                execution.add_done_callback(self._executions.discard)
-            case messages.TaskResult(key):
-                self.results[key] = arrays
-            case messages.ReleaseResult(key):
-                self.results.pop(key, None)
-
-    async def send_message(self, report: messages.Report, arrays: Arrays | None = None) -> None:
-        # One write per message, so that concurrent messages cannot interleave.
-        await self._response.write(b"".join(channel.encode_message(report, arrays)))
-
-    def close(self) -> None:
-        self._is_closed = True
-        for task in (*self._executions, *self._fetches.values()):
-            task.cancel()
-        self._pool.shutdown(wait=False)
-        self.results.clear()
-        self._open_chunks.close()
-
-    async def _execute_task(self, task: Task, holders: dict[str, str]) -> None:
-        report: messages.Report
-        inline_result = None
-        try:
-            async with self._worker.task_memory.reserve_bytes(self._run_id, task.memory_bytes):
-                result, seconds = await asyncio.wrap_future(
-                    self._pool.submit(self._compute_result, task, holders)
-                )
-        except MemoryError:
-            report = messages.JobRefused("insufficient_memory", f"Task {task.key} ran out of memory.")
-        except Exception as error:
-            if not isinstance(error, FedmergeError):
-                logger.exception("Task %s failed", task.key)
-            holder = error.holder if isinstance(error, ResultUnavailableError) else None
-            report = messages.TaskFailed(task.key, holder, f"{type(error).__name__}: {error}")
-            if isinstance(error, FedmergeError) and error.code == "merge_overflow":
-                # Tasks are deterministic, so every other node would fail in the same way.
-                report = messages.JobRefused(error.code, error.message)
-        else:
-            self.results[task.key] = result
-            size = sum(array.nbytes for array in result.values()) if result else None
-            inline_result = result if size is None or size <= MAX_INLINE_BYTES else None
-            report = messages.TaskCompleted(task.key, size, seconds)
-        with suppress(ConnectionError):
-            await self.send_message(report, inline_result)
-
-    def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
-        reader = TensorReader(self._open_chunks, task)
-
-        def read_tensor(input_index: int, key: str, rows: Rows = None) -> Array:
-            self._check_open()
-            return reader.read_tensor(input_index, key, rows)
-
-        def get_result(key: str) -> Arrays:
-            if (result := self.results.get(key)) is not None:
-                return result
-            self._check_open()
-            return asyncio.run_coroutine_threadsafe(
-                self._wait_for_fetch(key, holders[key]), self._loop
-            ).result()
-
-        start_time = time.perf_counter()
-        try:
-            result = reader.detach_result(task.function(_Context(read_tensor, get_result)))
-        finally:  # Also after an error: an overflow from corrupt bytes must not reject a member's upload.
-            reader.verify_reads()
-        return result, time.perf_counter() - start_time
-
-    def _check_open(self) -> None:
-        if self._is_closed:
-            raise UnavailableError("run_closed", f"Run {self._run_id} has ended.")
-
-    async def _wait_for_fetch(self, key: str, holder: str) -> Arrays:
-        if key in self.results:
-            return self.results[key]
-        if key not in self._fetches:
-            self._fetches[key] = asyncio.create_task(self._fetch_result(key, holder))
-        return await self._fetches[key]
-
-    async def _fetch_result(self, key: str, holder: str) -> Arrays:
-        try:
-            result = self.results[key] = await self._worker.fetch_result(self._run_id, holder, key)
-            return result
-        finally:
-            del self._fetches[key]

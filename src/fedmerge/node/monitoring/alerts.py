@@ -9,8 +9,9 @@ from datetime import timedelta
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
 from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
-from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus
-from fedmerge.rounds.verdicts import SIGNIFICANT_DECREASE
+from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus, Review
+from fedmerge.rounds.reviews import MAX_WITHDRAWAL_COUNT
+from fedmerge.rounds.score_comparison import SIGNIFICANT_DECREASE
 from fedmerge.storage.settings import StorageSettings
 
 _LISTED_MEMBER_COUNT = 3
@@ -110,11 +111,13 @@ def _check_certificate(node: NodeStatus, report: MonitoringReport) -> Iterator[A
 
 
 def _check_round(status: RoundStatus) -> Iterator[Alert]:
-    if status.state == "delayed":
+    if len(status.accepted_members) + len(status.missing_members) < status.quorum and status.delay_reason:
+        message = f"Round {status.round}: {status.delay_reason.message}"
+        yield Alert(name="round_delayed", severity="critical", subject=status.federation, message=message)
+    elif status.state == "delayed":
         message = (
             f"Round {status.round} is past its deadline with {len(status.accepted_members):,} of the "
-            f"{status.quorum:,} required uploads. "
-            f"Missing: {_abbreviate_names(status.missing_members) or 'only removed members'}."
+            f"{status.quorum:,} required uploads. Missing: {_abbreviate_names(status.missing_members)}."
         )
         yield Alert(name="round_delayed", severity="warning", subject=status.federation, message=message)
     if status.discounts:
@@ -131,24 +134,24 @@ def _check_round(status: RoundStatus) -> Iterator[Alert]:
 
 def _check_withdrawals(federation: FederationOverview) -> Iterator[Alert]:
     """Fire from a withdrawal until the next merge."""
-    merges = [item for item in federation.versions if item.restores_version is None]
+    merge_times = [item.published_at for item in federation.versions if item.restores_version is None]
     withdrawn = [
         item
-        for item in merges
+        for item in federation.versions
         if item.status == "withdrawn"
-        and (item is merges[-1] or (item.review and item.review.time > merges[-1].published_at.timestamp()))
+        and item.restores_version is None
+        and (item.status_time or item.published_at) >= merge_times[-1]
     ]
     if not withdrawn:
         return
-    version, review, latest = withdrawn[-1].version, withdrawn[-1].review, federation.versions[-1]
+    numbers, latest = _abbreviate_names([str(item.version) for item in withdrawn]), federation.versions[-1]
+    message = (
+        f"Version {numbers} is withdrawn." if len(withdrawn) == 1 else f"Versions {numbers} are withdrawn."
+    )
     severity: Severity = "warning"
-    message = f"The operator withdrew version {version}."
-    if review is not None and review.verdict == "withdrawn":
+    if (last := withdrawn[-1]).status_reason is None and last.review and last.review.verdict == "withdrawn":
         severity = "critical"
-        message = (
-            f"Version {version} is withdrawn: in the median of {review.report_count:,} reports it scores "
-            f"{-review.total_change:.0%} less than the best approved version."
-        )
+        message += f" Version {last.version} {_describe_decrease(last.review)}."
     if latest.restores_version is not None:
         message += f" Version {latest.version} restores version {latest.restores_version}."
     yield Alert(
@@ -169,18 +172,31 @@ def _check_approvals(federation: FederationOverview) -> Iterator[Alert]:
         and item.version in reported
     ]
     version, review = next(((item.version, item.review) for item in pending[::-1] if item.review), (0, None))
-    if review is not None and -review.total_change > SIGNIFICANT_DECREASE + 2 * review.standard_error:
+    severity: Severity = "warning"
+    if review is not None and review.is_withdrawal_suspended:
+        severity = "critical"
         message = (
-            f"In the median of {review.report_count:,} reports, version {version} scores "
-            f"{-review.total_change:.0%} less than the best approved version, but the evidence does not "
-            f"suffice to withdraw it. Version {approved} stays the approved one."
+            f"Version {version} {_describe_decrease(review)}. After {MAX_WITHDRAWAL_COUNT} withdrawals in a "
+            f"row it is not rolled back, so members train from it. Version {approved} stays the approved one."
+        )
+    elif review is not None and -review.total_change > SIGNIFICANT_DECREASE + 2 * review.standard_error:
+        message = (
+            f"Version {version} {_describe_decrease(review)}, but the evidence does not suffice to withdraw "
+            f"it. Version {approved} stays the approved one."
         )
     elif len(pending) > _MAX_UNAPPROVED_VERSION_COUNT:
         message = f"{len(pending):,} versions after version {approved} have reports, and none is approved."
     else:
         return
     yield Alert(
-        name="approval_stalled", severity="warning", subject=federation.federation.name, message=message
+        name="approval_stalled", severity=severity, subject=federation.federation.name, message=message
+    )
+
+
+def _describe_decrease(review: Review) -> str:
+    return (
+        f"scores {-review.total_change:.0%} less than the best approved version in the median of "
+        f"{review.report_count:,} reports"
     )
 
 
@@ -203,21 +219,21 @@ def _check_gain_share(federation: FederationOverview) -> Iterator[Alert]:
             name="gain_share_falling",
             severity="critical" if share < _MIN_GAIN_SHARE else "warning",
             subject=federation.federation.name,
-            message=f"{share:.0%} of the reporting members gain from version {version}, "
-            f"against {best_share:.0%} from version {best_version}.",
+            message=f"{share:.0%} of the reporting members score version {version} at least as high as "
+            f"their own model, against {best_share:.0%} for version {best_version}.",
         )
 
 
 def _select_representative(
     summaries: Sequence[EvaluationSummary], member_count: int
 ) -> list[tuple[int, float]]:
-    """Return (version, gain share) for versions with at least half as many reports as the previous one."""
+    """Return (version, share of gains and ties) for those with at least half the previous one's reports."""
     selected, previous_count = [], 0
     for summary in summaries:
         report_count = summary.own_score_count or 0
         required_count = max(min(_MIN_REPORT_COUNT, member_count), previous_count / 2)
         if summary.gain_share is not None and report_count >= required_count:
-            selected.append((summary.version, summary.gain_share))
+            selected.append((summary.version, summary.gain_share + (summary.tie_count or 0) / report_count))
         previous_count = report_count
     return selected
 

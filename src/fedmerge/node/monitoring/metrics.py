@@ -70,6 +70,7 @@ _FEDERATION_GAUGES: dict[str, tuple[str, Callable[[FederationOverview], Value]]]
         _get_latest_version("published_at"),
     ),
     "approved_version": ("Number of the latest approved version.", _get_approved_number),
+    "best_version": ("Number of the version that members deploy.", lambda overview: overview.best_version),
     "withdrawn_versions": (
         "Versions with the status withdrawn.",
         lambda overview: sum(item.status == "withdrawn" for item in overview.versions),
@@ -79,8 +80,11 @@ _FEDERATION_GAUGES: dict[str, tuple[str, Callable[[FederationOverview], Value]]]
     "evaluated_version": ("Latest version with a reported score.", _get_latest_evaluation("version")),
     "evaluation_reports": ("Members that reported on it.", _get_latest_evaluation("report_count")),
     "gain_ratio": ("Share of those members that gain.", _get_latest_evaluation("gain_share")),
-    "published_score": ("Their mean score of that version.", _get_latest_evaluation("mean_published_score")),
-    "own_score": ("Their mean score of their own models.", _get_latest_evaluation("mean_own_score")),
+    "published_score": (
+        "Their median score of that version.",
+        _get_latest_evaluation("median_published_score"),
+    ),
+    "own_score": ("Their median score of their own models.", _get_latest_evaluation("median_own_score")),
 }
 
 

@@ -1,25 +1,25 @@
-"""Fits a version to one member's data: a short fine-tuning, then a fit of the classifier.
+"""Fits a version to one member's data: a fine-tuning, a fit of the classifier, and a bound on its scale.
 
 Held-out samples choose the strength of each stage, and skip it unless it improves on the one before. The
 member's log prior ends up in the classifier's bias. journal/personalization.md has the gain of each stage.
 """
 
-import math
 from collections.abc import Iterable
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.torch.batches import BatchUnpacker
-from fedmerge.torch.class_mapping import ClassMapping
-from fedmerge.torch.classifier_rows import get_recorded_classes
+from fedmerge.torch.data.batches import BatchUnpacker
+from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.evaluation import PriorFunction
-from fedmerge.torch.model_state import convert_to_numpy, get_state_tensors, index_tensor_names, isolate_model
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.state import convert_to_numpy, get_state_tensors, index_tensor_names, isolate_model
 from fedmerge.torch.personalization.classifier import fit_classifier
+from fedmerge.torch.personalization.confidence import find_logit_scale, include_unknown_classes
 from fedmerge.torch.personalization.fine_tuning import fine_tune_model
 from fedmerge.torch.personalization.samples import MemberData
 
@@ -45,12 +45,24 @@ def personalize_model(
         # A forward pass may change tensors, so they are copied before the first one.
         values = {name: tensors[name].detach().clone() for name in names.values()}
         weight = values[str(layer.weight)]
-        log_prior = torch.full((len(weight),), -math.log(len(weight)))
-        if layer.bias:  # Without a bias, the fits have to learn the class mix.
-            log_prior = compute_prior(mapping, len(weight))
-        log_prior = log_prior.to(weight.device)
+        log_prior = include_unknown_classes(compute_prior(mapping, len(weight))).to(weight.device)
         data = MemberData(root, loader, validation_loader, unpack_batch, mapping)
-        values |= fine_tune_model(data, log_prior)
+        published = dict(values)
+        values |= fine_tune_model(data, log_prior, layer.tensor_names)
         values |= fit_classifier(data, values, layer, log_prior)
+        if data.held_out:
+            scale = find_logit_scale(data, values, published)
+            values |= {name: scale * values[name] for name in layer.tensor_names}
+        for name in layer.tensor_names if spec.retired_rows else ():
+            values[name] = _keep_rows_retired(values[name], published[name], list(spec.retired_rows))
         arrays = {name: convert_to_numpy(values[names[id(tensor)]]) for name, tensor in tensors.items()}
         return ModelArrays(arrays, *get_recorded_classes(root))
+
+
+def _keep_rows_retired(personalized: Tensor, published: Tensor, retired_rows: list[int]) -> Tensor:
+    """Give each retired row its published offset from the mean of the active rows."""
+    is_active = torch.ones(len(published), dtype=torch.bool)
+    is_active[retired_rows] = False
+    result = personalized.clone()
+    result[retired_rows] = published[retired_rows] + (personalized - published)[is_active].mean(dim=0)
+    return result

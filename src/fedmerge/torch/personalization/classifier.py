@@ -1,95 +1,44 @@
-"""A regularised fit of the classifier on the model's own features.
+"""The personalised logits: a z + b v + log prior, with the model's logits z and a discriminant's v.
 
-The new logits are s z + log prior + x Δ, where z are the model's logits and x its whitened features. The
-scale s and the correction Δ minimise the cross-entropy plus a penalty on Δ.
+The factors a and b minimise the cross-entropy of the held-out samples. Where it is cheap, a logistic
+correction follows.
 """
 
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
-from typing import Any
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.torch.classification import validate_targets
-from fedmerge.torch.classifier_features import compute_features
-from fedmerge.torch.personalization.samples import HeldOutResult, MemberData, split_samples
+from fedmerge.torch.data.batches import Batch
+from fedmerge.torch.importance.classifier_features import compute_features
+from fedmerge.torch.personalization.discriminant import FeatureMoments
+from fedmerge.torch.personalization.logistic import correct_matrix, minimize_objective
+from fedmerge.torch.personalization.results import HeldOutResult
+from fedmerge.torch.personalization.samples import MemberData, read_labels, report_progress
 
-_MAX_FEATURE_COUNT = 2**27  # Samples times width: 512 MiB.
 _MAX_SAMPLE_COUNT = 200_000
-_LOGITS_PER_BLOCK = 2**24
-_WHITENING_DAMPING = 0.1
+_CANDIDATE_COUNT = 64
+_MAX_CORRECTION_SIZE = 2**23  # Samples times the larger of the class count and the feature width.
 _PENALTIES = (30.0, 3.0, 0.3)
-_ITERATION_COUNT = 40
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Samples:
-    """``features`` (N, D) ends with a column of ones if the classifier has a bias."""
+    moments: FeatureMoments
+    keeps_batches: bool
+    batches: list[tuple[Tensor, Tensor]] = field(default_factory=list)
 
-    features: Tensor
-    labels: Tensor
+    def add_batch(self, features: Tensor, labels: Tensor) -> None:
+        self.moments.add_samples(features[:, :-1], labels)
+        if self.keeps_batches:
+            self.batches.append((features, labels))
 
-    def select_rows(self, rows: Tensor) -> "_Samples":
-        return _Samples(self.features[rows], self.labels[rows])
-
-    def split_blocks(self, class_count: int) -> Iterable[tuple[Tensor, Tensor]]:
-        size = max(1, _LOGITS_PER_BLOCK // class_count)
-        return zip(self.features.split(size), self.labels.split(size), strict=True)
-
-    def evaluate_classifier(self, matrix: Tensor) -> HeldOutResult:
-        blocks = self.split_blocks(len(matrix))
-        return HeldOutResult.measure_logits((features @ matrix.T, labels) for features, labels in blocks)
-
-
-@torch.enable_grad()
-def _fit_matrix(samples: _Samples, published: Tensor, prior: Tensor, penalty: float) -> Tensor:
-    """Return s ``published`` + ``prior`` + Δ, each (C, D). Only the rows of the sampled classes get a Δ."""
-    features, rows = samples.features, samples.labels.unique()
-    moments = (features.T @ features).double() / len(features)
-    mean = features.mean(dim=0).double()
-    damping = _WHITENING_DAMPING * (moments.trace() - mean @ mean) / len(moments) + 1e-12 * moments.trace()
-    identity = torch.eye(len(moments), dtype=moments.dtype, device=moments.device)
-    whitening = torch.linalg.inv(torch.linalg.cholesky(moments + (damping + 1e-30) * identity)).float()
-    correction = features.new_zeros((len(rows), len(moments)), requires_grad=True)
-    log_scale = features.new_zeros((), requires_grad=True)
-    optimizer = torch.optim.LBFGS(
-        [correction, log_scale], max_iter=_ITERATION_COUNT, history_size=8, line_search_fn="strong_wolfe"
-    )
-
-    def build_matrix() -> Tensor:
-        return (log_scale.exp() * published + prior).index_add(0, rows, correction @ whitening)
-
-    def compute_objective() -> Tensor:
-        optimizer.zero_grad()
-        matrix = build_matrix()
-        objective = (penalty * correction.square().sum() + log_scale.square()) / (2 * len(features))
-        leaf, total = matrix.detach().requires_grad_(), objective.detach()
-        for block, labels in samples.split_blocks(len(matrix)):
-            loss = nn.functional.cross_entropy(block @ leaf.T, labels, reduction="sum") / len(features)
-            torch.autograd.backward(loss)
-            total = total + loss.detach()
-        torch.autograd.backward([matrix, objective], [leaf.grad, None])
-        return total
-
-    optimizer.step(compute_objective)
-    return build_matrix().detach()
-
-
-def _select_matrix(
-    training: _Samples, validation: _Samples | None, published: Tensor, prior: Tensor
-) -> Tensor:
-    fitted, held_out = training, validation
-    if held_out is None:
-        fitted, held_out = map(training.select_rows, split_samples(training.labels))
-    matrices = {penalty: _fit_matrix(fitted, published, prior, penalty) for penalty in _PENALTIES}
-    results = {penalty: held_out.evaluate_classifier(matrix) for penalty, matrix in matrices.items()}
-    penalty = min(results, key=lambda penalty: results[penalty].loss)
-    if not results[penalty].improves_on(held_out.evaluate_classifier(published + prior)):
-        return published + prior
-    return matrices[penalty] if fitted is training else _fit_matrix(training, published, prior, penalty)
+    def correct_matrix(self, matrix: Tensor, penalty: float) -> Tensor:
+        features, labels = map(torch.cat, zip(*self.batches, strict=True))
+        return correct_matrix(matrix, features, labels, penalty)
 
 
 def fit_classifier(
@@ -98,21 +47,74 @@ def fit_classifier(
     """Return the tensors of the classifier ``layer`` for the model with ``tensors``, with the prior added."""
     weight = tensors[str(layer.weight)]
 
-    def collect_samples(loader: Iterable[Any]) -> _Samples:
-        batches = data.draw_batches(loader, min(_MAX_SAMPLE_COUNT, _MAX_FEATURE_COUNT // weight.shape[1]))
-        pairs = []
-        for batch in batches:
-            features, logits = compute_features(data.root, batch, weight, tensors)
-            validate_targets(batch.labels, logits)
-            pairs.append((features, batch.get_class_indices()))
-        columns = (torch.from_numpy(np.concatenate(arrays)) for arrays in zip(*pairs, strict=True))
-        rows, labels = (column.to(weight.device) for column in columns)
-        return _Samples(nn.functional.pad(rows, (0, 1), value=1) if layer.bias else rows, labels)
+    def read_features(batch: Batch) -> tuple[Tensor, Tensor]:
+        """The features get a last column for the bias, which is 0 if there is none."""
+        features, logits = compute_features(data.root, batch, weight, tensors)
+        padded = nn.functional.pad(torch.from_numpy(features), (0, 1), value=bool(layer.bias))
+        return padded.to(weight.device), read_labels(batch, logits)
 
-    published = torch.column_stack([tensors[name].float() for name in layer.tensor_names])
-    prior = torch.zeros_like(published)
-    if layer.bias:
-        prior[:, -1] = log_prior
-    validation = None if data.validation_loader is None else collect_samples(data.validation_loader)
-    matrix = _select_matrix(collect_samples(data.loader), validation, published, prior).to(weight.dtype)
-    return dict(zip(layer.tensor_names, (matrix[:, : weight.shape[1]], matrix[:, -1]), strict=False))
+    sample_count = min(data.sample_count, _MAX_SAMPLE_COUNT)
+    keeps_samples = sample_count * max(weight.shape) <= _MAX_CORRECTION_SIZE
+    samples, withheld_batches = _Samples(FeatureMoments(weight), keeps_samples), []
+    batches, batch_count = data.draw_batches(sample_count), math.ceil(sample_count / data.batch_size)
+    for batch in report_progress(batches, "class statistics", batch_count):
+        features, labels = read_features(batch)
+        is_fitted = torch.zeros_like(labels, dtype=torch.bool)
+        is_fitted[data.list_fitted_rows(batch)] = True
+        samples.add_batch(features[is_fitted], labels[is_fitted])
+        if not is_fitted.all():
+            withheld_batches.append((features[~is_fitted], labels[~is_fitted]))
+    discriminant = samples.moments.compute_discriminant()
+    held_out = list(map(read_features, data.held_out))
+    bias = tensors[layer.bias] if layer.bias else torch.zeros_like(log_prior)
+    published = torch.column_stack([weight.float(), bias.float()])
+    prior = nn.functional.pad(log_prior[:, None], (weight.shape[1], 0))
+
+    def build_matrix(discriminant: Tensor, factors: Sequence[float], penalty: float | None) -> Tensor:
+        matrix = factors[0] * published + factors[1] * discriminant + prior
+        matrix = matrix if layer.bias else samples.moments.fold_bias(matrix)
+        return matrix if penalty is None else samples.correct_matrix(matrix, penalty)
+
+    def evaluate_fit(factors: Sequence[float], penalty: float | None = None) -> HeldOutResult:
+        matrix = build_matrix(discriminant, factors, penalty)
+        return HeldOutResult.measure_logits((features @ matrix.T, labels) for features, labels in held_out)
+
+    best_factors, best_penalty = [1.0, 0.0], None
+    if held_out and discriminant.any():
+        best_result = evaluate_fit(best_factors)
+        factors = _fit_factors(held_out, (published, discriminant), log_prior)
+        if (result := evaluate_fit(factors)).improves_on(best_result):
+            best_factors, best_result = factors, result
+        for penalty in _PENALTIES if keeps_samples else ():
+            if (result := evaluate_fit(best_factors, penalty)).improves_on(best_result):
+                best_penalty, best_result = penalty, result
+    if withheld_batches:
+        for features, labels in withheld_batches:
+            samples.add_batch(features, labels)
+        discriminant = samples.moments.compute_discriminant()
+    matrix = build_matrix(discriminant, best_factors, best_penalty).to(weight)
+    return dict(zip(layer.tensor_names, (matrix[:, :-1], matrix[:, -1]), strict=False))
+
+
+@torch.enable_grad()
+def _fit_factors(
+    held_out: Sequence[tuple[Tensor, Tensor]], matrices: Sequence[Tensor], log_prior: Tensor
+) -> list[float]:
+    """Return a positive factor for each matrix. A sample competes only with its most probable classes."""
+    candidate_logits, candidate_priors = [], []
+    for features, labels in held_out:
+        logits = [features @ matrix.T for matrix in matrices]
+        ranking = sum(logits, log_prior).scatter_(1, labels[:, None], math.inf)  # The label is candidate 0.
+        classes = ranking.topk(min(_CANDIDATE_COUNT, len(log_prior))).indices
+        candidate_logits.append(torch.stack([item.gather(1, classes) for item in logits], dim=2))
+        candidate_priors.append(log_prior[classes])
+    terms, priors = torch.cat(candidate_logits).double(), torch.cat(candidate_priors)
+    log_factors = terms.new_full((len(matrices),), -math.log(len(matrices)), requires_grad=True)
+
+    def compute_objective() -> Tensor:
+        factors = log_factors.exp()
+        loss = -(terms @ factors + priors).log_softmax(dim=1)[:, 0].sum()
+        return (loss + factors.sum()) / len(terms)  # The penalty bounds them on separable samples.
+
+    minimize_objective(compute_objective, log_factors)
+    return log_factors.exp().tolist()

@@ -1,55 +1,108 @@
-"""A member's samples for personalisation, and the comparison of two fits on the held-out ones."""
+"""A member's samples for personalisation: held-out ones in memory, and the others streamed."""
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from typing import Any, NamedTuple, Self
+import itertools
+import logging
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 import numpy as np
 import torch
+from rich.console import Console
+from rich.progress import track
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
 
-from fedmerge.torch.batches import Batch, BatchUnpacker, sample_loader
-from fedmerge.torch.class_mapping import ClassMapping
+from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, merge_batches, sample_loader
+from fedmerge.torch.data.class_mapping import ClassMapping
+from fedmerge.torch.data.fingerprints import compute_sample_keys
+from fedmerge.torch.importance.classification import validate_targets
+from fedmerge.torch.model.inference import compute_logits
 
-_HELD_OUT_STRIDE = 4
+logger = logging.getLogger("fedmerge")
+
+_MAX_HELD_OUT_COUNT = 2048
+_HELD_OUT_DIVISOR = 4
+_MAX_BATCH_SIZE = 128
 
 
-@dataclass(frozen=True)
 class MemberData:
-    """``root`` is an isolated model."""
+    """Batches whose labels are rows of the classifier. ``root`` is an isolated model.
 
-    root: nn.Module
-    loader: Iterable[Any]
-    validation_loader: Iterable[Any] | None
-    unpack_batch: BatchUnpacker | None
-    mapping: ClassMapping | None
+    ``held_out`` comes from ``validation_loader``, or else is at most a quarter of the training samples.
+    """
 
-    def draw_batches(self, loader: Iterable[Any], sample_limit: int) -> Iterator[Batch]:
-        """Yield a uniform sample of ``loader``, with the labels mapped to the classifier's rows."""
-        generator = np.random.default_rng(0)
-        batches = sample_loader(self.root, loader, self.unpack_batch, sample_limit, generator).batches
-        return self.mapping.map_batches(batches) if self.mapping else batches
+    def __init__(
+        self,
+        root: nn.Module,
+        loader: Iterable[Any],
+        validation_loader: Iterable[Any] | None,
+        unpack_batch: BatchUnpacker | None,
+        mapping: ClassMapping | None,
+    ) -> None:
+        self.root, self._loader, self._unpack_batch, self._mapping = root, loader, unpack_batch, mapping
+        self._generator = np.random.default_rng(0)
+        sample = sample_loader(root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, self._generator)
+        self.sample_count = sample.population_count
+        self.batch_size = min(sample.loader_batch_size, _MAX_BATCH_SIZE)
+        if validation_loader is None:
+            rows = [batch.select_rows([row]) for batch in sample.batches for row in range(len(batch))]
+            indices = self._generator.permutation(len(rows))[: self.sample_count // _HELD_OUT_DIVISOR]
+            self.held_out = list(self._prepare_batches(rows[index] for index in sorted(indices)))
+        else:
+            self.held_out = list(self.draw_batches(_MAX_HELD_OUT_COUNT, validation_loader))
+        self._held_out_keys = {
+            key for batch in self.held_out if validation_loader is None for key in _compute_keys(batch)
+        }
+
+    def _prepare_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
+        return merge_batches(
+            self._mapping.map_batches(batches) if self._mapping else batches, self.batch_size
+        )
+
+    def draw_batches(self, sample_limit: int, loader: Iterable[Any] | None = None) -> Iterator[Batch]:
+        """Yield a uniform sample of ``loader``, by default the training loader."""
+        loader = self._loader if loader is None else loader
+        sample = sample_loader(self.root, loader, self._unpack_batch, sample_limit, self._generator)
+        return self._prepare_batches(sample.batches)
+
+    def compute_logits(self, batch: Batch, tensors: Mapping[str, Tensor]) -> tuple[Tensor, Tensor]:
+        """Return the float32 logits of the model with ``tensors``, and the class indices of ``batch``."""
+        logits = compute_logits(self.root, batch, substitutes=tensors).float()
+        return logits, read_labels(batch, logits)
+
+    def list_fitted_rows(self, batch: Batch) -> list[int]:
+        """Return the indices of the samples of ``batch`` that are not held out."""
+        return [row for row, key in enumerate(_compute_keys(batch)) if key not in self._held_out_keys]
+
+    def repeat_batches(self, *, include_held_out: bool) -> Iterator[Batch]:
+        """Yield the training loader's samples epoch after epoch; stop if an epoch has none."""
+
+        def read_epoch() -> Iterator[Batch]:
+            for batch in LabeledBatches(self.root, self._loader, self._unpack_batch):
+                rows = list(range(len(batch))) if include_held_out else self.list_fitted_rows(batch)
+                if rows:
+                    yield batch.select_rows(self._generator.permutation(rows).tolist())
+
+        while first_batches := list(itertools.islice(epoch := self._prepare_batches(read_epoch()), 1)):
+            yield from itertools.chain(first_batches, epoch)
 
 
-def split_samples(labels: Tensor) -> tuple[Tensor, Tensor]:
-    """Return the indices of the samples to fit and of those to hold out, stratified by ``labels`` [N]."""
-    order = labels.argsort(stable=True)
-    is_held_out = torch.arange(len(order), device=order.device) % _HELD_OUT_STRIDE == _HELD_OUT_STRIDE - 1
-    return order[~is_held_out], order[is_held_out]
+def _compute_keys(batch: Batch) -> list[str]:
+    return compute_sample_keys([leaf for leaf in tree_leaves(batch.inputs) if isinstance(leaf, Tensor)], b"")
 
 
-class HeldOutResult(NamedTuple):
-    error_count: int
-    loss: float
+def read_labels(batch: Batch, logits: Tensor) -> Tensor:
+    """Return the class indices of ``batch``. Integer labels in range skip the validation of all logits."""
+    labels = torch.from_numpy(batch.get_class_indices()).to(logits.device)
+    if batch.labels.is_floating_point() or batch.labels.ndim > 1 or labels.max() >= logits.shape[1]:
+        validate_targets(batch.labels, logits)
+    return labels
 
-    @classmethod
-    def measure_logits(cls, blocks: Iterable[tuple[Tensor, Tensor]]) -> Self:
-        """Sum over ``blocks`` of logits [N, C] and labels [N]."""
-        error_count, loss = 0, 0.0
-        for logits, labels in blocks:
-            error_count += int((logits.argmax(dim=1) != labels).sum())
-            loss += float(nn.functional.cross_entropy(logits, labels, reduction="sum"))
-        return cls(error_count, loss)
 
-    def improves_on(self, other: Self) -> bool:
-        return self.loss < other.loss and self.error_count <= other.error_count
+def report_progress(batches: Iterable[Batch], stage: str, batch_count: int) -> Iterable[Batch]:
+    """Log ``stage``, and show its progress if stderr is a terminal."""
+    logger.info("Personalisation: %s, %d batches.", stage, batch_count)
+    console = Console(stderr=True)
+    return track(
+        batches, f"Personalisation: {stage}", batch_count, console=console, disable=not console.is_terminal
+    )

@@ -1,5 +1,9 @@
 // DOM construction. Strings always become text nodes or attribute values, and are never parsed as HTML.
 
+import { formatCount } from "./format.js";
+
+const MAX_LISTED_NAME_COUNT = 30;
+
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children.flat(Infinity).filter(Boolean));
@@ -26,6 +30,12 @@ export function createHeading(title, ...details) {
 export function createStatistic(label, value, detail) {
   const details = [createElement("dd", {}, value), detail && createElement("dd", { class: "muted" }, detail)];
   return createElement("div", {}, createElement("dt", {}, label), details);
+}
+
+export function createNameList(label, names, totalCount = names.length) {
+  const omittedCount = totalCount - Math.min(names.length, MAX_LISTED_NAME_COUNT);
+  const text = [names.slice(0, MAX_LISTED_NAME_COUNT).join(", "), omittedCount > 0 && ` and ${formatCount(omittedCount)} more`];
+  return names.length > 0 && createElement("p", { class: "names" }, createText("muted", `${label}: `), text);
 }
 
 /** A horizontal bar filled to `fraction`, with an optional tick at `markerFraction`. */

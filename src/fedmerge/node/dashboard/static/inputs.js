@@ -1,16 +1,11 @@
 // What the merges receive: the last merge's carried and discounted updates, and the catalog.
 
-import { createElement, createHeading, createStatistic, createTable, createText, updateSection } from "./elements.js";
+import {
+  createElement, createHeading, createNameList, createStatistic, createTable, createText, updateSection,
+} from "./elements.js";
 import { formatCount } from "./format.js";
 
-const MAX_CARRIED_NAME_COUNT = 30;
-
-function createNameList(label, names, omittedCount = 0) {
-  const text = `${names.join(", ")}${omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : ""}`;
-  return names.length > 0 && createElement("p", { class: "names" }, createText("muted", `${label}: `), text);
-}
-
-export function renderLastMerge({ versions, carried_members: carriedMembers, status: { discounts } }) {
+export function renderLastMerge({ versions, carried_members: carriedMembers, discounts }) {
   const merge = versions.findLast((version) => version.input_count > 0);
   const columns = [
     ["Discounted update", (discount) => discount.member],
@@ -25,10 +20,10 @@ export function renderLastMerge({ versions, carried_members: carriedMembers, sta
         "dl",
         {},
         createStatistic("Uploads", formatCount(merge.input_count), `of round ${merge.round}`),
-        createStatistic("Carried", formatCount(merge.carried_input_count), "updates of absent members"),
+        carriedMembers.length > 0 && createStatistic("Carried", formatCount(merge.carried_input_count), "updates of absent members"),
         createStatistic("Discounted", formatCount(discounts.length), "to less than half their weight"),
       ),
-      createNameList("Carried", carriedMembers.slice(0, MAX_CARRIED_NAME_COUNT), carriedMembers.length - MAX_CARRIED_NAME_COUNT),
+      createNameList("Carried", carriedMembers),
       discounts.length > 0 && createTable("Discounted updates", columns, discounts),
     ],
   );
@@ -45,7 +40,9 @@ export function renderCatalog({ catalog }) {
       {},
       createStatistic("Classes", formatCount(classCount), lastNames.length ? "with names" : "without names"),
       createStatistic("Not yet published", formatCount(classCount - (publishedCount ?? 0)), "join in a later merge"),
+      createStatistic("Retired", formatCount(catalog.retired_class_count), "not predicted by later merges"),
     ),
     createNameList("Last added", lastNames),
+    createNameList("Retired", catalog.first_retired_class_names, catalog.retired_class_count),
   );
 }

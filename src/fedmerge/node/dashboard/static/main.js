@@ -3,7 +3,7 @@
 import { renderAlerts, renderCluster, renderWebhooks } from "./cluster.js";
 import { createElement, createText, updateSection } from "./elements.js";
 import { renderCatalog, renderLastMerge } from "./inputs.js";
-import { renderMembers, renderRound } from "./round.js";
+import { renderCancellations, renderMembers, renderRound } from "./round.js";
 import { renderVersions } from "./versions.js";
 
 const TOKEN_KEY = "fedmerge-operator-token";
@@ -70,6 +70,7 @@ function renderReport() {
     renderRound(overview, report.time);
     renderMembers(overview, getElement("member-filter").value);
     renderVersions(overview);
+    renderCancellations(overview);
     renderLastMerge(overview);
     renderCatalog(overview);
   }
@@ -111,8 +112,8 @@ async function pollOverview() {
   const response = await fetchOverview(token);
   isPolling = false;
   if (response.status === 401) {
+    if (report !== null) return signOut(); // The token was rotated.
     sessionStorage.clear();
-    if (report !== null) return location.reload(); // The token was rotated; the reload discards the data.
     showError(WRONG_TOKEN_MESSAGE);
     return pollOverview();
   }
@@ -132,13 +133,23 @@ function submitToken(event) {
   pollOverview();
 }
 
-getElement("sign-in").addEventListener("submit", submitToken);
-getElement("sign-out").addEventListener("click", () => {
+/** The reload discards the data. */
+function signOut() {
   sessionStorage.clear();
+  getElement("report").hidden = true;
   location.reload();
-});
+}
+
+getElement("sign-in").addEventListener("submit", submitToken);
+getElement("sign-out").addEventListener("click", signOut);
 getElement("federation").addEventListener("change", (event) => (location.hash = event.target.value));
 getElement("member-filter").addEventListener("input", renderReport);
 addEventListener("hashchange", renderReport);
 document.addEventListener("visibilitychange", () => document.hidden || pollOverview());
+// Each node is its own origin, so a sign-out on another node cannot reach this token. It survives only a reload.
+// A return to a failed node can end in a reload too, so following a link to another node removes the token.
+const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
+getElement("error").addEventListener("click", (event) => event.target.matches("a") && addEventListener("pagehide", removeToken));
+addEventListener("pageshow", (event) => event.persisted && signOut());
+if (performance.getEntriesByType("navigation")[0]?.type !== "reload") removeToken();
 pollOverview();

@@ -1,7 +1,7 @@
-// The current round: its state, quorum, deadline, merge progress, members and rejections.
+// The current round: its state, quorum, deadline, merge progress, members and rejections; and cancelled rounds.
 
 import {
-  createBar, createElement, createHeading, createStatistic, createTable, createText, updateSection,
+  createBar, createElement, createHeading, createNameList, createStatistic, createTable, createText, updateSection,
 } from "./elements.js";
 import { formatCount, formatPercent, formatRelativeTime, formatTime } from "./format.js";
 
@@ -18,9 +18,19 @@ function isMergeFailing(status) {
   return status.state === "sealed" && status.delay_reason !== null && status.delay_reason.code !== "weekly_limit";
 }
 
+function isQuorumReachable(status) {
+  return status.accepted_members.length + status.missing_members.length >= status.quorum;
+}
+
+function describeState(status) {
+  if (isMergeFailing(status)) return ["critical", "Merge failing"];
+  if (!isQuorumReachable(status)) return ["critical", "Quorum unreachable"];
+  return status.state === "sealed" && status.not_before ? ["neutral", "Sealed"] : STATE_LABELS[status.state];
+}
+
 function describeNextStep(status) {
   const shortfall = status.quorum - status.accepted_members.length;
-  if (status.state === "delayed") {
+  if (status.state === "delayed" && isQuorumReachable(status)) {
     return `The round seals after ${formatCount(shortfall, "more upload")}, or when you lower its quorum.`;
   }
   if (status.delay_reason) return status.delay_reason.message;
@@ -43,38 +53,50 @@ function createMergeProgress({ completed_task_count: completedCount, task_count:
   return createElement("div", { id: "merge" }, createText("muted", text), createBar("active", "Merge progress", fraction));
 }
 
-function createApprovalStatistic(versions) {
-  const approved = versions.findLast((version) => version.status === "approved");
-  return createStatistic("Approved version", approved ? `v${approved.version}` : "None", "for production");
+function createApprovalStatistic({ best_version: number, is_best_refitted: isRefitted }) {
+  const detail = isRefitted ? "with its refitted classifier" : "for production";
+  return createStatistic("Best approved version", number === null ? "None" : `v${number}`, detail);
 }
 
-export function renderRound({ status, federation, versions }, now) {
+export function renderRound(overview, now) {
+  const { status, federation } = overview;
   const acceptedCount = status.accepted_members.length;
   const memberCount = acceptedCount + status.missing_members.length;
-  const [stateClass, stateLabel] = isMergeFailing(status)
-    ? ["critical", "Merge failing"]
-    : status.state === "sealed" && status.not_before ? ["neutral", "Sealed"] : STATE_LABELS[status.state];
-  const quorumFraction = status.quorum / memberCount;
+  const [stateClass, stateLabel] = describeState(status);
+  const barCount = Math.max(memberCount, status.quorum);
+  const quorumDetail = isQuorumReachable(status)
+    ? `${formatPercent(status.quorum / memberCount, 0)} of the members`
+    : "more than the members";
   updateSection(
     "round",
     createHeading(`Round ${status.round}`, createText(`badge ${stateClass}`, stateLabel)),
     createElement("p", {}, describeNextStep(status)),
-    createBar(acceptedCount >= status.quorum ? "good" : stateClass, "Uploads", acceptedCount / memberCount, quorumFraction),
+    createBar(acceptedCount >= status.quorum ? "good" : stateClass, "Uploads", acceptedCount / barCount, status.quorum / barCount),
     status.merge_progress && createMergeProgress(status.merge_progress),
     createElement(
       "dl",
       {},
       createStatistic("Accepted", formatCount(acceptedCount), `of ${formatCount(memberCount, "member")}`),
-      createStatistic("Quorum", formatCount(status.quorum), `${formatPercent(quorumFraction, 0)} of the members`),
+      createStatistic("Quorum", formatCount(status.quorum), quorumDetail),
       createTimeStatistic(status, now),
       createStatistic(
         "Latest version",
         status.latest_version === null ? "None" : `v${status.latest_version}`,
         `${federation.settings.importance === "kronecker" ? "Kronecker" : "Diagonal"} importance`,
       ),
-      createApprovalStatistic(versions),
+      createApprovalStatistic(overview),
     ),
   );
+}
+
+export function renderCancellations({ cancelled_rounds: rounds }) {
+  const columns = [
+    ["Round", (row) => formatCount(row.round)],
+    ["Discarded uploads", (row) => formatCount(row.accepted_members.length), "number"],
+    ["Reason", (row) => [row.reason, createNameList("Uploads", row.accepted_members)], "wrap"],
+  ];
+  const title = "Cancelled rounds";
+  updateSection("cancellations", rounds.length > 0 && [createHeading(title), createTable(title, columns, rounds)]);
 }
 
 function listMembers(status) {

@@ -11,11 +11,11 @@ function joinEvaluations({ versions, evaluations }) {
   return versions.map((version) => ({ report_count: 0, ...evaluationsByVersion.get(version.version), ...version }));
 }
 
-/** Members may report any score. If all of the means are fractions, they are shown as percentages. */
+/** Members may report any score. If all of the medians are fractions, they are shown as percentages. */
 function selectScoreFormat(rows) {
   const listScores = (field) => rows.map((row) => row[field]).filter((score) => score != null);
-  const publishedScores = listScores("mean_published_score");
-  const isFraction = [...publishedScores, ...listScores("mean_own_score")].every((score) => score >= 0 && score <= 1);
+  const publishedScores = listScores("median_published_score");
+  const isFraction = [...publishedScores, ...listScores("median_own_score")].every((score) => score >= 0 && score <= 1);
   const digitCount = countDigits(publishedScores);
   const formatValue = (score) => (isFraction ? formatPercent(score, digitCount - 2) : formatNumber(score, digitCount));
   return { isFraction, formatValue };
@@ -34,7 +34,9 @@ function createPlot(rows, { id, title, emptyText, fields, summarize, ...options 
     card.append(createElement("p", { class: "muted" }, emptyText));
     return card;
   }
-  const series = fields.map(([field, label, className]) => ({ label, className, values: rows.map((row) => row[field]) }));
+  const series = fields
+    .map(([field, label, className]) => ({ label, className, values: rows.map((row) => row[field]) }))
+    .filter(({ values }) => values.some((value) => value != null));
   const latest = plotted.findLast((row) => row.status !== "withdrawn");
   const [value, explanation] = latest ? summarize(latest) : ["–", "Only withdrawn versions have a value"];
   const versions = rows.map((row) => ({ number: row.version, mark: createMark(row) }));
@@ -55,21 +57,29 @@ function computeAlignmentGain(row) {
   return 1 - row.objective / row.unaligned_objective;
 }
 
+function countGains(row) {
+  return row.own_score_count ? `${formatCount(row.gain_count)} of ${formatCount(row.own_score_count)}` : "–";
+}
+
 function renderPlots(rows, scoreFormat, memberCount) {
   const { formatValue: formatScore } = scoreFormat;
-  const describeReporters = (row, reportCount) =>
-    `v${row.version}, ${formatCount(reportCount)} of ${formatCount(memberCount, "member")}`;
+  const describeOwnScore = ({ median_own_score: own, median_adjusted_score: adjusted }) =>
+    own === null ? "" : `; ${adjusted === null ? "" : `with the prior ${formatScore(adjusted)}, `}${formatScore(own)} alone`;
   updateSection(
     "charts",
     createPlot(rows, {
       id: "score-plot",
-      title: "Reported accuracy, mean of reports",
+      title: "Reported score, median of reports",
       emptyText: "No member has reported a score yet.",
-      fields: [["mean_published_score", "Published", "primary"], ["mean_own_score", "Own model", "baseline"]],
+      fields: [
+        ["median_published_score", "Published", "primary"],
+        ["median_adjusted_score", "With the member's prior", "secondary"],
+        ["median_own_score", "Own model", "baseline"],
+      ],
       ...scoreFormat,
       summarize: (row) => [
-        formatScore(row.mean_published_score),
-        `${describeReporters(row, row.report_count)}${row.mean_own_score === null ? "" : `; ${formatScore(row.mean_own_score)} alone`}`,
+        formatScore(row.median_published_score),
+        `v${row.version}, ${formatCount(row.report_count)} of ${formatCount(Math.max(memberCount, row.report_count), "member")}${describeOwnScore(row)}`,
       ],
     }),
     createPlot(rows, {
@@ -80,7 +90,10 @@ function renderPlots(rows, scoreFormat, memberCount) {
       formatValue: formatPercent,
       isFraction: true,
       includedValues: [0, 1],
-      summarize: (row) => [formatPercent(row.gain_share), describeReporters(row, row.own_score_count)],
+      summarize: (row) => [
+        countGains(row),
+        `v${row.version}; ${formatCount(row.tie_count)} equal, ${formatCount(row.own_score_count - row.gain_count - row.tie_count)} lower`,
+      ],
     }),
     createPlot(rows, {
       id: "objective-plot",
@@ -104,17 +117,22 @@ function describeAlignment(row) {
   return row.aligned ? `${formatPercent(computeAlignmentGain(row))} better` : "No change";
 }
 
-function describeReview({ operator_reason: operatorReason, reference_version: reference, change, report_count: count }) {
-  if (operatorReason !== null) return `Status set by the operator. ${operatorReason}`;
-  if (reference === null) return "First approved version";
+function describeRefit({ refitted_version: number, status, review }) {
+  if (number === null) return "–";
+  return `v${number}${status === "withdrawn" || review?.is_refit_rejected ? ", not deployed" : ""}`;
+}
+
+function describeReview({ reference_version: reference, change, report_count: count }) {
+  if (reference === null) return `First version with enough reports (${formatCount(count)}).`;
   const median = `${change < 0 ? "−" : "+"}${formatPercent(Math.abs(change))}`;
-  return `${median} against v${reference}, median of ${formatCount(count, "report")}`;
+  return `${median} against v${reference}, median of ${formatCount(count, "report")}.`;
 }
 
 function describeVersion(row) {
   if (row.restores_version !== null) return row.rollback_reason;
-  if (row.review) return describeReview(row.review);
-  return row.input_count === 0 && "Initial model";
+  if (row.status_reason !== null) return row.status_reason;
+  if (row.review?.verdict) return describeReview(row.review);
+  return row.input_count === 0 && "Initial model.";
 }
 
 export function renderVersions(overview) {
@@ -128,13 +146,14 @@ export function renderVersions(overview) {
     ["Status", (row) => createText(`badge ${row.status}`, row.status)],
     ["Published (UTC)", (row) => formatTime(row.published_at)],
     ["Inputs", countInputs, "number"],
-    ["Carried", (row) => formatCount(row.carried_input_count), "number"],
+    rows.some((row) => row.carried_input_count) && ["Carried", (row) => formatCount(row.carried_input_count), "number"],
     ["Reports", (row) => formatCount(row.report_count), "number"],
-    ["Accuracy", (row) => scoreFormat.formatValue(row.mean_published_score), "number"],
-    ["Gaining", (row) => formatPercent(row.gain_share), "number"],
+    ["Score", (row) => scoreFormat.formatValue(row.median_published_score), "number"],
+    ["Gaining", countGains, "number"],
     ["Alignment", describeAlignment],
+    ["Refits", describeRefit],
     ["Details", describeVersion, "wrap"],
-  ];
+  ].filter(Boolean);
   const prunedVersion = overview.pruned_through_version;
   updateSection(
     "versions",

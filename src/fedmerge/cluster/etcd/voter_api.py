@@ -1,0 +1,62 @@
+"""The server on a voter's admission port, and its client. Both work while etcd has no quorum or no space."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import AbstractAsyncContextManager, suppress
+from http import HTTPStatus
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from fedmerge.cluster.etcd.crl import read_revoked_serials
+from fedmerge.cluster.etcd.process import derive_admission_url
+from fedmerge.membership.peers import encode_peer_errors
+from fedmerge.membership.tls import get_peer_identity
+from fedmerge.node.config import NodeConfig
+from fedmerge.node.listener import serve_application
+
+REQUEST_TIMEOUT_SECONDS = 2
+
+
+def serve_routes(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AbstractAsyncContextManager[None]:
+    @web.middleware
+    async def refuse_revoked_certificate(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if get_peer_identity(request)[1] in read_revoked_serials(config):
+            raise web.HTTPForbidden
+        return await handler(request)
+
+    application = web.Application(middlewares=[encode_peer_errors, refuse_revoked_certificate])
+    application.add_routes(routes)
+    port = URL(derive_admission_url(str(config.etcd_url))).port
+    assert port is not None
+    return serve_application(application, config.bind_address, port, config.tls.create_peer_server_context())
+
+
+def create_session(config: NodeConfig) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=config.tls.create_client_context()),
+        timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
+    )
+
+
+async def collect_statuses(config: NodeConfig, path: str) -> set[int]:
+    """Request ``path`` from the other voters, and return the HTTP statuses of those that answer."""
+    statuses: set[int] = set()
+
+    async def request_status(url: str) -> None:
+        with suppress(aiohttp.ClientError, OSError):
+            async with session.get(derive_admission_url(url) + path) as response:
+                statuses.add(response.status)
+
+    async with create_session(config) as session:
+        await asyncio.gather(
+            *(request_status(url) for url in config.load_voter_list().voters if url != config.etcd_url)
+        )
+    return statuses
+
+
+async def is_certificate_revoked(config: NodeConfig) -> bool:
+    """etcd closes the connection of a retired node without a reason, so that node asks here."""
+    return HTTPStatus.FORBIDDEN in await collect_statuses(config, "/")

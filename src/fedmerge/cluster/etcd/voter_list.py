@@ -1,0 +1,80 @@
+"""Keeps a node's stored list of voters current, and removes retired nodes from etcd."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from typing import NoReturn
+
+from fedmerge.cluster.etcd import crl
+from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
+from fedmerge.errors import FedmergeError
+from fedmerge.formats.files import write_file_durably
+from fedmerge.membership.records import NodeRecord, read_node_records
+from fedmerge.metadata.store import MetadataStore
+from fedmerge.node.config import NodeConfig, VoterList
+
+logger = logging.getLogger(__name__)
+
+_INTERVAL_SECONDS = 1.0
+
+
+class VoterListUpdater:
+    def __init__(self, config: NodeConfig, client: MemberClient, store: MetadataStore) -> None:
+        self._config = config
+        self._client = client
+        self._store = store
+
+    async def update_periodically(self) -> NoReturn:
+        source_index = 0
+        while True:
+            voters = self._config.load_voter_list().voters
+            url = voters[source_index % len(voters)]
+            try:
+                members = await self.refresh(url)
+                nodes = await read_node_records(self._store)
+                await self._remove_retired_member(url, members, nodes)
+                if self._config.etcd_url is not None:
+                    self._revoke_certificates(members, nodes)
+            except (FedmergeError, OSError) as error:
+                logger.debug("Cannot read the etcd members from %s: %s", url, error)
+                source_index += 1
+            await asyncio.sleep(_INTERVAL_SECONDS)
+
+    async def refresh(self, url: str) -> list[EtcdMember]:
+        await self._client.gateway.confirm_current(url)
+        _, raft_index = await self._client.get_status(url)
+        members = await self._client.list_members(url)
+        voters = tuple(sorted(member.url for member in members if not member.is_learner))
+        stored = self._config.load_voter_list()
+        if raft_index > stored.raft_index and (voters != stored.voters or stored.raft_index == 0):
+            voter_list = VoterList(voters=voters, raft_index=raft_index)
+            write_file_durably(self._config.voter_list_path, voter_list.model_dump_json().encode())
+        return members
+
+    def _revoke_certificates(self, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]) -> None:
+        """Spare a retired voter until its member is removed, because the quorum can need it."""
+        voting_urls = _list_retired_urls(nodes) & {member.url for member in members}
+        serials = {serial for node in nodes for serial in node.revoked_serials}
+        for node in nodes:
+            if not node.is_member and node.etcd_url not in voting_urls:
+                serials.update(node.certificate_serials)
+        if serials != crl.read_revoked_serials(self._config):
+            crl.write_revoked_serials(self._config, serials)
+
+    async def _remove_retired_member(
+        self, url: str, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]
+    ) -> None:
+        retired_urls = _list_retired_urls(nodes)
+        for member in members:
+            if member.url not in retired_urls:
+                continue
+            remaining = [other.url for other in members if other != member and not other.is_learner]
+            # The retired voter may still be running, and be needed for the quorum.
+            if len(await self._client.gateway.find_current_members(remaining)) > len(remaining) // 2:
+                logger.info("Removing the etcd member %s of a retired node", member.url)
+                await self._client.remove_member(url, member.member_id)
+                return
+
+
+def _list_retired_urls(nodes: Sequence[NodeRecord]) -> set[str | None]:
+    return {node.etcd_url for node in nodes} - {node.etcd_url for node in nodes if node.is_member}

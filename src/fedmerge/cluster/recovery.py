@@ -1,0 +1,161 @@
+"""After a restore or a forced quorum, repeats the changes in the nodes' records, and reports the losses."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
+from functools import partial
+from typing import NamedTuple
+
+from aiohttp import web
+
+from fedmerge.errors import FedmergeError
+from fedmerge.membership.peers import PeerClient
+from fedmerge.membership.records import NodeRecord, build_record_writes, read_node_records
+from fedmerge.membership.tls import get_peer_identity
+from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.node.config import NodeConfig
+from fedmerge.node.listener import serve_application
+from fedmerge.node.monitoring.webhooks import remove_webhook
+from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
+from fedmerge.protocol.operator_messages import AuditEntry
+from fedmerge.rounds import deletion, revocations
+from fedmerge.rounds.administration import read_token_table
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
+
+_REQUEST_TIMEOUT_SECONDS = 10.0
+
+
+class FederationLoss(NamedTuple):
+    """The versions after ``last_kept_version`` are lost, up to ``last_known_version`` of the nodes' records.
+
+    The uploads from ``first_lost_round`` on are lost too. Members continue from ``restored_version``.
+    """
+
+    federation: str
+    last_kept_version: int | None
+    last_known_version: int | None
+    first_lost_round: int
+    restored_version: int | None
+    best_version: int | None
+
+
+class RecoveryReport(NamedTuple):
+    revocations_known_until: datetime | None
+    federations_without_tokens: list[str]
+    lost_federations: list[str]
+    federations: list[FederationLoss]
+
+
+async def serve_record(config: NodeConfig) -> None:
+    """Answer ``collect_records`` until cancelled, for a node that runs with ``--metadata-only``."""
+
+    async def handle_request(request: web.Request) -> web.Response:
+        if (record := load_record(config.revocation_file)) is None:
+            raise web.HTTPNotFound
+        name, serial = get_peer_identity(request)
+        if name in record.nodes and not record.nodes[name].accepts_certificate(serial):
+            raise web.HTTPForbidden
+        return web.json_response(text=record.model_dump_json())
+
+    application = web.Application()
+    application.router.add_get(RECORD_PATH, handle_request)
+    context = config.tls.create_peer_server_context()
+    async with serve_application(application, config.bind_address, config.peer_port, context):
+        await asyncio.Event().wait()
+
+
+async def collect_records(config: NodeConfig, repository: Repository) -> list[RevocationRecord]:
+    """Return the record of this node, and of each reachable node that the store or a record names."""
+    records = [record] if (record := load_record(config.revocation_file)) else []
+    nodes, asked_urls = await read_node_records(repository.store), {config.peer_url}
+    peers = PeerClient(config.tls.create_client_context())
+
+    async def fetch_record(node: NodeRecord) -> None:
+        with suppress(FedmergeError, OSError):
+            content = await peers.request_bytes(
+                node, "GET", RECORD_PATH, timeout_seconds=_REQUEST_TIMEOUT_SECONDS
+            )
+            records.append(RevocationRecord.decode_stored(content))
+
+    try:
+        while True:
+            nodes += (node for record in records for node in record.nodes.values())
+            pending = {n.peer_url: n for n in nodes if n.is_member and n.peer_url not in asked_urls}
+            if not pending:
+                return records
+            asked_urls.update(pending)
+            await asyncio.gather(*map(fetch_record, pending.values()))
+    finally:
+        await peers.close()
+
+
+def select_snapshots(records: Sequence[RevocationRecord]) -> dict[str, FederationSnapshot]:
+    """Return the latest snapshot of each federation, by id."""
+    snapshots = (snapshot for record in records for snapshot in record.federations.values())
+    return {item.federation.id: item for item in sorted(snapshots, key=lambda s: get_position(s.federation))}
+
+
+async def repeat_revocations(repository: Repository, records: Sequence[RevocationRecord]) -> list[str]:
+    """Return the federations of which ``records`` know less than the store. The call can be repeated."""
+    snapshots, unknown_names = select_snapshots(records), []
+    for name in await repository.list_federation_names():
+        federation = await repository.read_federation(name)
+        snapshot = snapshots.get(federation.id)
+        if any(federation.id in record.deletion_ids for record in records):
+            await repository.run_transaction(
+                partial(deletion.delete_federation, name=name, federation_id=federation.id)
+            )
+        elif snapshot and get_membership_position(snapshot.federation) >= get_membership_position(federation):
+            await revocations.apply_snapshot(repository, snapshot)
+        else:
+            unknown_names.append(name)
+    audit_ids = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).keys()
+    for record in records:
+        await repository.run_transaction(partial(_retire_nodes, repository=repository, record=record))
+        for audit_id in record.removed_webhooks.keys() - audit_ids:
+            await repository.run_transaction(partial(remove_webhook, name=record.removed_webhooks[audit_id]))
+    return unknown_names
+
+
+async def create_report(repository: Repository, records: Sequence[RevocationRecord]) -> RecoveryReport:
+    snapshots = select_snapshots(records)
+    federations = [await repository.read_federation(n) for n in await repository.list_federation_names()]
+    known_ids = {federation.id for federation in federations}.union(*(item.deletion_ids for item in records))
+    return RecoveryReport(
+        revocations_known_until=max((item.checked_at for item in records if item.checked_at), default=None),
+        federations_without_tokens=[
+            federation.public_name
+            for federation in federations
+            if not (await read_token_table(repository, federation.name)).members_by_token_hash
+        ],
+        lost_federations=sorted(
+            snapshots[key].federation.public_name for key in snapshots.keys() - known_ids
+        ),
+        federations=[_describe_loss(federation, snapshots.get(federation.id)) for federation in federations],
+    )
+
+
+def _describe_loss(federation: Federation, snapshot: FederationSnapshot | None) -> FederationLoss:
+    """``federation`` has been recovered, so its latest version, if it has one, is the recovery's rollback."""
+    numbers = federation.list_version_numbers()
+    known = snapshot.federation.latest_version if snapshot else None
+    return FederationLoss(
+        federation=federation.public_name,
+        last_kept_version=max(numbers[:-1], default=None),
+        last_known_version=known.number if known else None,
+        first_lost_round=federation.round.number - 1,
+        restored_version=federation.get_origin(numbers[-1]) if numbers else None,
+        best_version=federation.get_best_number(),
+    )
+
+
+async def _retire_nodes(transaction: Transaction, repository: Repository, record: RevocationRecord) -> None:
+    """No node serves during a recovery, so the node records need no guard."""
+    counts = {node.name: node.membership_change_count for node in await read_node_records(repository.store)}
+    for node in record.nodes.values():
+        if node.membership_change_count > counts.get(node.name, 0):
+            transaction.include_operations([], build_record_writes(node))
+            transaction.add_audit_entry("node_state_changed", None, node=node.name, state=node.state.value)

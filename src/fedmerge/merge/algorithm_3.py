@@ -1,0 +1,83 @@
+"""Algorithm 3: the classifier is a calibrated discriminant, and the base gets a refitted one."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from fedmerge.merge.alignment import Alignment
+from fedmerge.merge.averaging.components import Component, ComponentPart
+from fedmerge.merge.averaging.extrapolation import ExtrapolatedLayer, list_extrapolation_reads
+from fedmerge.merge.averaging.importance_sources import assign_importance_sources, list_comparison_reads
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.blinding import BlindingParameters, blind_changes, list_blinding_reads
+from fedmerge.merge.classifier.layer import (
+    correct_classifier,
+    group_statistics,
+    list_discriminant_reads,
+    merge_classifier,
+    supports_discriminant,
+)
+from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.trained_rows import list_row_parts
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskGraph, TensorReference
+from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_reports
+from fedmerge.merge.relays import relay_class_vectors, relay_weight_prefixes
+from fedmerge.merge.rules import REFIT_PREFIX, MergeRules
+
+
+@dataclass(frozen=True)
+class Algorithm3Rules(MergeRules):
+    parameters: AveragingParameters = field(default_factory=AveragingParameters)
+    classifier_parameters: ClassifierParameters = field(default_factory=ClassifierParameters)
+    outlier_parameters: OutlierParameters = field(default_factory=OutlierParameters)
+    blinding_parameters: BlindingParameters = field(default_factory=BlindingParameters)
+
+    kronecker_bytes = MergeRules.kronecker_bytes._replace(per_feature_pair=56)
+    kronecker_layer_type = ExtrapolatedLayer
+
+    def build_outlier_tasks(self, plan: MergePlan, alignment: Alignment | None) -> list[Task]:
+        return build_outlier_tasks(plan, alignment, self.outlier_parameters)
+
+    def complete_graph(self, plan: MergePlan, graph: TaskGraph) -> TaskGraph:
+        """Prefixes are relayed in the catalog's order. The catalog itself reads the relayed class names."""
+        return relay_class_vectors(plan, super().complete_graph(plan, relay_weight_prefixes(plan, graph)))
+
+    def read_reports(self, plan: MergePlan, summary: Arrays) -> dict[str, InputReport]:
+        return read_input_reports(plan, summary)
+
+    def list_reads(self, plan: MergePlan, component: Component) -> Sequence[TensorReference]:
+        reads = [*super().list_reads(plan, component), *list_extrapolation_reads(plan, component)]
+        reads += list_comparison_reads(plan, component)
+        if supports_discriminant(plan, component):
+            return [*reads, *list_discriminant_reads(plan, component.layers[0])]
+        return [*reads, *list_blinding_reads(plan, component)]
+
+    def list_parts(self, plan: MergePlan, component: Component) -> Sequence[ComponentPart]:
+        has_row_parts = plan.has_base and supports_discriminant(plan, component)
+        return list_row_parts(plan, component) if has_row_parts else []
+
+    def can_refit(self, plan: MergePlan, component: Component) -> bool:
+        return supports_discriminant(plan, component)
+
+    def prepare_inputs(
+        self, inputs: AlignedInputs, component: Component, weight_factors: Sequence[float]
+    ) -> AlignedInputs:
+        """A discriminant comes from the class statistics, and publishes no input's rows."""
+        inputs = super().prepare_inputs(inputs, component, weight_factors)
+        inputs = assign_importance_sources(inputs, component)
+        if supports_discriminant(inputs.plan, component):
+            return inputs
+        return blind_changes(inputs, component, self.blinding_parameters)
+
+    def merge_component(self, inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
+        """The classifier's term of J is its squared distance from the candidate's discriminant: 0."""
+        layers, parameters = component.layers, self.classifier_parameters
+        is_supported = supports_discriminant(inputs.plan, component)
+        if not (is_supported and (groups := group_statistics(inputs, layers[0], parameters))):
+            return super().merge_component(inputs, component)
+        if not inputs.plan.has_base:
+            merged, _ = super().merge_component(inputs, component)
+            return correct_classifier(inputs, layers[0], groups, merged, parameters), 0.0
+        tensors, refitted = merge_classifier(inputs, layers[0], groups, parameters)
+        return tensors | {REFIT_PREFIX + name: array for name, array in refitted.items()}, 0.0

@@ -1,0 +1,25 @@
+"""The settings in which the algorithms' alignments can differ. docs/alignment.md describes the schedule."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class AlignmentParameters:
+    """The defaults are those of the newest algorithm. journal/realignment.md has their measurements."""
+
+    fold_count: int = 4
+    """A sweep matches each of this many subsets of the inputs, in turn, to the mean of the other subsets."""
+
+    min_moved_fraction: float = 0.25
+    """Realignment runs if this fraction of the inputs had more than this fraction of their units moved."""
+
+    align_equal_units: bool = True
+    """A frozen tensor pins only the units that it tells apart, not their whole group."""
+
+    defer_refinement: bool = False
+    """Without a base, and with realignment, only one last sweep runs the refinement pass.
+
+    That needs 4 matching passes instead of 6, and no group waits for later ones before the last. It is off
+    because a CNN lost 1 to 5 points; MLPs lost nothing, so it suits experiments on those. See
+    journal/realignment.md.
+    """

@@ -1,0 +1,53 @@
+"""An input that left a layer unchanged takes its importance for that layer from an input that trained it.
+
+A reduced update holds no such importance. The rule compares values, so a full update merges alike. See
+journal/reduced-updates.md.
+"""
+
+from dataclasses import replace
+from itertools import cycle
+
+import numpy as np
+
+from fedmerge.formats.update_schema import WEIGHT_PREFIX, list_weighted_names
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.graph import BASE_INDEX, MergePlan, TensorReference
+from fedmerge.merge.omission import is_omitted
+from fedmerge.merge.parallel import list_row_blocks
+
+
+def list_comparison_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
+    """Return what ``assign_importance_sources`` reads besides the inputs' weights."""
+    groups = _list_compared_names(plan, component).values()
+    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for names in groups for name in names]
+
+
+def assign_importance_sources(inputs: AlignedInputs, component: Component) -> AlignedInputs:
+    """The trained inputs take turns as the source, so their weights relative to each other stay similar."""
+    sources = {}
+    for layer_name, names in _list_compared_names(inputs.plan, component).items():
+        is_unchanged = [all(_equals_base(inputs, index, name) for name in names) for index in inputs.indices]
+        unchanged = [index for index in inputs.indices if is_unchanged[index]]
+        trained = [index for index in inputs.indices if not is_unchanged[index]]
+        for index, source in zip(unchanged, cycle(trained)):
+            sources[layer_name, index] = source
+    return replace(inputs, importance_sources=sources)
+
+
+def _list_compared_names(plan: MergePlan, component: Component) -> dict[str, list[str]]:
+    return {
+        layer.name: list_weighted_names(plan.spec, layer, plan.settings.importance)
+        for layer in component.layers
+        if plan.has_base and layer.name != plan.spec.classifier
+    }
+
+
+def _equals_base(inputs: AlignedInputs, index: int, name: str) -> bool:
+    if is_omitted(inputs.plan, index, name):
+        return True
+    read_rows = inputs.read_stored_rows
+    return np.array_equal(inputs.read_prefix(index, name), inputs.read_prefix(BASE_INDEX, name)) and all(
+        np.array_equal(read_rows(index, name, rows), read_rows(BASE_INDEX, name, rows))
+        for rows in list_row_blocks(*get_matrix_shape(inputs.get_tensor_spec(name)))
+    )

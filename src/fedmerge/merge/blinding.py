@@ -1,0 +1,181 @@
+"""Adds secret noise to a change that is not merged with two other new changes.
+
+That is a row which fewer than three inputs changed, and every row of a merge that repeats an undone one,
+because members can repeat their changes. The noise's seed is a hash of the input's own weights, which no
+other member knows. journal/cross-version-privacy.md explains the variances.
+"""
+
+import hashlib
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_dtype
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    MergePlan,
+    Rows,
+    TensorReference,
+    select_rows,
+)
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.floats import dot_rows
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
+from fedmerge.merge.permutation import compute_axis_index, compute_column_index
+from fedmerge.merge.views import ContextView
+
+MIN_CONTRIBUTOR_COUNT = 3
+
+
+@dataclass(frozen=True)
+class BlindingParameters:
+    min_noise_rank: int = 16
+    rare_row_variance: float = 1.0
+    rare_class_variance: float = 1 / 16
+    """That of a third input with the least size weight. At 1, a class of one member loses accuracy."""
+
+
+class _Noise(NamedTuple):
+    """Row i of the stored tensor gets ``left[row_indices[i]] @ right``, or none if that index is -1."""
+
+    row_indices: Array
+    left: Array
+    right: Array
+
+
+def list_blinding_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
+    """Return what ``blind_changes`` reads besides the inputs' weights."""
+    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in _list_tensor_names(plan, component)]
+
+
+def blind_changes(
+    inputs: AlignedInputs, component: Component, parameters: BlindingParameters
+) -> AlignedInputs:
+    """Return ``inputs``, which must be rebased, with the noise in every later read of their weights."""
+    noises: dict[TensorReference, _Noise] = {}
+    for name in _list_tensor_names(inputs.plan, component):
+        rows, is_changed = _find_exposed_rows(inputs, name)
+        indices = np.flatnonzero(is_changed.any(axis=1)).tolist()
+        create_noise = partial(_create_noise, inputs, parameters, name, rows, is_changed)
+        results = map_in_parallel(create_noise, indices, inputs.get_tensor_spec(name).element_count)
+        noises.update(zip((TensorReference(i, WEIGHT_PREFIX + name) for i in indices), results, strict=True))
+    return replace(inputs, context=_BlindedContext(inputs.context, inputs.plan, noises)) if noises else inputs
+
+
+def _is_blinded(plan: MergePlan) -> bool:
+    """Fewer inputs need ``allow_small_quorum``, which waives the protection."""
+    return plan.has_base and len(plan.inputs) >= MIN_CONTRIBUTOR_COUNT
+
+
+def _list_tensor_names(plan: MergePlan, component: Component) -> list[str]:
+    tensors = (plan.spec.tensors_by_name[name] for name in component.tensor_names if _is_blinded(plan))
+    return [tensor.name for tensor in tensors if tensor.has_importance and tensor.element_count]
+
+
+def _find_stored_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
+    row_index = compute_axis_index(inputs.get_tensor_spec(name), 0, inputs.permutations[index])
+    return rows if row_index is None else row_index[rows]
+
+
+def _read_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
+    """Return stored ``rows`` as a matrix. Each element of a vector is a row."""
+    if len(inputs.get_tensor_spec(name).shape) < 2:
+        return select_rows(inputs.read_stored_rows(index, name, None).T, rows)
+    return inputs.read_stored_rows(index, name, rows)
+
+
+def _read_change(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
+    """Return an input's difference from the base in the aligned ``rows``, in its own column order."""
+    values = _read_rows(inputs, index, name, _find_stored_rows(inputs, index, name, rows))
+    base = _read_rows(inputs, BASE_INDEX, name, rows)
+    if (
+        columns := compute_column_index(inputs.get_tensor_spec(name), inputs.permutations[index])
+    ) is not None:
+        base = base.take(np.argsort(columns, kind="stable"), 1)
+    change: Array = np.subtract(values, base, dtype=np.promote_types(values.dtype, np.float32))
+    return change
+
+
+def _find_exposed_rows(inputs: AlignedInputs, name: str) -> tuple[Array, Array]:
+    """Return the M aligned rows that need noise if they changed, and which input changed each, as (K, M)."""
+    shape = inputs.get_tensor_spec(name).shape
+    row_count, column_count = math.prod(shape[:1]), math.prod(shape[1:])
+    is_changed, counts = np.zeros((len(inputs.indices), row_count), bool), np.zeros(row_count, int)
+    safe_count = math.inf if inputs.plan.noise_variance else MIN_CONTRIBUTOR_COUNT
+    for block in list_row_blocks(row_count, column_count):
+        for index in inputs.indices:  # Usually three inputs decide every row.
+            rows = block.start + np.flatnonzero(counts[block] < safe_count)
+            if not rows.size:
+                break
+            is_changed[index, rows] = _read_change(inputs, index, name, rows).any(axis=1)
+            counts[rows] += is_changed[index, rows]
+    rows = np.flatnonzero(counts < safe_count)
+    return rows, is_changed[:, rows]
+
+
+def _create_noise(
+    inputs: AlignedInputs,
+    parameters: BlindingParameters,
+    name: str,
+    rows: Array,
+    is_changed: Array,
+    index: int,
+) -> _Noise:
+    """The noise is isotropic within each row, and proportional to the norm of that row's change."""
+    plan, tensor = inputs.plan, inputs.get_tensor_spec(name)
+    rows, counts = rows[is_changed[index]], is_changed[:, is_changed[index]].sum(axis=0)
+    # A member knows its own noise, so the row's other contributors supply the whole variance and rank.
+    other_counts = np.maximum(counts - 1, 1)
+    is_class_tensor = name in plan.spec.class_tensor_names
+    rare_variance = parameters.rare_class_variance if is_class_tensor else parameters.rare_row_variance
+    variances = (
+        np.maximum(plan.noise_variance, rare_variance * (counts < MIN_CONTRIBUTOR_COUNT)) / other_counts
+    )
+    change, stored_rows = (
+        _read_change(inputs, index, name, rows),
+        _find_stored_rows(inputs, index, name, rows),
+    )
+    rank = max(math.ceil(min(change.shape) / np.median(other_counts)), parameters.min_noise_rank)
+    deviations = np.sqrt(variances * dot_rows(change, change) / (rank * change.shape[1])).astype(np.float32)
+    seed = _compute_seed(plan, index, _read_rows(inputs, index, name, np.sort(stored_rows)))
+    row_indices = np.full(math.prod(tensor.shape[:1]), -1)
+    row_indices[stored_rows] = np.arange(rows.size)
+    left = deviations[:, None] * _draw_uniform(seed + b"left", (rows.size, rank))
+    return _Noise(row_indices, left, _draw_uniform(seed + b"right", (rank, change.shape[1])))
+
+
+def _compute_seed(plan: MergePlan, index: int, values: Array) -> bytes:
+    """An update's digest covers its base version, so each repetition of ``values`` gets other noise."""
+    salt = plan.inputs[index].digest if plan.noise_variance else ""
+    return hashlib.sha256(values.tobytes()).digest() + salt.encode()
+
+
+def _draw_uniform(seed: bytes, shape: Sequence[int]) -> Array:
+    """Return float32 values with the mean 0 and the variance 1. Unlike NumPy's, this stream never changes."""
+    integers = np.frombuffer(hashlib.shake_128(seed).digest(math.prod(shape)), np.int8).reshape(shape)
+    return (integers.astype(np.float32) + 0.5) * np.float32(math.sqrt(3) / 128)
+
+
+@dataclass(frozen=True)
+class _BlindedContext(ContextView):
+    plan: MergePlan
+    noises: Mapping[TensorReference, _Noise]
+
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        array, name = self.context.read_tensor(input_index, key, rows), key.removeprefix(WEIGHT_PREFIX)
+        if (noise := self.noises.get(TensorReference(input_index, key))) is None:
+            return array
+        row_indices = select_rows(noise.row_indices, rows)
+        if not (has_noise := row_indices >= 0).any():
+            return array
+        matrix = array.reshape(row_indices.size, -1).copy()
+        values = matrix[has_noise] + multiply_matrices(noise.left[row_indices[has_noise]], noise.right)
+        matrix[has_noise] = round_to_dtype(values, self.plan.spec.tensors_by_name[name])
+        return matrix.reshape(array.shape)

@@ -1,0 +1,124 @@
+"""Estimates every class's mean in the base's features, also of classes that no input describes."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Whitening
+from fedmerge.merge.classifier.offsets import remove_member_offsets
+from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.pooling import (
+    ClassMeans,
+    InputStatistics,
+    average_means,
+    compute_covariance,
+    round_counts,
+    sample_classes,
+)
+from fedmerge.merge.classifier.transport import transport_vectors
+from fedmerge.merge.kernels.cholesky import invert_damped_factor
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_row_blocks
+
+_EPSILON = float(np.finfo(np.float32).eps)
+
+
+def estimate_classes(
+    groups: Sequence[Sequence[InputStatistics]], base_weight: Array, parameters: ClassifierParameters
+) -> GaussianClasses:
+    """``groups`` holds the inputs by base, from the newest to the oldest. ``base_weight`` is float32 (C, D).
+
+    The rows of a discriminant encode the class means, so the base's rows give a prior for every mean. The
+    inputs' samples then correct it, as far as their number allows.
+    """
+    pooled = average_means(groups[0], base_weight.shape)
+    remove_member_offsets(groups[0], pooled, parameters)
+    covariance = compute_covariance(groups[0], pooled.means, parameters.scatter_weight, parameters)
+    class_count = np.count_nonzero(pooled.counts)
+    mean_square = dot_all(pooled.means, pooled.means) / (class_count * len(covariance))
+    covariance[np.diag_indices(len(covariance))] += np.float32(MIN_RELATIVE_VARIANCE * mean_square)
+    whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
+    center = (sum_rows(pooled.means) / class_count).astype(np.float32)
+
+    def whiten_means(group: ClassMeans) -> ClassMeans:
+        return group._replace(means=whitening.whiten_features(np.subtract(group.means, center, group.means)))
+
+    pooled = whiten_means(pooled)
+    for group in groups[1:]:
+        _add_late_means(pooled, whiten_means(average_means(group, base_weight.shape)), parameters)
+    errors = _shrink_means(pooled, parameters)
+    means = transport_vectors(whitening.whiten_weight(base_weight), pooled.means, pooled.counts, parameters)
+    _correct_prior(means, pooled, errors, parameters)
+    return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
+
+
+def _add_late_means(pooled: ClassMeans, late: ClassMeans, parameters: ClassifierParameters) -> None:
+    """Add means from older features to ``pooled``. The error of their transport lowers their counts."""
+    shared = np.flatnonzero(pooled.counts * late.counts)
+    shared_counts = np.zeros(len(late.counts))
+    shared_counts[shared] = 1 / (1 / pooled.counts[shared] + 1 / late.counts[shared])
+    means = transport_vectors(late.means, pooled.means, shared_counts, parameters)
+    residuals = means[shared] - pooled.means[shared]
+    # Sampling noise alone would add 1 for each shared class to this sum.
+    excess = dot_all(shared_counts[shared], dot_rows(residuals, residuals)) / means.shape[1] - shared.size
+    error = max(excess, 0) / (sum_floats(shared_counts) or 1)
+    classes = np.flatnonzero(late.counts)
+    counts = 1 / (1 / late.counts[classes] + error)
+    pooled.counts[classes] += counts
+    fractions = (counts / pooled.counts[classes]).astype(np.float32)
+    pooled.means[classes] += fractions[:, None] * (means[classes] - pooled.means[classes])
+
+
+def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+    """Replace each mean z of n samples by z B (B + I / n)⁻¹, and return the expected squared errors (C,).
+
+    B is the covariance between classes. This removes the noise in directions in which classes do not differ.
+    """
+    classes, means = np.flatnonzero(pooled.counts), pooled.means
+    sample, weights = sample_classes(pooled.counts, parameters)
+    between = multiply_by_transpose(np.sqrt(weights)[:, None] * means[sample])
+    min_variance = MIN_RELATIVE_VARIANCE * sum_floats(between.diagonal())
+    variances = np.maximum(1 / round_counts(pooled.counts[classes]), min_variance)
+
+    def shrink_rows(indices: Array, matrix: Array, rows: slice) -> None:
+        means[indices[rows]] = multiply_matrices(means[indices[rows]], matrix)
+
+    errors = np.zeros(len(means))
+    for variance in np.unique(variances).tolist():
+        root = invert_damped_factor(between, variance)
+        matrix = np.eye(len(root), dtype=np.float32)
+        matrix -= np.float32(variance) * multiply_by_transpose(root, is_triangular=True)
+        indices = classes[variances == variance]
+        errors[indices] = variance * max(sum_floats(matrix.diagonal()), 0)
+        map_row_blocks(partial(shrink_rows, indices, matrix), (indices.size, len(root)))
+    return errors
+
+
+def _correct_prior(means: Array, pooled: ClassMeans, errors: Array, parameters: ClassifierParameters) -> None:
+    """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
+
+    A prior's error is the mean squared difference of the two, or more where the class's own difference
+    exceeds it, as for a new product. Priors that explain none of the variance between classes get no weight.
+    The base may have been fitted to the same samples, so the average keeps the error of the measured mean.
+    """
+    sample, weights = sample_classes(pooled.counts, parameters)
+    variance = dot_all(weights.astype(np.float64), dot_rows(pooled.means, pooled.means)[sample]) + _EPSILON
+    differences, is_measured = np.subtract(pooled.means, means, pooled.means), pooled.counts > 0
+    squared_differences = dot_rows(differences, differences)
+    prior_error = dot_all(weights.astype(np.float64), squared_differences[sample])
+    prior_errors = np.maximum(squared_differences - errors, prior_error) + _EPSILON
+    fractions = is_measured * prior_errors / (prior_errors + errors * max(1 - prior_error / variance, 0))
+    errors[~is_measured] = prior_error
+    # A regression shortens the means. The resulting rise of their biases would identify an absent
+    # member's classes, so they regain the part of the variance that the priors of measured classes lack.
+    prior_variance = dot_all(weights.astype(np.float64), dot_rows(means, means)[sample])
+    scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
+
+    def correct_rows(rows: slice) -> None:
+        means[rows] *= scales[rows, None].astype(np.float32)
+        means[rows] += fractions[rows, None].astype(np.float32) * differences[rows]
+
+    map_row_blocks(correct_rows, means.shape)

@@ -1,0 +1,154 @@
+"""The classifier of the new version, and the refitted classifier of its base."""
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import (
+    FEATURE_MAP_KEYS,
+    MAX_FEATURE_COUNT,
+    OVERCONFIDENCE_KEY,
+    SCALES_LOGITS_KEY,
+    WEIGHT_PREFIX,
+)
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
+from fedmerge.merge.classifier.calibration import measure_calibration
+from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
+from fedmerge.merge.classifier.estimation import estimate_classes
+from fedmerge.merge.classifier.gaussians import GaussianClasses
+from fedmerge.merge.classifier.margins import NeighborPairs
+from fedmerge.merge.classifier.neighbors import Neighborhoods
+from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics
+from fedmerge.merge.classifier.prediction import predict_classes
+from fedmerge.merge.classifier.trained_rows import add_trained_changes
+from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_training_scale
+from fedmerge.merge.classifier.transport import inherit_errors
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+
+
+def supports_discriminant(plan: MergePlan, component: Component) -> bool:
+    """Return whether ``component`` is a plain linear classifier with class statistics."""
+    if len(component.layers) != 1 or component.spectral_norms:
+        return False
+    layer = component.layers[0]
+    if not list_classifier_reads(plan, layer):
+        return False
+    return plan.spec.tensors_by_name[str(layer.weight)].shape[1] <= MAX_FEATURE_COUNT
+
+
+def list_discriminant_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    """Return what ``merge_classifier`` reads besides the inputs' weights and class statistics."""
+    reads = [
+        TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in layer.tensor_names if plan.has_base
+    ]
+    for index, summary in enumerate(plan.inputs):
+        keys = (key for key in (*FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY) if key in summary.keys)
+        reads += [TensorReference(index, key) for key in keys]
+    return reads
+
+
+def group_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
+) -> list[list[InputStatistics]]:
+    """Return the inputs' statistics by base, from the newest to the oldest.
+
+    Return none if the weight is frozen, or the newest inputs describe fewer than two classes.
+    """
+    summaries, members = inputs.plan.inputs, read_statistics(inputs, layer, parameters)
+    ages = sorted({summaries[member.input_index].age for member in members})
+    groups = [[member for member in members if summaries[member.input_index].age == age] for age in ages]
+    if not groups or np.unique(np.concatenate([member.statistics.classes for member in groups[0]])).size < 2:
+        return []
+    return [] if inputs.is_frozen(str(layer.weight)) else groups
+
+
+def correct_classifier(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    groups: list[list[InputStatistics]],
+    merged: Arrays,
+    parameters: ClassifierParameters,
+) -> Arrays:
+    """Return the mean of the ``merged`` tensors and a discriminant, for inputs from independent starts.
+
+    Their class means are those of different networks, and predict the merged features poorly.
+    """
+    weight = merged[str(layer.weight)].astype(np.float32)
+    classes = estimate_classes(groups, weight, parameters)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    discriminant = compute_discriminant(
+        classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
+    )
+    tensors = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+    return {
+        name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
+        for name, array in tensors.items()
+    }
+
+
+def merge_classifier(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    groups: list[list[InputStatistics]],
+    parameters: ClassifierParameters,
+) -> tuple[Arrays, Arrays]:
+    """Return the tensors of ``layer`` for the merged model, and those for the base, which may be none.
+
+    If most members scale their logits, the former include ``LOGIT_SCALE_KEY`` for the mean step. Otherwise
+    the rows themselves get the training scale, but stay as long as the trained ones.
+    """
+    summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
+    members = [member for group in groups for member in group]
+    base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
+    classes = base_classes = estimate_classes(groups, base_weight, parameters)
+    base_bias = np.zeros(len(base_weight))
+    if layer.bias is not None:
+        base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
+    neighborhoods = Neighborhoods(
+        classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
+    )
+    inherit_errors(classes, neighborhoods, base_weight, base_bias, parameters)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    calibration = measure_calibration(inputs, pairs, base_weight, parameters)
+
+    refitted: Arrays = {}
+    if mapped := [item for item in members if FEATURE_MAP_KEYS.slopes in summaries[item.input_index].keys]:
+        if any(summaries[member.input_index].age == 0 for member in mapped):
+            discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
+            refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+        classes = predict_classes(inputs, weight, mapped, classes, neighborhoods, parameters)
+        pairs = NeighborPairs(classes, parameters.small_sample_size)
+    add_trained_changes(inputs, base_weight)
+    discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
+    scale, tensors = compute_training_scale(discriminant[0], base_classes, classes, parameters), Arrays()
+    if 2 * sum(SCALES_LOGITS_KEY in summary.keys for summary in summaries) > len(summaries):
+        tensors[LOGIT_SCALE_KEY] = np.array(scale, np.float32)
+    else:
+        ratio = compute_row_norm(base_weight, parameters) / compute_row_norm(discriminant[0], parameters)
+        for array in discriminant:
+            array *= min(max(scale, ratio), 1.0)
+    return tensors | _create_tensors(inputs, layer, classes, *discriminant, parameters), refitted
+
+
+def _create_tensors(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    classes: GaussianClasses,
+    weight: Array,
+    bias: Array,
+    parameters: ClassifierParameters,
+) -> Arrays:
+    """If the layer's bias is missing or frozen, the weight takes over its part."""
+    tensors = {str(layer.weight): weight}
+    if layer.bias is None:
+        absorb_bias(weight, bias, classes, parameters)
+    elif inputs.is_frozen(layer.bias):
+        tensors[layer.bias] = inputs.read_aligned(0, layer.bias).astype(np.float64)
+        absorb_bias(weight, bias - tensors[layer.bias], classes, parameters)
+    else:
+        tensors[layer.bias] = bias
+    return {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}

@@ -1,0 +1,4 @@
+"""The outlier stage: measure each input against its base, then keep, discount or reject it.
+
+It catches accidents, and is no defence against a crafted update. docs/influence.md states the rules.
+"""

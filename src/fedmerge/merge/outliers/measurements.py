@@ -1,0 +1,154 @@
+"""Measures the inputs in one component. Each number depends only on one input and its base."""
+
+import math
+from collections import defaultdict
+from dataclasses import replace
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY, WEIGHT_PREFIX
+from fedmerge.merge.averaging.batch_norm import has_statistics
+from fedmerge.merge.averaging.buffers import is_discrete
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.factors import read_factors
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
+from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads, list_parameter_names
+from fedmerge.merge.kernels.floats import dot_all, sum_floats
+from fedmerge.merge.omission import is_omitted
+from fedmerge.merge.outliers.distances import (
+    BASE_NORM,
+    NORM,
+    list_base_indices,
+    measure_in_nearer_order,
+    measure_running_statistics,
+)
+from fedmerge.merge.outliers.labels import ClassSample, find_mislabelled_inputs, read_class_sample
+from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.outliers.weight_factors import MAX_MAGNITUDE
+
+_MAP_KEYS = tuple(key for key in FEATURE_MAP_KEYS if not key.endswith(("base_units", "residual_codes")))
+
+
+def list_measurement_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
+    reads = [
+        TensorReference(index, WEIGHT_PREFIX + name)
+        for index in (*list_base_indices(plan), *range(len(plan.inputs)))
+        for name in component.tensor_names
+    ]
+    layers = (layer for layer in component.layers if not list_classifier_reads(plan, layer))
+    return reads + [read for layer in layers for read in _list_statistics_reads(plan, layer)]
+
+
+def _list_statistics_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    indices = range(len(plan.inputs) if has_kronecker_factors(plan, layer) else 0)
+    factors = (read for index in indices for read in list_importance_reads(plan, index, layer))
+    return [*list_classifier_reads(plan, layer), *factors]
+
+
+def list_class_measurement_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    return _list_statistics_reads(plan, layer) + [
+        TensorReference(index, key)
+        for index, summary in enumerate(plan.inputs)
+        for key in (OVERCONFIDENCE_KEY, *_MAP_KEYS)
+        if key in summary.keys
+    ]
+
+
+def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
+    """Return these arrays, in which the last axis has the columns of ``distances.py``.
+
+    ``layers`` (N, K, 4), and ``sizes``, ``is_classifier`` and ``has_matrix`` (N,), describe each layer.
+    ``magnitudes`` (M, K, 2) describes activations and buffers. A layer with class statistics has those of its
+    inputs in ``measure_class_statistics``.
+    """
+    plan, input_count = inputs.plan, len(inputs.indices)
+    layers, sizes, is_classifier, has_matrix, magnitudes = [], [], [], [], []
+    for layer in component.layers:
+        tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
+        if names := [tensor.name for tensor in tensors if tensor.element_count]:
+            layers.append(measure_in_nearer_order(inputs, names)[0])
+            sizes.append(sum(tensor.element_count for tensor in tensors))
+            has_matrix.append(any(len(tensor.shape) > 1 for tensor in tensors))
+            is_classifier.append(layer.name == plan.spec.classifier)
+            if has_kronecker_factors(plan, layer) and not list_classifier_reads(plan, layer):
+                magnitudes.append(_measure_layer_inputs(inputs, layer))
+        if has_statistics(plan.spec, layer) and inputs.get_tensor_spec(layer.tensor_names[0]).element_count:
+            magnitudes.append(measure_running_statistics(inputs, layer)[:, [NORM, BASE_NORM]])
+    for tensor in map(inputs.get_tensor_spec, component.tensor_names):
+        if tensor.role == "buffer" and not is_discrete(tensor):
+            # A mask may hold the least float, and buffers take no part in products.
+            magnitudes.append(np.minimum(_measure_buffer(inputs, tensor.name), MAX_MAGNITUDE))
+    return {
+        "layers": np.array(layers).reshape(-1, input_count, 4),
+        "sizes": np.array(sizes, np.float64),
+        "is_classifier": np.array(is_classifier, bool),
+        "has_matrix": np.array(has_matrix, bool),
+        "magnitudes": np.array(magnitudes).reshape(-1, input_count, 2),
+    }
+
+
+def _measure_layer_inputs(inputs: AlignedInputs, layer: LayerSpec) -> Array:
+    """Return the root mean square of the layer's input in each update. A base has no such statistic."""
+    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
+    for index in inputs.indices:
+        if is_omitted(inputs.plan, index, layer.weight):
+            continue
+        moments = read_factors(inputs, index, layer, has_bias=False)[0]
+        magnitudes[index, NORM] = math.sqrt(moments.second_moment.compute_trace() / max(moments.mean.size, 1))
+    return magnitudes
+
+
+def _measure_feature_maps(inputs: AlignedInputs) -> Array:
+    """Return the largest root mean square of the floating-point arrays of each input's feature map."""
+
+    def measure_array(index: int, key: str) -> float:
+        values = inputs.context.read_tensor(index, key).astype(np.float64)
+        is_variance = key == FEATURE_MAP_KEYS.residual_diagonal
+        return math.sqrt((sum_floats(values) if is_variance else dot_all(values, values)) / values.size)
+
+    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
+    for index in inputs.indices:
+        if FEATURE_MAP_KEYS.slopes in inputs.plan.inputs[index].keys:
+            magnitudes[index, NORM] = max(measure_array(index, key) for key in _MAP_KEYS)
+    return magnitudes
+
+
+def _measure_buffer(inputs: AlignedInputs, name: str) -> Array:
+    """Return the largest finite absolute value in each input and in its base."""
+    peaks: dict[int | None, float] = {None: 0.0}
+    for index in (*list_base_indices(inputs.plan), *inputs.indices):
+        values = np.abs(inputs.context.read_tensor(index, WEIGHT_PREFIX + name).astype(np.float64))
+        peaks[index] = float(values.max(initial=0, where=np.isfinite(values)))
+    return np.array([(peaks[index], peaks[inputs.plan.get_base_index(index)]) for index in inputs.indices])
+
+
+def measure_class_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, parameters: OutlierParameters
+) -> Arrays:
+    """Return the ``magnitudes`` of the features, and ``is_mislabelled`` and ``has_single_class`` (K,).
+
+    Only the statistics that come with a feature map are those of the base, in its unit order.
+    """
+    plan, unaligned = inputs.plan, replace(inputs, permutations=[{}] * len(inputs.indices))
+    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
+    is_mislabelled, has_single_class = np.zeros((2, len(inputs.indices)), bool)
+    samples_by_base: dict[int, dict[int, ClassSample]] = defaultdict(dict)
+    for index in sorted({read.input_index for read in list_classifier_reads(plan, layer)}):
+        sample = read_class_sample(unaligned, layer, index, parameters.max_tested_class_count)
+        magnitudes[index, NORM] = sample.compute_magnitude()
+        has_single_class[index] = sample.stocked_class_count == 1
+        base_index = plan.get_base_index(index)
+        if base_index is not None and FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys:
+            samples_by_base[base_index][index] = sample
+    for samples in samples_by_base.values():
+        is_mislabelled[find_mislabelled_inputs(samples, parameters)] = True
+    factor_magnitudes = [_measure_layer_inputs(inputs, layer)] if has_kronecker_factors(plan, layer) else []
+    return {
+        "magnitudes": np.array([*factor_magnitudes, magnitudes, _measure_feature_maps(inputs)]),
+        "is_mislabelled": is_mislabelled,
+        "has_single_class": has_single_class,
+    }

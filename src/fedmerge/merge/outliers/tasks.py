@@ -1,0 +1,151 @@
+"""The tasks of the outlier stage:  align/*  ->  outliers/<component>  ->  outliers"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import (
+    ACCURACY_GAIN_KEY,
+    LEARNING_RATE_KEY,
+    STEP_COUNT_KEY,
+)
+from fedmerge.merge.alignment import Alignment
+from fedmerge.merge.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.averaging.components import list_components
+from fedmerge.merge.averaging.folding import divide_or_default
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.kernels.floats import sum_floats, sum_rows
+from fedmerge.merge.outliers.distances import BASE_NORM, DISTANCE, NORM, list_base_indices
+from fedmerge.merge.outliers.measurements import (
+    list_class_measurement_reads,
+    list_measurement_reads,
+    measure_class_statistics,
+    measure_component,
+)
+from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.outliers.weight_factors import Measurements, compute_weight_factors, create_report
+from fedmerge.merge.permutation import get_tensor_groups
+
+ALL_REJECTED_CODE = "all_inputs_rejected"
+
+_SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
+
+
+def build_outlier_tasks(
+    plan: MergePlan, alignment: Alignment | None, parameters: OutlierParameters
+) -> list[Task]:
+    """Return a task per component, and last the one whose result has ``weight_factors`` and ``faults``."""
+    # Without a base only norms are compared, which no permutation changes, so nothing waits for alignment.
+    alignment = alignment if list_base_indices(plan) else None
+    tasks = []
+    for component in list_components(plan.spec):
+        tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
+        groups = get_tensor_groups(tensors)
+        task = Task(
+            f"outliers/{component.name}",
+            partial(
+                _run_measurement, plan, alignment, groups, partial(measure_component, component=component)
+            ),
+            tuple(list_measurement_reads(plan, component)),
+            alignment.get_dependencies(groups) if alignment else (),
+            _SECONDS_PER_ELEMENT * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
+        )
+        tasks.append(task)
+        for layer in component.layers:  # The statistics and the weights may be on different nodes.
+            if list_classifier_reads(plan, layer):
+                measure = partial(measure_class_statistics, layer=layer, parameters=parameters)
+                statistics = tuple(list_class_measurement_reads(plan, layer))
+                tasks.append(
+                    Task("outliers/classes", partial(_run_measurement, plan, None, (), measure), statistics)
+                )
+    keys = tuple(task.key for task in tasks)
+    reads = tuple(
+        TensorReference(index, key)
+        for index, summary in enumerate(plan.inputs)
+        for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY)
+        if key in summary.keys
+    )
+    function, unit_factors = partial(_weigh_inputs, plan, parameters, keys), np.ones(len(plan.inputs))
+    return [*tasks, Task("outliers", function, reads, keys, likely_result={"weight_factors": unit_factors})]
+
+
+def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
+    """Return the reports in the last task's ``result``, by digest."""
+    reports = map(create_report, result["weight_factors"].tolist(), result["faults"].tolist())
+    return dict(zip((summary.digest for summary in plan.inputs), reports, strict=True))
+
+
+def convert_to_report(error: Exception) -> InputReport | None:
+    """Return the report of every input if ``error`` says that the merge rejected them all, or else None."""
+    if isinstance(error, FedmergeError) and error.code == ALL_REJECTED_CODE:
+        return InputReport(0.0, error.code, error.message)
+    return None
+
+
+def _run_measurement(
+    plan: MergePlan,
+    alignment: Alignment | None,
+    groups: Sequence[str],
+    measure: Callable[[AlignedInputs], Arrays],
+    context: TaskContext,
+) -> Arrays:
+    count = len(plan.inputs)
+    orders = [alignment.read_permutations(context, i, groups) if alignment else {} for i in range(count)]
+    inputs = AlignedInputs(context, plan, AveragingParameters(), [1 / count] * count, orders)
+    return measure(inputs)
+
+
+def _weigh_inputs(
+    plan: MergePlan, parameters: OutlierParameters, keys: Sequence[str], context: TaskContext
+) -> Arrays:
+    factors, faults = compute_weight_factors(_collect_measurements(plan, keys, context), parameters)
+    if not factors.any():
+        message = create_report(0.0, faults.min()).message
+        raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
+    return {"weight_factors": factors, "faults": faults}
+
+
+def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
+    def read_scalars(key: str) -> Array:
+        items = enumerate(plan.inputs)
+        return np.array([float(context.read_tensor(i, key)) if key in s.keys else np.nan for i, s in items])
+
+    def read_flags(name: str) -> Array:
+        return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), bool))
+
+    results = [context.get_result(key) for key in keys]
+    layers, sizes, is_classifier, has_matrix, magnitudes = (
+        np.concatenate([result[name] for result in results if name in result])
+        for name in ("layers", "sizes", "is_classifier", "has_matrix", "magnitudes")
+    )
+    squares = np.square(layers) * sizes[:, None, None]
+    model_squares = sum_rows(squares[..., NORM]), sum_rows(squares[..., BASE_NORM])
+    # Without a base, or with one of zeros, a parameter is compared with 1.
+    squared_growths = divide_or_default(*model_squares, model_squares[0] / max(sum_floats(sizes), 1))
+    # The classifier's change depends on the number of classes that a member stocks.
+    is_hidden = ~is_classifier | is_classifier.all()
+    # The gains of normalisation layers are near 1 even in unrelated models.
+    hidden, matrices = squares[is_hidden], squares[is_hidden & has_matrix]
+    products = sum_rows(matrices[..., NORM] + matrices[..., BASE_NORM] - matrices[..., DISTANCE]) / 2
+    backbone = squares[~is_classifier & has_matrix]
+    magnitudes = np.concatenate([layers[..., [NORM, BASE_NORM]], magnitudes])
+    return Measurements(
+        magnitudes=magnitudes[..., NORM],
+        base_magnitudes=magnitudes[..., BASE_NORM],
+        growths=np.sqrt(squared_growths),
+        squared_distances=hidden[..., DISTANCE] / np.square([1 + summary.age for summary in plan.inputs]),
+        squared_base_norms=hidden[..., BASE_NORM],
+        base_scales=divide_or_default(products, sum_rows(matrices[..., BASE_NORM]), 1.0),
+        matrix_base_norms=np.sqrt(sum_rows(backbone[..., BASE_NORM])),
+        is_mislabelled=read_flags("is_mislabelled"),
+        has_single_class=read_flags("has_single_class"),
+        sample_counts=np.array([summary.sample_count for summary in plan.inputs], np.float64),
+        step_counts=read_scalars(STEP_COUNT_KEY),
+        learning_rates=read_scalars(LEARNING_RATE_KEY),
+        accuracy_gains=read_scalars(ACCURACY_GAIN_KEY),
+    )

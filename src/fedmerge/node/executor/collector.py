@@ -1,0 +1,85 @@
+"""Brings the large final results of a run to its coordinator, while other tasks still run.
+
+Most final tasks only select arrays of a speculative result, once the outlier stage has confirmed it. The
+coordinator fetches such a result at once, and repeats the selection itself. Otherwise its link would be idle
+until that stage ends, and then have to carry the whole model.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from fedmerge.merge.graph import Arrays, Task, TaskGraph
+from fedmerge.merge.parallel import run_with_default_floats
+from fedmerge.node.executor.speculation import CHECK_PREFIX, SPECULATIVE_PREFIX
+from fedmerge.node.executor.worker_run import ResultContext, ResultUnavailableError
+
+
+class ResultCollector:
+    """``fetch_result`` takes a holder and a task key. ``find_inline_result`` is None for other results."""
+
+    def __init__(
+        self,
+        fetch_result: Callable[[str, str], Awaitable[Arrays]],
+        find_inline_result: Callable[[str], Arrays | None],
+    ) -> None:
+        self.results: dict[str, Arrays] = {}
+        self._fetch_result = fetch_result
+        self._find_inline_result = find_inline_result
+        self._collections: dict[str, asyncio.Task[str | None]] = {}
+        self._prefetches: dict[str, asyncio.Task[Arrays | None]] = {}  # By the key of the speculative task.
+
+    def set_graph(self, graph: TaskGraph) -> None:
+        self._final_tasks = {key: graph.tasks[key] for key in graph.result_keys}
+        selections = (task for task in self._final_tasks.values() if not task.reads)
+        self._prefetched_keys = {SPECULATIVE_PREFIX + key for task in selections for key in task.dependencies}
+
+    def list_transfers(self) -> list[asyncio.Task[object]]:
+        return [*self._collections.values(), *self._prefetches.values()]
+
+    def add_result(self, key: str, holder: str | None) -> None:
+        """Record that task ``key`` finished. ``holder`` is None unless a node has become its holder."""
+        if holder is None:
+            speculative_key = SPECULATIVE_PREFIX + key.removeprefix(CHECK_PREFIX)
+            is_mispredicted = key.startswith(CHECK_PREFIX) and self._find_inline_result(key)
+            if is_mispredicted and speculative_key in self._prefetches:
+                self._prefetches.pop(speculative_key).cancel()
+        elif key in self._prefetched_keys and key not in self._prefetches:
+            self._prefetches[key] = asyncio.create_task(self._prefetch_result(key, holder))
+        elif key in self._final_tasks:
+            if superseded := self._collections.get(key):
+                superseded.cancel()
+            self._collections[key] = asyncio.create_task(self._collect_result(key, holder))
+
+    async def wait_for_result(self, key: str) -> str | None:
+        """Return the error's message if the holder of the final result ``key`` failed."""
+        return await self._collections[key]
+
+    async def _prefetch_result(self, key: str, holder: str) -> Arrays | None:
+        try:
+            return await self._fetch_result(holder, key) or None
+        except ResultUnavailableError:
+            return None
+
+    async def _collect_result(self, key: str, holder: str) -> str | None:
+        try:
+            if key not in self.results:
+                selected = await self._repeat_selection(self._final_tasks[key])
+                self.results[key] = selected or await self._fetch_result(holder, key)
+        except ResultUnavailableError as error:
+            return error.message
+        return None
+
+    async def _repeat_selection(self, task: Task) -> Arrays | None:
+        """Return the result of ``task`` if it has no reads and this node has all of its dependencies."""
+        if task.reads or not task.dependencies:
+            return None
+        dependencies: dict[str, Arrays] = {}
+        for key in task.dependencies:
+            result, prefetch = self._find_inline_result(key), self._prefetches.get(SPECULATIVE_PREFIX + key)
+            if prefetch is not None and self._find_inline_result(CHECK_PREFIX + key) == {}:
+                result = await asyncio.shield(prefetch)
+            if result is None:
+                return None
+            dependencies[key] = result
+        context = ResultContext(dependencies.__getitem__)
+        return await asyncio.to_thread(run_with_default_floats, task.function, context)

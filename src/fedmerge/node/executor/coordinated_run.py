@@ -1,0 +1,368 @@
+"""One attempt at a job on its coordinator: connects the scheduler to the workers' channels."""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property, partial
+from typing import Any
+
+from pydantic import ValidationError
+
+from fedmerge.concurrency import cancel_tasks
+from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
+from fedmerge.membership.peers import PeerClient
+from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.view import Membership
+from fedmerge.merge.graph import Arrays, Task, TaskGraph
+from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
+from fedmerge.node.executor import channel, messages, outputs
+from fedmerge.node.executor.arrivals import ChunkArrivals
+from fedmerge.node.executor.collector import ResultCollector
+from fedmerge.node.executor.inputs import list_task_chunks
+from fedmerge.node.executor.job import InputCatalog
+from fedmerge.node.executor.process_pool import ProcessCrashError
+from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
+from fedmerge.node.executor.speculation import is_refuted
+from fedmerge.node.executor.timeline import Timeline
+from fedmerge.node.executor.worker import Worker
+
+logger = logging.getLogger(__name__)
+
+_FINAL_KEY = "collect"
+_JOIN_TIMEOUT_SECONDS = 3.0  # How much later than the coordinator's own worker another may be ready.
+_STORE_TIMEOUT_SECONDS = 8.0  # The coordinator then writes the chunk itself.
+_CLOSE_TIMEOUT_SECONDS = 0.1
+_MAX_CONNECTION_COUNT = 4  # Per worker and run.
+
+
+@dataclass(frozen=True)
+class _ChannelClosed:
+    reason: str
+
+
+@dataclass(frozen=True)
+class _TimerFired:
+    pass
+
+
+@dataclass(frozen=True)
+class _InputsAccepted:
+    pass
+
+
+_Event = messages.Message | _ChannelClosed | _TimerFired | _InputsAccepted
+
+
+@dataclass
+class _TaskChunks:
+    """A task's chunks, listed on first use: from a shared start, nine tasks in ten are skipped."""
+
+    catalog: InputCatalog
+    task: Task
+    include_unlikely: bool = False
+
+    @cached_property
+    def _chunks(self) -> list[Chunk]:
+        return [
+            Chunk(item, self.catalog.get_chunk_size(item))
+            for item in list_task_chunks(self.catalog, self.task, self.include_unlikely)
+        ]
+
+    def __iter__(self) -> Iterator[Chunk]:
+        return iter(self._chunks)
+
+
+def _describe_tasks(catalog: InputCatalog, graph: TaskGraph) -> dict[str, TaskInfo]:
+    priorities = compute_priorities(graph)
+    tasks = {
+        key: TaskInfo(
+            tuple(dict.fromkeys(task.dependencies)),
+            _TaskChunks(catalog, task),
+            task.cost_seconds,
+            priorities[key],
+            task.condition_key,
+            task.has_sparse_reads,
+            _TaskChunks(catalog, task, include_unlikely=True) if task.unlikely_reads else (),
+        )
+        for key, task in graph.tasks.items()
+    }
+    tasks[_FINAL_KEY] = TaskInfo(graph.result_keys, (), 0, 0)
+    return tasks
+
+
+class _Connection:
+    """The sending half of a worker's channel. Messages of one event loop iteration share a write."""
+
+    def __init__(self, job_message: bytes) -> None:
+        self.inline_keys: set[str] = set()
+        self._parts: list[bytes | memoryview] = [job_message]
+        self._is_ended = False
+        self._has_parts = asyncio.Event()
+        self._has_parts.set()
+
+    def send_message(self, command: messages.Command, arrays: Arrays | None = None) -> None:
+        self._parts += channel.encode_message(command, arrays)
+        self._has_parts.set()
+
+    def end_body(self) -> None:
+        self._is_ended = True
+        self._has_parts.set()
+
+    async def iterate_body(self) -> AsyncIterator[bytes]:
+        while not self._is_ended:
+            await self._has_parts.wait()
+            self._has_parts.clear()
+            data, self._parts = b"".join(self._parts), []
+            yield data
+
+
+class CoordinatedRun:
+    """One attempt at a job.
+
+    Every failure removes one worker, so a run cannot retry forever. The failure of the coordinator's own
+    worker ends it. While uploads arrive, a removed node still receives its layers, so it may join again.
+    """
+
+    def __init__(
+        self,
+        run_id: str,
+        node_name: str,
+        membership: Membership,
+        peers: PeerClient,
+        worker: Worker,
+        on_progress: ProgressCallback | None,
+    ) -> None:
+        self.run_id = run_id
+        self._node_name = node_name
+        self._membership = membership
+        self._peers = peers
+        self._worker = worker
+        self._on_progress = on_progress
+        self._connections: dict[str, _Connection] = {}
+        self._late_connections: dict[str, _Connection] = {}  # Until their workers are ready.
+        self._connection_counts: Counter[str] = Counter()
+        self._receivers: dict[str, asyncio.Task[None]] = {}
+        self._events: asyncio.Queue[tuple[str, _Event, Arrays]] = asyncio.Queue()
+        self._deferred_events: deque[tuple[str, _Event, Arrays]] = deque()  # Until the scheduler exists.
+        self._results: dict[str, Arrays] = {}
+        self._producers: dict[str, str] = {}
+        self._nodes: dict[str, NodeRecord] = {}
+        self._collector = ResultCollector(partial(worker.fetch_result, run_id), self._find_inline_result)
+        self._timeline = Timeline()
+        self._timer = asyncio.create_task(self._send_keepalives())
+
+    def connect_workers(self, command: messages.StartJob) -> None:
+        self._document, job_message = command.document, b"".join(channel.encode_message(command))
+        for node in self._membership.list_live_nodes():
+            self._connections[node.name] = self._open_connection(node, job_message)
+
+    def _open_connection(self, node: NodeRecord, job_message: bytes) -> _Connection:
+        self._nodes[node.name], connection = node, _Connection(job_message)
+        self._connection_counts[node.name] += 1
+        self._receivers[node.name] = asyncio.create_task(self._receive_messages(node, connection))
+        return connection
+
+    def _connect_late_workers(self) -> None:
+        """Such a worker starts without results. No event of its earlier channel may be queued."""
+        for node in self._membership.list_live_nodes():
+            is_connected = node.name in self._connections or node.name in self._late_connections
+            if not is_connected and self._connection_counts[node.name] < _MAX_CONNECTION_COUNT:
+                job_message = b"".join(channel.encode_message(messages.StartJob(self._document)))
+                self._late_connections[node.name] = self._open_connection(node, job_message)
+
+    def confirm_inputs(self) -> None:
+        """Stop waiting for reports of chunks, because every upload is accepted."""
+        self._events.put_nowait((self._node_name, _InputsAccepted(), {}))
+
+    async def close(self, keep_results: bool) -> None:
+        """With ``keep_results``, the workers see a lost connection, as after a crash of this node."""
+        try:
+            if not keep_results and self._receivers:
+                for connection in self._connections.values():
+                    connection.end_body()
+                await asyncio.wait(self._receivers.values(), timeout=_CLOSE_TIMEOUT_SECONDS)
+        finally:
+            await cancel_tasks([self._timer, *self._receivers.values(), *self._collector.list_transfers()])
+
+    def locate_results(self, keys: Mapping[str, str]) -> dict[str, outputs.ResultSource]:
+        """Return the source of each array, given the task key of each."""
+        return {
+            name: outputs.ResultSource(key, self._scheduler.get_holder(key) or self._producers[key])
+            for name, key in keys.items()
+        }
+
+    async def store_chunk(self, name: str, command: messages.StoreChunk) -> list[NodeRecord]:
+        """Return the chunk's holders, or none if a worker with a part of it has left the run."""
+        if not all(item.holder in self._connections for item in command.ranges):
+            return []
+        body = await self._peers.request_bytes(
+            self._nodes[name],
+            "POST",
+            channel.STORE_PATH.format(run_id=self.run_id),
+            data=command.model_dump_json(),
+            timeout_seconds=_STORE_TIMEOUT_SECONDS,
+        )
+        return messages.ChunkStored.decode_stored(body).holders
+
+    async def execute_tasks(
+        self,
+        catalog: InputCatalog,
+        graph: TaskGraph,
+        chunk_holders: dict[Any, list[str]],
+        pending_indices: set[int],
+    ) -> dict[str, Arrays]:
+        """Return the results of ``graph.result_keys``. Call this after ``wait_for_workers``."""
+        tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
+        self._graph, self._tasks, self._final_keys = graph, tasks, frozenset(tasks[_FINAL_KEY].dependencies)
+        self._collector.set_graph(graph)
+        absent_chunks = {
+            chunk: names for chunk, names in chunk_holders.items() if chunk.input_index in pending_indices
+        }
+        self._arrivals = ChunkArrivals(absent_chunks, self._connections.keys())
+        thread_counts = {name: report.thread_count for name, report in self._ready_reports.items()}
+        self._scheduler = Scheduler(tasks, _FINAL_KEY, thread_counts, chunk_holders, absent_chunks)
+        started = [(name, key) for name, report in self._ready_reports.items() for key in report.task_keys]
+        if started:
+            logger.info("The merge resumes with %d finished or running tasks", len(started))
+        with self._scheduler.resume_tasks(started, time.monotonic()):
+            while self._deferred_events:
+                self._handle_event(*self._deferred_events.popleft())
+        for name, key in self._scheduler.predict_blocked_assignments():
+            self._connections[name].send_message(messages.PrefetchBase(key))
+        while True:
+            while not self._scheduler.is_final_task_ready:
+                self._dispatch_tasks(self._scheduler.assign_tasks(time.monotonic()))
+                self._handle_event(*await self._events.get())
+                while not self._events.empty():
+                    self._handle_event(*self._events.get_nowait())
+                if self._on_progress:
+                    self._on_progress(len(tasks) - 1 - self._scheduler.pending_count, len(tasks) - 1)
+            if await self._collect_results():
+                logger.info("Merged in %s", self._timeline.format_summary())
+                collected = self._collector.results
+                return {key: collected.get(key) or self._get_result(key) for key in self._final_keys}
+
+    def _get_result(self, key: str) -> Arrays:
+        """Return an inline result. No worker reports that of a task with an empty condition."""
+        return {} if self._scheduler.is_result_empty(key) else self._results[key]
+
+    def _find_inline_result(self, key: str) -> Arrays | None:
+        return {} if self._scheduler.is_result_empty(key) else self._results.get(key)
+
+    async def wait_for_workers(self) -> None:
+        if self._node_name not in self._connections:
+            raise UnavailableError("merge_failed", f"Node {self._node_name} is not a live member.")
+        reports: dict[str, messages.WorkerReady] = {}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                while self._connections.keys() - reports.keys():
+                    name, event, arrays = await self._events.get()
+                    if isinstance(event, _ChannelClosed):
+                        self._disconnect_worker(name, event.reason)
+                    elif isinstance(event, messages.WorkerReady):
+                        reports[name] = event
+                        if name == self._node_name:
+                            timeout.reschedule(asyncio.get_running_loop().time() + _JOIN_TIMEOUT_SECONDS)
+                    elif not isinstance(event, _TimerFired):
+                        self._deferred_events.append((name, event, arrays))
+        for name in self._connections.keys() - reports.keys():
+            self._disconnect_worker(name, f"not ready within {_JOIN_TIMEOUT_SECONDS} s of the coordinator")
+        self._ready_reports = {name: reports[name] for name in self._connections}
+
+    def _handle_event(self, name: str, event: _Event, arrays: Arrays) -> None:
+        if name not in self._connections:
+            connection = self._late_connections.pop(name, None)
+            if connection is not None and isinstance(event, messages.WorkerReady):
+                logger.info("Node %s joins the running merge", name)
+                self._connections[name] = connection
+                self._scheduler.add_worker(name, event.thread_count)
+            return
+        match event:
+            case messages.TaskCompleted(key, size, seconds):
+                self._timeline.record_task(name, key, seconds)
+                self._producers[key] = name
+                if arrays:
+                    self._results[key] = arrays
+                    self._connections[name].inline_keys.add(key)
+                for holder_name, released_key in self._scheduler.complete_task(name, key, size, seconds):
+                    self._connections[holder_name].send_message(messages.ReleaseResult(released_key))
+                self._collector.add_result(key, name if self._scheduler.get_holder(key) == name else None)
+            case messages.ChunksArrived(chunks):
+                self._scheduler.add_chunks(self._arrivals.add_report(name, chunks))
+            case _InputsAccepted():
+                self._scheduler.add_chunks(self._arrivals.accept_remaining_chunks())
+            case messages.TaskFailed(key, has_crashed=True) if name == self._node_name:
+                raise ProcessCrashError(key)
+            case messages.TaskFailed(key, holder, reason):
+                if self._scheduler.fail_task(name, key):
+                    # A fetch failure removes the holder, unless that is the coordinator's own worker.
+                    self._remove_worker(
+                        name if holder is None or holder == self._node_name else holder, reason
+                    )
+            case messages.JobRefused(code, reason):
+                raise InvalidInputError(code, reason)
+            case _ChannelClosed(reason):
+                self._remove_worker(name, reason)
+            case _TimerFired():
+                self._dispatch_tasks(self._scheduler.hedge_tasks(time.monotonic()))
+                if self._scheduler.has_absent_chunks and self._events.empty():
+                    self._connect_late_workers()
+
+    def _dispatch_tasks(self, assignments: list[tuple[str, str]]) -> None:
+        for name, key in assignments:
+            if is_refuted(self._graph, key, self._results):
+                self._events.put_nowait((name, messages.TaskCompleted(key, None, 0.0), {}))
+                continue
+            connection, holders = self._connections[name], {}
+            for dependency in self._tasks[key].dependencies:
+                if holder := self._scheduler.get_holder(dependency):
+                    holders[dependency] = holder
+                elif dependency not in connection.inline_keys:
+                    connection.inline_keys.add(dependency)
+                    connection.send_message(messages.TaskResult(dependency), self._get_result(dependency))
+            connection.send_message(messages.RunTask(key, holders))
+
+    async def _collect_results(self) -> bool:
+        """Wait for the large final results. Return False if a holder failed, after removing it."""
+        failures: dict[str, str] = {}
+        for key in self._tasks[_FINAL_KEY].dependencies:
+            if (holder := self._scheduler.get_holder(key)) and (
+                reason := await self._collector.wait_for_result(key)
+            ):
+                failures[holder] = reason
+        for holder, reason in failures.items():
+            self._remove_worker(holder, reason)
+        return not failures
+
+    def _remove_worker(self, name: str, reason: str) -> None:
+        if name in self._connections:
+            self._disconnect_worker(name, reason)
+            self._scheduler.remove_worker(name)
+            self._scheduler.add_chunks(self._arrivals.list_arrived_chunks())
+
+    def _disconnect_worker(self, name: str, reason: str) -> None:
+        if name == self._node_name:
+            raise UnavailableError("merge_failed", f"The merge failed on node {name}: {reason}")
+        logger.warning("The merge continues without node %s: %s", name, reason)
+        del self._connections[name]
+        self._receivers[name].cancel()
+
+    async def _receive_messages(self, node: NodeRecord, connection: _Connection) -> None:
+        path, body = channel.CHANNEL_PATH.format(run_id=self.run_id), connection.iterate_body()
+        try:
+            async with self._peers.request(node, "POST", path, data=body) as response:
+                while True:
+                    self._events.put_nowait((node.name, *await channel.read_message(response.content)))
+        except (FedmergeError, EOFError, OSError, ValidationError) as error:
+            self._events.put_nowait((node.name, _ChannelClosed(str(error)), {}))
+
+    async def _send_keepalives(self) -> None:
+        while True:
+            await asyncio.sleep(channel.KEEPALIVE_INTERVAL_SECONDS)
+            for connection in self._connections.values():
+                connection.send_message(messages.Keepalive())
+            self._events.put_nowait((self._node_name, _TimerFired(), {}))

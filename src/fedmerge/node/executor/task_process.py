@@ -1,0 +1,167 @@
+"""The processes in which a node's tasks run, so that they share no GIL with its event loop or each other.
+
+    node  ->  fork server (loads the kernels)  ->  job process (builds a graph)  ->  task processes
+
+Each is forked from the one before, and so shares its memory. Each exits when its connection to the node
+closes. See journal/task-processes.md.
+"""
+
+import gc
+import mmap
+import os
+import select
+import signal
+import socket
+import sys
+import threading
+import traceback
+from collections import OrderedDict
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from fedmerge.errors import FedmergeError
+from fedmerge.merge import compilation
+from fedmerge.merge.algorithms import build_task_graph
+from fedmerge.merge.graph import Arrays, Task, TaskGraph
+from fedmerge.merge.parallel import TaskPool
+from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument
+from fedmerge.node.executor.process_connection import (
+    ChunkRequest,
+    ResultRequest,
+    TaskOutcome,
+    receive_object,
+    send_object,
+)
+from fedmerge.node.executor.speculation import add_speculative_tasks
+from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
+from fedmerge.storage.checksums import SegmentChecksums
+
+_MAX_CACHED_BYTES = 2**28
+
+
+class _NodeClient:
+    """Requests chunks and results for all threads of a task. Copied chunks stay cached for later tasks."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._lock = threading.Lock()
+        self._copies: OrderedDict[ChunkReference, OpenChunk] = OrderedDict()
+        self._copied_bytes = 0
+        self._maps: dict[ChunkReference, OpenChunk] = {}
+
+    def get_result(self, key: str) -> Arrays:
+        with self._lock:
+            result: Arrays = self._send_request(ResultRequest(key))[0]
+        return result
+
+    def open_chunk(self, chunk: ChunkReference) -> OpenChunk:
+        with self._lock:
+            if chunk not in self._copies and chunk not in self._maps:
+                self._receive_chunks(chunk)
+            return self._maps.get(chunk) or self._copies[chunk]
+
+    def close_maps(self) -> None:
+        """Call this after each task: the next one may need a verified file in place of a corrupt one."""
+        self._maps.clear()
+
+    def _receive_chunks(self, first_chunk: ChunkReference) -> None:
+        while self._copied_bytes > _MAX_CACHED_BYTES:
+            self._copied_bytes -= len(self._copies.popitem(last=False)[1].payload)
+        contents, descriptors = self._send_request(ChunkRequest(first_chunk))
+        for chunk, content in contents.items():
+            if isinstance(content, SegmentChecksums):
+                with open(descriptors.pop(0), "rb") as file:
+                    payload = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+                self._maps[chunk] = OpenChunk(payload, content)
+            elif chunk not in self._copies:
+                self._copies[chunk] = OpenChunk(content.data)
+                self._copied_bytes += len(content)
+
+    def _send_request(self, request: ChunkRequest | ResultRequest) -> tuple[Any, list[int]]:
+        send_object(self._connection, request)
+        return receive_object(self._connection)
+
+
+def _serve_forks(connection: socket.socket, run_child: Callable[[socket.socket, Any], None]) -> None:
+    """For each message, fork a child that gets the attached connection and the message's value."""
+    gc.freeze()  # A collection in a child would copy the pages of every inherited object.
+    while True:
+        argument, [descriptor] = receive_object(connection)
+        with socket.socket(fileno=descriptor) as child_connection:
+            if os.fork() == 0:
+                try:
+                    connection.close()
+                    with suppress(ConnectionError):
+                        run_child(child_connection, argument)
+                except Exception:
+                    traceback.print_exc()
+                finally:
+                    os._exit(0)
+
+
+def _serve_job(connection: socket.socket, core_count: int) -> None:
+    gc.disable()  # Building a graph creates many objects, and no garbage.
+    catalog = InputCatalog(JobDocument.decode_stored(receive_object(connection)[0]))
+    graph = add_speculative_tasks(build_task_graph(catalog.plan))
+    running_flags = mmap.mmap(-1, core_count + 1)  # One byte per task process.
+    _serve_forks(connection, partial(_serve_tasks, catalog, graph, core_count, running_flags))
+
+
+def _serve_tasks(
+    catalog: InputCatalog,
+    graph: TaskGraph,
+    core_count: int,
+    running_flags: mmap.mmap,
+    connection: socket.socket,
+    process_index: int,
+) -> None:
+    gc.enable()
+    threading.Thread(target=_exit_on_disconnection, args=(connection,), daemon=True).start()
+    pool = TaskPool(core_count, count_running_tasks=lambda: running_flags[:].count(1))
+    node = _NodeClient(connection)
+    send_object(connection, None)
+    while True:
+        task = graph.tasks[receive_object(connection)[0]]
+        running_flags[process_index] = 1
+        outcome = _run_task(pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result))
+        running_flags[process_index] = 0
+        send_object(connection, outcome)
+        node.close_maps()
+        del outcome
+
+
+def _run_task(pool: TaskPool, task: Task, context: VerifyingContext) -> TaskOutcome:
+    try:
+        try:
+            return TaskOutcome(context.detach_result(pool.run_task(task.function, context)))
+        finally:  # Also after an error: an overflow from corrupt bytes must not reject a member's upload.
+            context.verify_and_close()
+    except FedmergeError as error:
+        return TaskOutcome(FedmergeError(error.code, error.message))
+    except MemoryError:
+        return TaskOutcome(MemoryError())
+    except Exception:
+        return TaskOutcome(RuntimeError(traceback.format_exc()))
+
+
+def _exit_on_disconnection(connection: socket.socket) -> None:
+    poller = select.poll()
+    poller.register(connection, select.POLLHUP)
+    poller.poll()
+    os._exit(0)
+
+
+def run_fork_server() -> None:
+    """The standard input is the connection to the node."""
+    # The node handles the signals to its process group, and the kernel reaps the children.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD):
+        signal.signal(signal_number, signal.SIG_IGN)
+    compilation.compile_kernels()
+    with suppress(ConnectionError), socket.socket(fileno=sys.stdin.fileno()) as connection:
+        _serve_forks(connection, _serve_job)
+
+
+if __name__ == "__main__":
+    run_fork_server()

@@ -1,0 +1,147 @@
+"""The revocation record: each node's copy of what a loss of metadata must not undo.
+
+It is a file beside the node's configuration, because a restore replaces the data directory. Only
+``cluster.recovery`` acts on it. See journal/revocations.md.
+"""
+
+import asyncio
+import logging
+import os
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+from aiohttp import web
+from pydantic import ValidationError
+
+from fedmerge.concurrency import cancel_tasks, repeat_step
+from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.formats.files import write_file_durably
+from fedmerge.formats.schema import Schema
+from fedmerge.membership.peers import PeerClient
+from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.view import Membership
+from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.node.monitoring.webhooks import read_subscriptions
+from fedmerge.protocol.monitoring_messages import Webhook
+from fedmerge.protocol.operator_messages import AuditEntry
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
+from fedmerge.rounds.records import Deletion, Federation
+from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.snapshots import FederationSnapshot, read_snapshot
+
+logger = logging.getLogger(__name__)
+
+RECORD_PATH = "/internal/revocations"
+_POLL_INTERVAL_SECONDS = 2.0
+_REFRESH_TIMEOUT_SECONDS = 3.0
+
+
+class RevocationRecord(Schema):
+    """``federations`` are by id, and ``removed_webhooks`` are names by the id of the removal's audit entry.
+
+    ``checked_at`` is when the node last compared the record with the store. On disk it is the file's mtime.
+    """
+
+    federations: dict[str, FederationSnapshot] = {}  # noqa: RUF012 (pydantic copies the default)
+    deletion_ids: frozenset[str] = frozenset()
+    nodes: dict[str, NodeRecord] = {}  # noqa: RUF012
+    removed_webhooks: dict[str, str] = {}  # noqa: RUF012
+    checked_at: datetime | None = None
+
+
+def load_record(path: Path) -> RevocationRecord | None:
+    try:
+        checked_at = datetime.fromtimestamp(path.stat().st_mtime, UTC)
+        return RevocationRecord.decode_stored(path.read_bytes()).model_copy(update={"checked_at": checked_at})
+    except FileNotFoundError:
+        return None
+    except ValidationError:
+        logger.warning("The revocation record %s is damaged, and is ignored", path)
+        return None
+
+
+class RevocationRecorder:
+    def __init__(self, path: Path, repository: Repository, membership: Membership, peers: PeerClient) -> None:
+        self._path = path
+        self._repository = repository
+        self._membership = membership
+        self._peers = peers
+        self._record = load_record(path) or RevocationRecord()
+        self._webhooks: dict[str, Webhook] | None = None
+        self._lock = asyncio.Lock()
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def add_routes(self, internal_app: web.Application) -> None:
+        internal_app.router.add_post(RECORD_PATH, self._handle_refresh)
+
+    async def start(self) -> None:
+        with suppress(UnavailableError):
+            await self._refresh_record()
+        self._tasks.append(asyncio.create_task(repeat_step(self._refresh_record, _POLL_INTERVAL_SECONDS)))
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+
+    async def refresh_all_nodes(self) -> None:
+        """Return once each live node has stored every earlier commit, or has failed to within the timeout."""
+
+        async def refresh_node(node: NodeRecord) -> None:
+            with suppress(FedmergeError, OSError):
+                await self._peers.request_bytes(
+                    node, "POST", RECORD_PATH, timeout_seconds=_REFRESH_TIMEOUT_SECONDS
+                )
+
+        await asyncio.gather(*map(refresh_node, self._membership.list_live_nodes()))
+
+    async def _handle_refresh(self, request: web.Request) -> web.Response:
+        await self._membership.refresh()
+        await self._refresh_record()
+        return web.Response(status=204)
+
+    async def _refresh_record(self) -> None:
+        async with self._lock:
+            subscriptions = await read_subscriptions(self._repository.store)
+            webhooks = {item.name: item.record.webhook for item in subscriptions}
+            record = await self._read_record(webhooks)
+            await asyncio.to_thread(self._save_record, record)
+            self._record, self._webhooks = record, webhooks
+
+    async def _read_record(self, webhooks: dict[str, Webhook]) -> RevocationRecord:
+        """Keep what the store does not know: voters that restart without their disks create an empty one."""
+        previous, repository = self._record, self._repository
+        stored = (await repository.list_records(FEDERATION_PREFIX, Federation)).values()
+        live = {federation.id: federation for federation in stored if not federation.is_deleted}
+        snapshots = dict(previous.federations)
+        for federation_id, federation in live.items():
+            if snapshot := await read_snapshot(repository, federation, snapshots.get(federation_id)):
+                snapshots[federation_id] = snapshot
+        deletions = await repository.list_records(DELETION_PREFIX, Deletion)
+        deletion_ids = previous.deletion_ids.difference(live).union(deletions)
+        removals = previous.removed_webhooks
+        if webhooks != self._webhooks:
+            entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
+            removals = {key: name for key, name in removals.items() if name not in webhooks} | {
+                key: str(entry.details["name"])
+                for key, entry in entries.items()
+                if entry.action == "webhook_removed"
+            }
+        return RevocationRecord(
+            federations={key: value for key, value in snapshots.items() if key not in deletion_ids},
+            deletion_ids=deletion_ids,
+            nodes={**previous.nodes, **self._membership.get_nodes_by_name()},
+            removed_webhooks=removals,
+        )
+
+    def _save_record(self, record: RevocationRecord) -> None:
+        is_changed = record != self._record
+        try:
+            if is_changed or not self._path.exists():
+                write_file_durably(self._path, record.model_dump_json().encode())
+            os.utime(self._path)
+        except OSError as error:
+            logger.log(
+                logging.WARNING if is_changed else logging.DEBUG, "Writing %s failed: %s", self._path, error
+            )
+            with suppress(OSError):  # A recovery would trust the outdated record.
+                self._path.unlink()

@@ -1,0 +1,131 @@
+"""The transactions that repeat the revocations and decisions of a snapshot in metadata that is older.
+
+Each transaction can be repeated. They precede the rollback of ``recovery.py``, which ends the current round.
+"""
+
+from collections import Counter
+from functools import partial
+
+from fedmerge.protocol.operator_messages import Review
+from fedmerge.rounds import administration, catalog, deletion, lifecycle, version_status
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.snapshots import FederationSnapshot, get_position
+
+RECOVERED_STATUS_REASON = "It had this status before the loss of metadata."
+
+
+async def apply_snapshot(repository: Repository, snapshot: FederationSnapshot) -> None:
+    """``snapshot`` must know every change of the members and tokens that the store knows."""
+    later = snapshot.federation
+    numbers = (await repository.read_federation(later.name)).list_version_numbers()
+    for origin in sorted(snapshot.reviews.keys() & numbers):
+        await repository.run_transaction(
+            partial(_adopt_review, name=later.name, origin=origin, review=snapshot.reviews[origin])
+        )
+    stored = await repository.run_transaction(partial(_adopt_state, snapshot=snapshot))
+    is_same_epoch = later.get_epoch() == stored.get_epoch()  # Otherwise the round numbers are not comparable.
+    for member, stop_round in later.erasure_stop_rounds.items():
+        stored_stop_round = stored.erasure_stop_rounds.get(member, 0)
+        if stop_round > stored_stop_round or (stop_round < stored_stop_round and not is_same_epoch):
+            max_stop_round = stop_round if is_same_epoch else None
+            await repository.run_transaction(
+                partial(deletion.erase_member, name=later.name, member=member, max_stop_round=max_stop_round)
+            )
+
+
+async def revoke_tokens_and_approvals(transaction: Transaction, name: str) -> None:
+    """Without a snapshot, any token can have been revoked, and any approved version withdrawn."""
+    federation = await transaction.read_federation(name)
+    table = await administration.read_token_table(transaction, name)
+    origins = sorted(n for n, status in federation.version_statuses.items() if status == "approved")
+    if table.members_by_token_hash or origins:
+        table = table.model_copy(update={"generation": table.generation + 1, "members_by_token_hash": {}})
+        transaction.put_record(FederationKeys(name).tokens, table)
+        changed = version_status.assign_status(federation, origins, "unreviewed")
+        transaction.put_federation(
+            federation, changed.model_copy(update={"token_generation": table.generation})
+        )
+        transaction.add_audit_entry("tokens_revoked", name, unapproved_versions=[*origins])
+
+
+async def _adopt_review(transaction: Transaction, name: str, origin: int, review: Review) -> None:
+    key = FederationKeys(name).get_review_key(origin)
+    if (stored := await transaction.read_record(key)) is None or stored.time < review.time:
+        transaction.put_record(key, review)
+
+
+async def _adopt_state(transaction: Transaction, snapshot: FederationSnapshot) -> Federation:
+    """This is one transaction, because each write can advance the store's position beyond the snapshot's."""
+    stored = await transaction.read_federation(snapshot.federation.name)
+    changed = _adopt_membership(transaction, stored, snapshot)
+    if get_position(snapshot.federation) >= get_position(stored):
+        changed = _adopt_limits(transaction, changed, snapshot.federation)
+        changed = _adopt_version_decisions(transaction, changed, snapshot)
+        changed = await catalog.adopt_catalog(transaction, changed, snapshot.catalog)
+    transaction.put_federation(stored, changed)
+    return changed
+
+
+def _adopt_limits(transaction: Transaction, stored: Federation, later: Federation) -> Federation:
+    limits = {"quorum": later.quorum, "deadline_seconds": later.deadline_seconds}
+    if (changed := stored.model_copy(update=limits)) != stored:
+        transaction.add_audit_entry("federation_changed", stored.name, **limits)
+    return changed
+
+
+def _adopt_version_decisions(
+    transaction: Transaction, stored: Federation, snapshot: FederationSnapshot
+) -> Federation:
+    """Adopt the statuses, the best version and the prune, as far as the store has their versions."""
+    later, numbers = snapshot.federation, stored.list_version_numbers()
+    statuses = stored.version_statuses | {n: snapshot.statuses[n] for n in numbers if n in snapshot.statuses}
+    # The latest model cannot be withdrawn. The rollback that follows withdraws it if another one survives.
+    if numbers and statuses.get(latest_origin := stored.get_origin(numbers[-1])) == "withdrawn":
+        statuses[latest_origin] = "unreviewed"
+    pruned_number = max(
+        [stored.pruned_through_version, *(n for n in numbers if n <= later.pruned_through_version)]
+    )
+    if pruned_number > stored.pruned_through_version:
+        transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
+    changes = {
+        "version_statuses": statuses,
+        "best_origin": later.best_origin if later.best_origin in (None, *numbers) else stored.best_origin,
+        "pruned_through_version": pruned_number,
+    }
+    changed = stored.model_copy(update=changes)
+    version_status.add_status_events(transaction, stored, changed, RECOVERED_STATUS_REASON)
+    return changed
+
+
+def _adopt_membership(
+    transaction: Transaction, stored: Federation, snapshot: FederationSnapshot
+) -> Federation:
+    later, name, changed = snapshot.federation, stored.name, stored
+    for member in sorted(set(stored.members) - set(later.members)):
+        changed = lifecycle.remove_member(changed, member)
+        transaction.add_audit_entry("member_removed", name, member=member)
+    for member in sorted(set(later.members) - set(stored.members)):
+        transaction.add_audit_entry("member_added", name, member=member)
+    # No stored round belongs to a member that got its name after the store's last write.
+    reused_names = stored.reused_names | {
+        member: reuse.model_copy(update={"first_round": stored.round.number + 1})
+        for member, reuse in later.reused_names.items()
+        if later.get_member_id(member) != stored.get_member_id(member)
+    }
+    generation = max(stored.token_generation, later.token_generation)
+    changes: dict[str, object] = {
+        "members": later.members,
+        "quorum": min(stored.quorum, len(later.members)),
+        "reused_names": reused_names,
+        "token_generation": generation,
+    }
+    for field in ("open_times", "publication_times"):
+        event_times = Counter(getattr(stored, field)) | Counter(getattr(later, field))
+        changes[field] = tuple(sorted(event_times.elements()))
+    changed = changed.model_copy(update=changes)
+    transaction.put_record(
+        FederationKeys(name).tokens, snapshot.tokens.model_copy(update={"generation": generation})
+    )
+    return changed

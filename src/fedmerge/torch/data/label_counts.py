@@ -1,0 +1,118 @@
+"""A first estimate of a loader's size and label counts, from a number of samples that the classes bound."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterable, Sequence, Sized
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from torch.utils import data
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.dtypes import Array
+from fedmerge.importance import select_sample_indices
+from fedmerge.torch.data.batches import check_label_set
+from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
+from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
+    has_index_batches,
+    include_last_batch,
+    is_sharded_by_rank,
+    list_drawn_indices,
+    list_sample_indices,
+    rebuild_loader,
+)
+from fedmerge.torch.data.stratification import read_dataset_labels
+from fedmerge.torch.data.streams import LabelReader
+
+_PROBE_SAMPLE_COUNT = 64
+
+
+@dataclass(frozen=True)
+class LoaderSummary:
+    """One rank's loader.
+
+    Attributes:
+        label_counts: How often each label occurred among the inspected samples, in the sampler's proportions.
+        sample_count: The distinct labelled samples; None for a stream that exceeds the read limit.
+        identity: Equal on ranks whose loaders draw from the same samples.
+        is_searchable: Whether this rank alone can find samples of every class within the read limit.
+        declared_count: The length of a stream that has one.
+    """
+
+    label_counts: Counter[int]
+    sample_count: int | None
+    identity: Hashable
+    is_searchable: bool
+    declared_count: int | None = None
+
+
+def summarize_loader(loader: Iterable[Any], read_labels: LabelReader, read_limit: int) -> LoaderSummary:
+    """Load about ``read_limit`` samples at most, and almost none if the data set exposes its labels."""
+    indices = list_sample_indices(loader)
+    if indices and has_index_batches(loader) and can_rebuild_loader(loader):
+        summary = _summarize_indexed_loader(loader, indices, read_labels, read_limit)
+    else:
+        summary = _summarize_stream(loader, indices, read_labels, read_limit)
+    label_counts = Counter({label: count for label, count in summary.label_counts.items() if label >= 0})
+    check_label_set(summary.label_counts.keys())
+    labeled_fraction = label_counts.total() / summary.label_counts.total()
+    sample_count = summary.sample_count and max(1, round(summary.sample_count * labeled_fraction))
+    return replace(summary, label_counts=label_counts, sample_count=sample_count)
+
+
+def _summarize_indexed_loader(
+    loader: data.DataLoader[Any], indices: Sequence[Any], read_labels: LabelReader, read_limit: int
+) -> LoaderSummary:
+    def load_labels(selected_indices: Sequence[Any]) -> Array:
+        return np.concatenate([read_labels(item) for item in rebuild_loader(loader, selected_indices)])
+
+    drawn_indices, labels = list_drawn_indices(loader) or indices, read_dataset_labels(loader.dataset)
+    probe = indices[:: max(1, len(indices) // _PROBE_SAMPLE_COUNT)]
+    if labels is not None and isinstance(probe[0], int) and np.array_equal(labels[probe], load_labels(probe)):
+        drawn_labels = labels[np.asarray(drawn_indices)].astype(np.int64)
+    else:
+        positions = select_sample_indices(len(drawn_indices), read_limit, np.random.default_rng(0))
+        drawn_labels = load_labels([drawn_indices[position] for position in positions])
+    with use_fixed_seeds():  # Ranks seed their augmentations differently.
+        checksum = is_sharded_by_rank(loader) or compute_checksum(list(rebuild_loader(loader, indices[:4])))
+    is_searchable = labels is not None or len(indices) <= read_limit
+    return LoaderSummary(
+        Counter(drawn_labels.tolist()), len(indices), (len(indices), checksum), is_searchable
+    )
+
+
+def _summarize_stream(
+    loader: Iterable[Any], indices: Sequence[Any] | None, read_labels: LabelReader, read_limit: int
+) -> LoaderSummary:
+    label_counts: Counter[int] = Counter()
+    read_count, checksum, is_exhausted = 0, 0, True
+    for item in include_last_batch(loader, indices):
+        if read_count >= read_limit and not isinstance(loader, list | tuple):
+            is_exhausted = False
+            break
+        labels = read_labels(item)
+        label_counts.update(labels.tolist())
+        read_count, checksum = read_count + len(labels), checksum + compute_checksum(item)
+    if indices and has_index_batches(
+        loader
+    ):  # A subclass of DataLoader, which cannot be given other indices.
+        is_searchable = is_exhausted and not is_sharded_by_rank(loader)
+        return LoaderSummary(
+            label_counts, len(indices), is_sharded_by_rank(loader) or checksum, is_searchable
+        )
+    if is_exhausted:
+        return LoaderSummary(label_counts, read_count, checksum, True)
+    declared_count = None
+    if isinstance(loader, data.DataLoader) and loader.batch_size and isinstance(loader.dataset, Sized):
+        declared_count = len(loader.dataset)
+    return LoaderSummary(label_counts, None, checksum, False, declared_count)
+
+
+def expand_label_counts(counts: Counter[int], label_count: int) -> Array:
+    """Return float64 [label_count], or raise if a label is out of range."""
+    if (label := max(counts)) >= label_count:
+        raise InvalidInputError(
+            "invalid_labels", f"loader yields the label {label}; expected 0 to {label_count - 1}."
+        )
+    return np.bincount(np.array([*counts], np.int64), [*counts.values()], label_count)

@@ -1,0 +1,138 @@
+"""The samples behind a ``DataLoader``. Sharding, oversampling and ``drop_last`` do not change that set."""
+
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+from itertools import chain, islice
+from typing import Any, TypeGuard
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils import data
+
+# A balanced sampler of unknown type misses a third or more of its samples in each pass.
+_MAX_PASS_COUNT = 32
+_STABLE_PASS_COUNT = 4
+_MIN_PASS_LIMIT = 100_000
+
+
+def is_indexed_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
+    return isinstance(loader, data.DataLoader) and not isinstance(loader.dataset, data.IterableDataset)
+
+
+def list_sample_indices(loader: Any) -> Sequence[Any] | None:
+    """Return, once each, the data set indices that ``loader`` can draw on any rank; None if it has none."""
+    if not is_indexed_loader(loader):
+        return None
+    sampler, yields_batches = _get_outer_sampler(loader), has_index_batches(loader)
+    while _is_accelerate_shard(sampler):
+        sampler = sampler.batch_sampler
+    if _is_distributed(sampler):
+        return range(len(loader.dataset))  # type: ignore[arg-type]
+    if type(sampler) is data.BatchSampler:
+        sampler, yields_batches = sampler.sampler, False
+    if type(sampler) in (data.SequentialSampler, data.RandomSampler):
+        return range(len(sampler.data_source))
+    if type(sampler) is data.WeightedRandomSampler:
+        return torch.nonzero(sampler.weights).flatten().tolist()
+    return _collect_indices(sampler, yields_batches, len(loader.dataset))  # type: ignore[arg-type]
+
+
+def list_drawn_indices(loader: data.DataLoader[Any]) -> list[Any]:
+    """Return the indices of one pass of this rank, including those that ``drop_last`` omits."""
+    sampler = _get_outer_sampler(loader)
+    yields_batches = type(sampler) is not data.BatchSampler
+    dataset_size = len(loader.dataset)  # type: ignore[arg-type]
+    return list(_draw_indices(sampler if yields_batches else sampler.sampler, yields_batches, dataset_size))
+
+
+def _draw_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Iterator[Any]:
+    """A sampler may be endless, so a pass has a limit."""
+    indices = chain.from_iterable(sampler) if yields_batches else sampler
+    for index in islice(indices, max(2 * dataset_size, _MIN_PASS_LIMIT)):
+        yield index.tolist() if isinstance(index, Tensor | np.generic) else index
+
+
+def is_sharded_by_rank(loader: Any) -> bool:
+    sampler = _get_outer_sampler(loader)
+    return _is_accelerate_shard(sampler) or _is_distributed(sampler)
+
+
+def _is_accelerate_shard(sampler: Any) -> bool:
+    return hasattr(sampler, "num_processes") and hasattr(sampler, "batch_sampler")
+
+
+def _get_outer_sampler(loader: data.DataLoader[Any]) -> Any:
+    return loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+
+
+def _is_distributed(sampler: Any) -> bool:
+    """``DistributedSampler`` and its equivalents in other libraries have ``num_replicas``."""
+    return sampler is not None and (
+        hasattr(sampler, "num_replicas") or _is_distributed(getattr(sampler, "sampler", None))
+    )
+
+
+def _collect_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Sequence[Any] | None:
+    """Return the union of passes over ``sampler``, once its last passes have added less than 0.1%."""
+    indices: set[Any] = set()
+    sizes: list[int] = []
+    for _ in range(_MAX_PASS_COUNT):
+        for key in _draw_indices(sampler, yields_batches, dataset_size):
+            if not isinstance(key, Hashable):  # The data set is indexed by whole batches.
+                return None
+            indices.add(key)
+        if len(sizes) >= _STABLE_PASS_COUNT and len(indices) <= 1.001 * sizes[-_STABLE_PASS_COUNT]:
+            break
+        sizes.append(len(indices))
+    return sorted(indices)
+
+
+def has_index_batches(loader: Any) -> bool:
+    """Return whether an index is one sample. Otherwise each item of the data set is a whole batch."""
+    return loader.batch_sampler is not None or isinstance(loader.sampler, data.BatchSampler)
+
+
+def get_batch_size(loader: data.DataLoader[Any]) -> int:
+    sampler = _get_outer_sampler(loader)
+    return getattr(sampler, "batch_size", None) or max(1, len(next(iter(sampler))))
+
+
+def can_rebuild_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
+    """A subclass that overrides ``__iter__`` may transform its batches."""
+    return isinstance(loader, data.DataLoader) and type(loader).__iter__ is data.DataLoader.__iter__
+
+
+def rebuild_loader(loader: data.DataLoader[Any], indices: Sequence[Any] | None) -> data.DataLoader[Any]:
+    """Return a loader like ``loader`` that yields each of ``indices``, or all of an iterable data set."""
+    options: dict[str, Any]
+    if indices is None:
+        options = {"batch_size": loader.batch_size}
+    elif not has_index_batches(loader):
+        options = {"batch_size": None, "sampler": indices}
+    else:
+        batches = data.BatchSampler(indices, get_batch_size(loader), drop_last=False)
+        options = (
+            {"batch_size": None, "sampler": batches}
+            if loader.batch_sampler is None
+            else {"batch_sampler": batches}
+        )
+    return create_loader(loader, **options)
+
+
+def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> Iterable[Any]:
+    """Return a loader of all ``indices`` or of a whole stream, which ``drop_last`` would shorten."""
+    if can_rebuild_loader(loader) and (indices or isinstance(loader.dataset, data.IterableDataset)):
+        return rebuild_loader(loader, indices)
+    return loader
+
+
+def create_loader(loader: data.DataLoader[Any], **options: Any) -> data.DataLoader[Any]:
+    """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
+    return data.DataLoader(
+        loader.dataset,
+        collate_fn=loader.collate_fn,
+        num_workers=loader.num_workers,
+        worker_init_fn=loader.worker_init_fn,
+        multiprocessing_context=loader.multiprocessing_context,
+        **options,
+    )

@@ -1,0 +1,1 @@
+"""Running a member's rounds around its own training loop."""

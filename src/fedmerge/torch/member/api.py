@@ -1,0 +1,289 @@
+"""A member's whole part in a federation, around its own training loop."""
+
+import logging
+import os
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any, NamedTuple
+
+from numpy.typing import ArrayLike
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from fedmerge.client import Client, Version
+from fedmerge.client.versions import is_base_revoked
+from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.formats.catalog import RowNames, format_class_names
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.settings import ImportanceKind
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.protocol.messages import Receipt
+from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
+from fedmerge.torch.data.label_alignment import align_validation_labels
+from fedmerge.torch.member.base_monitor import BaseMonitor
+from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.reviewer import VersionReviewer
+from fedmerge.torch.member.state import MemberState
+from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
+from fedmerge.torch.member.training import LocalTraining, RoundSettings
+from fedmerge.torch.member.training_data import NamedCounts
+from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
+from fedmerge.torch.model.sharding import unshard_model
+from fedmerge.torch.personalization import personalize_model
+
+logger = logging.getLogger("fedmerge")
+
+
+class _PreparedRound(NamedTuple):
+    """What rank 0 sends to the other ranks."""
+
+    version: Version | None
+    start: StartingPoint
+    drift: DriftState
+    importance: ImportanceKind
+    is_continued: bool
+
+
+class Member:
+    """Trains ``model`` in a federation's rounds, with the recipe and drift correction.
+
+    What must last between rounds is in the client's state directory, so each round can be a new process.
+    With ``torch.distributed``, every rank makes the same calls, and rank 0 talks to the cluster.
+
+    Args:
+        config: The path of the member's credentials file, or a ``Client``.
+        model: The member's model, with or without parallel and ``torch.compile`` wrappers.
+        loader: A re-iterable of the member's training batches.
+        class_names: The class of each of the member's labels. A federation with a catalog requires it.
+        validation_loader: Held-out batches, on which the member scores and reports each version.
+        class_counts: The number of training samples of each label; by default they are counted.
+        unpack_batch: Returns ``(inputs, labels)`` for a batch that is neither a pair nor a dictionary.
+        loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
+            the mean training loss of one item of a loader.
+        score_function: ``score_function(model, validation_loader)`` returns the score to report, where higher
+            is better. It requires ``loss_function``, from which the default is derived.
+        check_inputs: Whether to refuse a training loop or a ``validation_loader`` whose inputs have another
+            scale than those of ``loader``.
+    """
+
+    def __init__(
+        self,
+        config: str | os.PathLike[str] | Client,
+        model: nn.Module,
+        loader: Iterable[Any],
+        *,
+        class_names: Iterable[str] | None = None,
+        validation_loader: Iterable[Any] | None = None,
+        class_counts: ArrayLike | Tensor | None = None,
+        unpack_batch: BatchUnpacker | None = None,
+        loss_function: LossFunction | None = None,
+        score_function: ScoreFunction | None = None,
+        check_inputs: bool = True,
+    ) -> None:
+        if score_function is not None and loss_function is None:
+            raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
+        check_reiterable(validation_loader, "validation_loader")
+        self._model, self._ranks = model, RankGroup()
+        self._training = LocalTraining(
+            model, loader, self._ranks, class_names, class_counts, unpack_batch, loss_function, check_inputs
+        )
+        self._trainer, self._source = self._training.trainer, self._training.source
+        if validation_loader is not None and loss_function is None:
+            validation_loader = align_validation_labels(
+                model, loader, validation_loader, self._source.class_names, unpack_batch
+            )
+        self.client = config if isinstance(config, Client) else Client(config)
+        self._reviewer = VersionReviewer(
+            self.client, self._trainer, validation_loader, unpack_batch, score_function
+        )
+        self._state = MemberState(self.client)
+        self._created_update: Update | None = None
+        self._base_version: Version | None = None
+
+    @property
+    def row_names(self) -> RowNames | None:
+        """The class of each of the model's logits, once a version with a catalog is loaded."""
+        return self._training.get_row_names()
+
+    @property
+    def label_rows(self) -> Tensor | None:
+        """The index of each label's logit, so that ``logits[:, label_rows]`` follows ``class_names``."""
+        return self._training.get_label_rows()
+
+    def start_round(self, *, restart: bool = False) -> Version | None:
+        """Load the round's starting point into the model, and return the version that it comes from.
+
+        The call first waits until the member's pending upload, if any, is merged or rejected. If the
+        federation has no version yet, the model keeps its weights and the result is None.
+
+        A round that an earlier process left unfinished continues with its base and catalog, unless
+        ``restart`` is true or that base can no longer be merged. Load the checkpoints of the model and the
+        optimizer after this call.
+        """
+        restart, self._created_update = restart or self._training.is_in_round, None
+        with unshard_model(self._model):
+            self._inspect_data()
+            prepared = self._ranks.run_on_first_rank(partial(self._prepare_round, restart))
+            self._base_version, self._trainer.state = prepared.version, prepared.drift
+            settings = RoundSettings(
+                prepared.importance,
+                self.client.get_state_path(f"samples-{self._ranks.rank}"),
+                prepared.is_continued,
+                BaseMonitor(self.client, prepared.version) if prepared.version else None,
+                # The corrected program then starts a new round, and replaces this call's report.
+                None if prepared.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
+            )
+            self._training.start_round(prepared.start, settings)
+        return prepared.version
+
+    def attach_optimizer(self, optimizer: Optimizer) -> None:
+        """Make each ``optimizer.step()`` clip the gradients and add a part of the drift correction.
+
+        ``optimizer.state_dict()`` then also holds the round's progress.
+        """
+        self._training.attach_optimizer(optimizer)
+
+    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+        """Return the recipe's loss of the model's output, for the member's own label indices."""
+        return self._training.compute_loss(logits, labels)
+
+    def finish_round(self, **update_options: Any) -> Receipt:
+        """Create, save and upload the update; wait for an open round, but not for publication.
+
+        ``update_options`` go to ``create_update``. After a failure, a repeated call or the next
+        ``start_round`` resumes the upload.
+        """
+        with unshard_model(self._model):
+            if (create_update := self._training.prepare_update(update_options)) is not None:
+                self._ranks.run_on_first_rank(partial(self._save_update, create_update))
+                self._training.complete_round()
+        return self._ranks.run_on_first_rank(self._upload_update)
+
+    def load_version(self, version: Version | int | None = None, *, personalize: bool = False) -> Version:
+        """Load a version for production, by default the best approved one. It ends a round in progress.
+
+        ``personalize`` fits the version to the member's own data and class mix, with no exchange.
+        """
+        if self._trainer.loss_function is not None:
+            refuse_classifier_options(personalize=personalize)
+        self._training.end_round()
+        is_scored = version is None and self._reviewer.validation_loader is not None
+        with unshard_model(self._model):
+            if personalize or (is_scored and self._source.has_labels and self._source.class_counts is None):
+                self._inspect_data()
+            fetch_model = partial(self._fetch_model, version, personalize)
+            loaded, spec, arrays = self._ranks.run_on_first_rank(fetch_model)
+            self._trainer.load_model(spec, arrays)
+        if self._training.may_assume_label_order(spec):
+            logger.warning(
+                "The logits follow the catalog and not class_names. member.row_names names them, and "
+                "logits[:, member.label_rows] has them in the order of class_names."
+            )
+        return loaded
+
+    def _inspect_data(self) -> None:
+        self._training.inspect_data(*self._ranks.run_on_first_rank(self._fetch_data_context))
+        self._ranks.run_on_first_rank(self._check_validation_inputs)
+
+    def _check_validation_inputs(self) -> None:
+        if self._reviewer.validation_loader is not None and self._reviewer.score_function is None:
+            self._training.check_validation_inputs(self._reviewer.validation_loader)
+
+    def _fetch_data_context(self) -> tuple[ModelSpec, NamedCounts]:
+        spec = self.client.get_spec()
+        self._trainer.check_class_names(spec)
+        return spec, self._state.read_trained_counts()
+
+    def _prepare_round(self, restart: bool) -> _PreparedRound:
+        importance = self.client.get_federation().settings.importance  # finish_round can be offline.
+        if not restart and (unfinished := self._state.read_unfinished_round()):
+            (spec, version), is_continued = unfinished, True
+            self._report_continued_round(spec, version)
+        else:
+            self._state.wait_for_pending_update()
+            version, is_continued = self._reviewer.review_latest_version(self._state.read_update()), False
+            spec = self.client.get_spec()
+            self._state.record_round_start(spec, version)
+        start, drift = self._fetch_starting_point(spec, version), self._state.read_drift_state()
+        return _PreparedRound(version, start, drift, importance, is_continued)
+
+    def _report_continued_round(self, spec: ModelSpec, base: Version | None) -> None:
+        if (latest := self.client.get_latest_version()) is not None and latest != base:
+            logger.warning(
+                "Continuing the unfinished round from version %d, although version %d exists. Without a "
+                "checkpoint of that round, call start_round(restart=True).",
+                base.number if base else 0,
+                latest.number,
+            )
+        if added_names := sorted({*(self._source.class_names or ())} - {*(spec.class_names or ())}):
+            logger.warning(
+                "The unfinished round's catalog lacks %s, so their samples are ignored until the next round.",
+                format_class_names(added_names),
+            )
+
+    def _fetch_starting_point(self, spec: ModelSpec, version: Version | None) -> StartingPoint:
+        if version is None:
+            return StartingPoint(spec)
+        # A memory map outlasts the deletion of the state directory.
+        model, manifest = ModelArrays.load(self.client.download_model(version)), version.manifest
+        mean_step, previous_model = self._state.read_mean_step(version), None
+        if mean_step is None and manifest.base_digest and self.client.has_cached_model(manifest.base_digest):
+            previous_model = ModelArrays.load(self.client.download_model(manifest.base_version))
+        return StartingPoint(spec, version, model, mean_step, previous_model)
+
+    def _fetch_newer_version(self) -> NewerVersion | None:
+        """Return the latest version, if it is newer than the round's base and no rollback has undone that."""
+        if self._base_version is None:
+            return None
+        try:
+            versions, base_number = self.client.list_versions(), self._base_version.number
+            newer = [item for item in versions if item.version > base_number]
+            if not newer or is_base_revoked(versions, base_number):
+                return None
+            version = self.client.get_version(newer[-1].version)
+            model = ModelArrays.load(self.client.download_model(version))
+        except FedmergeError as error:  # The update must still be saved.
+            logger.warning("The update keeps version %d as its base: %s", self._base_version.number, error)
+            return None
+        if model.class_names is not None and self._trainer.class_names is None:
+            return None  # The operator has named the classes since, and the upload reports that.
+        merges = [item for item in newer if item.restores_version is None and item.status != "withdrawn"]
+        return NewerVersion(version, model, len(merges))
+
+    def _save_update(self, create_update: Callable[..., Update]) -> None:
+        if self._created_update is None:  # After a failure to save it, the update exists already.
+            noise_seed = self._state.read_record().noise_seed
+            self._created_update = create_update(self._fetch_newer_version(), noise_seed=noise_seed)
+        self._state.save_update(
+            self._created_update, self._trainer.state, self._training.get_trained_counts()
+        )
+
+    def _upload_update(self) -> Receipt:
+        update, self._created_update = self._created_update, None
+        if (receipt := self._state.upload_update(update)) is None:
+            raise InvalidInputError("round_not_started", "Call start_round before finish_round.")
+        return receipt
+
+    def _fetch_model(
+        self, number: Version | int | None, personalize: bool
+    ) -> tuple[Version, ModelSpec, ModelArrays]:
+        if number is None:
+            version = self._reviewer.select_version(self._state.read_update())
+        else:
+            version = self.client.get_version(number)
+        spec = self.client.get_spec()
+        arrays = ModelArrays.load(self.client.download_model(version))
+        if personalize:
+            mapping = self._trainer.load_model(spec, arrays)
+            arrays = personalize_model(
+                self._model,
+                spec,
+                self._training.limit_loader(),
+                self._reviewer.validation_loader,
+                self._source.unpack_batch,
+                mapping,
+                self._trainer.compute_log_prior,
+            )
+        return version, spec, arrays

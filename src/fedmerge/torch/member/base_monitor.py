@@ -1,0 +1,42 @@
+"""Tells a member during training that its update can no longer be merged."""
+
+import logging
+import threading
+import time
+
+from fedmerge.client import Client, Version
+from fedmerge.client.versions import is_base_revoked
+from fedmerge.errors import FedmergeError, UploadRejectedError
+
+logger = logging.getLogger("fedmerge")
+
+POLL_INTERVAL_SECONDS = 15.0
+
+
+class BaseMonitor:
+    """Polls the status of ``base`` only while ``check_base`` is being called, so it needs no shutdown."""
+
+    def __init__(self, client: Client, base: Version) -> None:
+        self._client, self._number = client, base.number
+        self._next_poll_time = time.monotonic() + POLL_INTERVAL_SECONDS
+        self._thread: threading.Thread | None = None
+        self._is_revoked = False
+
+    def check_base(self) -> None:
+        """Raise ``UploadRejectedError`` if an earlier poll found the base revoked. It never blocks."""
+        if self._is_revoked:
+            raise UploadRejectedError(
+                "base_version_too_old",
+                f"Version {self._number}, the base of this training, was withdrawn or lost, so the update "
+                "cannot be merged. Call start_round to train from the latest version.",
+            )
+        if time.monotonic() >= self._next_poll_time and not (self._thread and self._thread.is_alive()):
+            self._next_poll_time = time.monotonic() + POLL_INTERVAL_SECONDS
+            self._thread = threading.Thread(target=self._poll_status, name="fedmerge-base", daemon=True)
+            self._thread.start()
+
+    def _poll_status(self) -> None:
+        try:
+            self._is_revoked = is_base_revoked(self._client.list_versions(), self._number)
+        except FedmergeError as error:  # Training needs no connection.
+            logger.debug("The status of version %d is unknown: %s", self._number, error)

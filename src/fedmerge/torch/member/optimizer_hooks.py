@@ -1,0 +1,143 @@
+"""Gradient clipping and the gradual addition of a drift correction, for the step hooks of an optimizer."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.utils.weak import WeakIdKeyDictionary
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.dtypes import Array
+from fedmerge.torch.member.optimizers import WeightCopies, list_parameters, replace_hooks, unwrap_optimizer
+from fedmerge.torch.model.sharding import distribute_like
+from fedmerge.torch.model.state import convert_to_tensor, get_parameters
+
+
+@torch.no_grad()
+def clip_gradients(optimizer: Optimizer, max_norm: float) -> None:
+    """Clip the joint norm of the optimizer's gradients.
+
+    A ``GradScaler`` unscales before it calls ``step``, except for a fused optimizer. That receives scaled
+    gradients, and their scale in the attribute ``grad_scale``.
+    """
+    parameters = [p for group in optimizer.param_groups for p in group["params"] if p.grad is not None]
+    gradients = [p.grad.coalesce().values() if p.grad.is_sparse else p.grad for p in parameters]
+    norm = torch.nn.utils.get_total_norm(gradients)
+    if (scale := getattr(optimizer, "grad_scale", None)) is not None:
+        norm = norm / scale.to(norm.device)
+    torch.nn.utils.clip_grads_with_norm_(parameters, max_norm, norm)
+
+
+class CorrectionSchedule:
+    """Adds ``corrections`` to the parameters over one round, in proportion to each step's learning rate.
+
+    A parameter has received its whole correction once its rates sum to its entry of ``expected_rate_sums``.
+    """
+
+    def __init__(self, corrections: Mapping[str, Array], expected_rate_sums: Mapping[str, float]) -> None:
+        self._expected_rate_sums = expected_rate_sums
+        self._corrections = {
+            name: convert_to_tensor(array) for name, array in corrections.items() if expected_rate_sums[name]
+        }
+        self._rounding_errors = WeakIdKeyDictionary()
+        self.rate_sums: dict[str, float] = {}
+        self.step_counts: Counter[str] = Counter()
+
+    @property
+    def step_count(self) -> int:
+        """The steps of the round. Optimizers of different parameters count once."""
+        return max(self.step_counts.values(), default=0)
+
+    def get_applied_fraction(self, name: str) -> float:
+        if name not in self._corrections:
+            return 0.0
+        return min(self.rate_sums.get(name, 0.0) / self._expected_rate_sums[name], 1.0)
+
+    @torch.no_grad()
+    def apply_step(
+        self, optimizer: Optimizer, names: Mapping[Tensor, str | None], copies: WeightCopies
+    ) -> None:
+        """Add one step's part. ``names`` has the name of each optimized parameter, if the model holds it."""
+        names_by_fraction: dict[float, dict[Tensor, str]] = defaultdict(dict)
+        for group in optimizer.param_groups:
+            rate = 1.0 if group.get("lr") is None else float(group["lr"])
+            for parameter in group["params"]:
+                if parameter.requires_grad and (name := names[parameter]) is not None:
+                    applied_fraction = self.get_applied_fraction(name)
+                    self.rate_sums[name] = self.rate_sums.get(name, 0.0) + rate
+                    self.step_counts[name] += rate > 0
+                    if fraction := self.get_applied_fraction(name) - applied_fraction:
+                        names_by_fraction[fraction][parameter] = name
+        copied_tensors = copies.find_tensors(optimizer) if names_by_fraction else {}
+        for fraction, corrected_names in names_by_fraction.items():
+            self._add_corrections(corrected_names, fraction, copied_tensors)
+
+    def _add_corrections(
+        self, names: Mapping[Tensor, str], fraction: float, copies: Mapping[Tensor, Iterable[Tensor]]
+    ) -> None:
+        targets, corrections = [], []
+        for parameter, name in names.items():
+            correction = self._corrections[name] = distribute_like(self._corrections[name], parameter)
+            for target in (parameter, *copies[parameter]):
+                if target.element_size() >= correction.element_size():
+                    targets.append(target)
+                    corrections.append(correction.to(target.device))
+                else:  # One step's part would round to 0 in 16 bits, so the rounding error is carried.
+                    exact = target + fraction * correction + self._rounding_errors.get(target, 0)
+                    self._rounding_errors[target] = exact - target.copy_(exact)
+        if targets:
+            torch._foreach_add_(targets, corrections, alpha=fraction)
+
+
+class StepHooks:
+    """Clips the gradients before each step of the attached optimizers, and applies ``schedule`` after it."""
+
+    def __init__(self, model: nn.Module, max_gradient_norm: float | None) -> None:
+        self.schedule: CorrectionSchedule | None = None
+        self._model, self._max_gradient_norm = model, max_gradient_norm
+        self._names: dict[Tensor, str | None] = {}
+
+    def attach_optimizer(self, optimizer: Optimizer) -> None:
+        """Install the hooks, once for each optimizer. They serve every later round."""
+        *wrappers, innermost = unwrap_optimizer(optimizer)
+        self._name_parameters(innermost)
+        if not any(self._names[parameter] for parameter in list_parameters(innermost)):
+            raise InvalidInputError("invalid_argument", "optimizer holds no parameter of the member's model.")
+        if self._max_gradient_norm is not None:
+            clip = partial(_clip_before_step, self._max_gradient_norm)
+            replace_hooks(innermost, "clipping", innermost.register_step_pre_hook(clip))
+        correct = partial(self._correct_after_step, WeightCopies(wrappers))
+        replace_hooks(innermost, "correction", innermost.register_step_post_hook(correct))
+
+    def _name_parameters(self, optimizer: Optimizer) -> None:
+        """Sharding replaces a model's parameters, so their names are looked up when they first appear."""
+        if unnamed := [parameter for parameter in list_parameters(optimizer) if parameter not in self._names]:
+            names: dict[Tensor, str] = {value: name for name, value in get_parameters(self._model).items()}
+            self._names.update((parameter, names.get(parameter)) for parameter in unnamed)
+
+    def _correct_after_step(self, copies: WeightCopies, optimizer: Optimizer, *_: Any) -> None:
+        if self.schedule is not None:
+            self._name_parameters(optimizer)
+            self.schedule.apply_step(optimizer, self._names, copies)
+
+
+def _clip_before_step(
+    max_norm: float, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
+    """``args`` starts with the optimizer. A closure computes the gradients only inside ``step``."""
+    closure = args[1] if len(args) > 1 else kwargs.get("closure")
+    if closure is None:
+        clip_gradients(optimizer, max_norm)
+    elif not isinstance(optimizer, torch.optim.LBFGS):  # Its line search needs the true gradients.
+        return args[:1], kwargs | {"closure": partial(_run_closure, closure, optimizer, max_norm)}
+    return None
+
+
+def _run_closure(closure: Callable[[], Any], optimizer: Optimizer, max_norm: float) -> Any:
+    loss = closure()
+    clip_gradients(optimizer, max_norm)
+    return loss

@@ -1,0 +1,113 @@
+"""A member's reports on versions, and its choice of the version for production."""
+
+import logging
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import islice
+from typing import Any
+
+from fedmerge.client import Client, Version
+from fedmerge.client.reviews import Measurement, normalize_measurement
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.rounds.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
+from fedmerge.torch.data.batches import BatchUnpacker
+from fedmerge.torch.evaluation import PriorFunction, measure_accuracy
+from fedmerge.torch.loss_scores import measure_score
+from fedmerge.torch.member.trainer import RoundTrainer
+from fedmerge.torch.model.losses import ScoreFunction
+from fedmerge.torch.model.state import ModelSource
+
+logger = logging.getLogger("fedmerge")
+
+_TRAINING_BATCH_COUNT = 64
+
+
+@dataclass(frozen=True)
+class _FirstBatches:
+    """The start of a training loader, which can be endless."""
+
+    loader: Iterable[Any]
+
+    def __iter__(self) -> Iterator[Any]:
+        return islice(self.loader, _TRAINING_BATCH_COUNT)
+
+
+@dataclass(frozen=True)
+class VersionReviewer:
+    """Both methods overwrite the trainer's model. ``own_update`` is the member's last update, if any."""
+
+    client: Client
+    trainer: RoundTrainer
+    validation_loader: Iterable[Any] | None
+    unpack_batch: BatchUnpacker | None
+    score_function: ScoreFunction | None
+
+    def review_latest_version(self, own_update: Update | None) -> Version | None:
+        """Report on the latest version. If that withdraws it, return the version that replaces it."""
+        version = self.client.get_latest_version()
+        if version is None or self.validation_loader is None:
+            return version
+        spec, own_score = self.client.get_spec(), None
+        score_model = partial(self._score_model, spec, self.validation_loader, self.trainer.compute_log_prior)
+        if own_update and any(item.digest == own_update.digest for item in version.manifest.inputs):
+            tensors = own_update.tensors
+            if own_update.omitted_names:
+                base_path = self.client.download_model(own_update.base_version)
+                tensors = own_update.resolve_tensors(ModelArrays.load(base_path))
+            own = score_model(ModelArrays(tensors, own_update.class_names, spec.class_tensor_names))
+            own_score = own.score if own.adjusted_score is None else own.adjusted_score
+        version = self.client.review_version(version, score_model, own_score=own_score)
+        return self.client.get_version() if version.status == "withdrawn" else version
+
+    def select_version(self, own_update: Update | None) -> Version:
+        """Report on the latest version, and return the one to deploy."""
+        latest, best = (
+            self.client.get_version(self.review_latest_version(own_update)),
+            self.client.get_best_version(),
+        )
+        if best is None:
+            selected = self._select_unapproved(latest)
+            logger.warning("No version is approved, so load_version loads version %d.", selected.number)
+            return selected
+        if latest.status == "unreviewed":
+            logger.warning(
+                "Version %d is not approved yet, so load_version loads version %d. It needs the reports "
+                "of members with a validation_loader, or the operator's approval.",
+                latest.number,
+                best.number,
+            )
+        if best.is_refitted and self.client.get_version(best.refitted_by).status != "approved":
+            return replace(best, is_refitted=not is_refit_harmful([self._compare_refit(best, best)]))
+        return best
+
+    def _select_unapproved(self, latest: Version) -> Version:
+        """Return ``latest``, or its refitted base if that is better on the member's own data."""
+        if latest.manifest.refitted_classifier_digest is not None:
+            base = self.client.get_version(latest.manifest.base_version)
+            if base.status != "withdrawn" and is_refit_preferred([self._compare_refit(base, latest)]):
+                return replace(base, is_refitted=True)
+        return latest
+
+    def _compare_refit(self, base: Version, reference: Version) -> Comparison:
+        """Compare ``base`` with its refitted classifier to ``reference`` as it was published."""
+        loader = (
+            _FirstBatches(self.trainer.loader) if self.validation_loader is None else self.validation_loader
+        )
+        score_model = partial(self._score_model, self.client.get_spec(), loader, None)
+        refitted = score_model(self.client.download_model(base, refitted=True))
+        reference_score = score_model(self.client.download_model(reference.number)).score
+        return Comparison(refitted.score, reference_score, refitted.sample_count)
+
+    def _score_model(
+        self, spec: ModelSpec, loader: Iterable[Any], compute_prior: PriorFunction | None, source: ModelSource
+    ) -> Measurement:
+        trainer = self.trainer
+        mapping = trainer.load_model(spec, source)
+        return normalize_measurement(
+            measure_accuracy(trainer.model, loader, self.unpack_batch, mapping, compute_prior)
+            if trainer.loss_function is None
+            else measure_score(trainer.model, loader, trainer.loss_function, self.score_function)
+        )

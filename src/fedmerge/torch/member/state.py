@@ -1,0 +1,225 @@
+"""The files that a ``Member`` keeps between rounds, and the way from a saved update to its version."""
+
+import logging
+import secrets
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from pydantic import Field
+
+from fedmerge.client import Client, Version
+from fedmerge.client.files import translate_state_errors
+from fedmerge.client.versions import is_base_revoked
+from fedmerge.errors import (
+    ConflictError,
+    FedmergeError,
+    InvalidInputError,
+    NotFoundError,
+    UploadRejectedError,
+)
+from fedmerge.formats.files import replace_file
+from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.schema import Digest, StoredRecord
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.protocol.messages import Receipt
+from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.trainer import LARGE_DISCOUNT
+
+logger = logging.getLogger("fedmerge")
+
+Content = TypeVar("Content")
+
+
+class StoredReceipt(StoredRecord):
+    upload_id: str
+    round: int
+
+
+class UnfinishedRound(StoredRecord):
+    """A round that has started and has no update yet. Without a base, it trains the member's own weights."""
+
+    spec_digest: Digest
+    base_version: int | None
+    base_digest: Digest | None
+
+
+class TrainedCounts(StoredRecord):
+    counts: dict[str, float]
+
+
+class MemberRecord(StoredRecord):
+    """``update_digest`` is that of the last update. It is pending until it is merged or rejected."""
+
+    noise_seed: int = Field(default_factory=lambda: secrets.randbits(128))
+    update_digest: Digest | None = None
+    is_pending: bool = False
+    receipt: StoredReceipt | None = None
+    merged_version: int | None = None
+    unfinished_round: UnfinishedRound | None = None
+
+
+class MemberState:
+    """Each file is replaced atomically, and a missing or damaged one reads as empty.
+
+    The files name the update that they belong to, so a crash between two writes leaves them consistent.
+    """
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._record_path = client.get_state_path("member.json")
+        self._update_path = client.get_state_path("update.safetensors")
+        self._drift_path = client.get_state_path("drift.safetensors")
+        self._counts_path = client.get_state_path("trained-counts.json")
+
+    @translate_state_errors()
+    def create_directory(self) -> None:
+        self._record_path.parent.mkdir(parents=True, exist_ok=True)
+
+    @translate_state_errors()
+    def _read_file(self, path: Path, load: Callable[[Path], Content]) -> Content | None:
+        try:
+            return load(path)
+        except FileNotFoundError:
+            return None
+        except FedmergeError as error:
+            logger.warning("Continuing without %s, which is damaged: %s", path, error)
+            path.unlink(missing_ok=True)
+            return None
+
+    def read_record(self) -> MemberRecord:
+        def load_record(path: Path) -> MemberRecord:
+            return MemberRecord.parse_document(path.read_bytes(), "invalid_state_file", "The file")
+
+        return self._read_file(self._record_path, load_record) or self._write_record(MemberRecord())
+
+    @translate_state_errors()
+    def _write_record(self, record: MemberRecord, **changes: object) -> MemberRecord:
+        record = record.model_copy(update=changes)
+        self.create_directory()
+        with replace_file(self._record_path, 0o600) as file:
+            file.write(record.model_dump_json().encode())
+        return record
+
+    def record_round_start(self, spec: ModelSpec, base: Version | None) -> None:
+        started = UnfinishedRound(
+            spec_digest=spec.digest,
+            base_version=base.number if base else None,
+            base_digest=base.model_digest if base else None,
+        )
+        self._write_record(self.read_record(), unfinished_round=started)
+
+    def discard_unfinished_round(self) -> None:
+        self._write_record(self.read_record(), unfinished_round=None)
+
+    def read_unfinished_round(self) -> tuple[ModelSpec, Version | None] | None:
+        """Return the spec and the base of an unfinished round, if its update can still be merged."""
+        if (started := self.read_record().unfinished_round) is None:
+            return None
+        with suppress(NotFoundError):  # A restore has lost the spec or the base.
+            spec, versions = self._client.get_spec(started.spec_digest), self._client.list_versions()
+            if started.base_version is None:  # The cluster accepts an update without a base until version 2.
+                base, is_mergeable = None, all(item.version <= 1 for item in versions)
+            else:
+                base = self._client.get_version(started.base_version)
+                is_replaced = base.model_digest != started.base_digest
+                is_mergeable = not (is_replaced or is_base_revoked(versions, base.number))
+            if is_mergeable and bool(spec.class_names) == bool(self._client.get_spec().class_names):
+                return spec, base
+        logger.warning(
+            "The unfinished round from version %s can no longer be merged, so a new round starts.",
+            started.base_version or 0,
+        )
+        return None
+
+    def read_trained_counts(self) -> Mapping[str, float]:
+        """Return the label counts of the last finished round."""
+
+        def load_counts(path: Path) -> dict[str, float]:
+            return TrainedCounts.parse_document(path.read_bytes(), "invalid_state_file", "The file").counts
+
+        return self._read_file(self._counts_path, load_counts) or {}
+
+    def read_update(self) -> Update | None:
+        """Return the last saved update."""
+        update = self._read_file(self._update_path, Update.load)
+        return update if update and update.digest == self.read_record().update_digest else None
+
+    @translate_state_errors()
+    def save_update(self, update: Update, drift: DriftState, trained_counts: Mapping[str, float]) -> None:
+        record = self.read_record()
+        update.save(self._update_path)
+        drift.save(self._drift_path)
+        with replace_file(self._counts_path, 0o600) as file:
+            file.write(TrainedCounts(counts=dict(trained_counts)).model_dump_json().encode())
+        self._write_record(
+            record,
+            update_digest=update.digest,
+            is_pending=True,
+            receipt=None,
+            merged_version=None,
+            unfinished_round=None,
+        )
+
+    def upload_update(self, update: Update | None = None) -> Receipt | None:
+        """Return the receipt of the pending update, after uploading it if it has none."""
+        record = self.read_record()
+        if record.is_pending and record.receipt is None and (update := update or self.read_update()):
+            return self._send_update(update)
+        if not (record.is_pending and record.receipt and record.update_digest):
+            return None
+        return Receipt(
+            upload_id=record.receipt.upload_id, round=record.receipt.round, digest=record.update_digest
+        )
+
+    def _send_update(self, update: Update) -> Receipt:
+        receipt = self._client.upload(update, wait=True)
+        stored_receipt = StoredReceipt(upload_id=receipt.upload_id, round=receipt.round)
+        self._write_record(self.read_record(), receipt=stored_receipt)
+        return receipt
+
+    def wait_for_pending_update(self) -> None:
+        """Wait until the pending update is merged or rejected, and complete or reset its correction."""
+        version, weight_factor = None, 1.0
+        try:
+            if receipt := self.upload_update():
+                receipt, version = self._wait_for_version(receipt)
+                discount = self._client.get_upload(receipt).discount
+                weight_factor = discount.weight_factor if discount else 1.0
+            elif self._client.credentials.member in self._client.get_status().accepted_members:
+                self._client.wait_for_pending_version()  # The record of this upload was lost.
+        except (ConflictError, InvalidInputError, NotFoundError, UploadRejectedError) as error:
+            logger.warning("The last update was not merged (%s): %s", error.code, error)
+        if (record := self.read_record()).is_pending:
+            drift = self._read_file(self._drift_path, DriftState.load)
+            with translate_state_errors():
+                if version is None or weight_factor <= LARGE_DISCOUNT:
+                    self._drift_path.unlink(missing_ok=True)
+                elif drift is not None and drift.pending_digest == record.update_digest:
+                    drift.add_mean_step(self.read_mean_step(version)).save(self._drift_path)
+            self._write_record(record, is_pending=False, merged_version=version and version.number)
+
+    def _wait_for_version(self, receipt: Receipt) -> tuple[Receipt, Version]:
+        while True:
+            try:
+                return receipt, self._client.wait_for_version(receipt)
+            except UploadRejectedError as error:
+                if error.code != "input_lost" or (update := self.read_update()) is None:
+                    raise
+            receipt = self._send_update(update)
+
+    def read_mean_step(self, version: Version) -> MeanStep | None:
+        path = self._client.download_mean_step(version) if version.manifest.mean_step_digest else None
+        return None if path is None else MeanStep.load(path)
+
+    def read_drift_state(self) -> DriftState:
+        """Return the correction, unless a rollback has followed the version that it was computed from."""
+        merged_version = self.read_record().merged_version
+        if merged_version is None or any(
+            item.version > merged_version and item.restores_version is not None
+            for item in self._client.list_versions()
+        ):
+            return DriftState()
+        return self._read_file(self._drift_path, DriftState.load) or DriftState()

@@ -1,0 +1,296 @@
+"""One member's side of a round, without a cluster: starting point, optimizer hooks, loss and update."""
+
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import RowNames, parse_class_names
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.mean_step import LOGIT_SCALE_KEY, MOMENTUM_KEY, MeanStep
+from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.formats.update_schema import (
+    DRIFT_CORRECTED_KEY,
+    LEARNING_RATE_KEY,
+    SCALES_LOGITS_KEY,
+    STEP_COUNT_KEY,
+    require_class_names,
+)
+from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
+from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
+from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
+from fedmerge.torch.member.rebasing import rebase_model
+from fedmerge.torch.model.inference import expand_logits, extract_logits
+from fedmerge.torch.model.losses import LossFunction
+from fedmerge.torch.model.modes import use_training_mode
+from fedmerge.torch.model.state import (
+    ModelSource,
+    convert_to_tensor,
+    copy_model_arrays,
+    get_state_tensors,
+    load_model,
+    read_model_arrays,
+    read_model_source,
+    unwrap_model,
+)
+from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model, select_margin
+from fedmerge.torch.updates import NumberedVersion, create_update
+
+LARGE_DISCOUNT = 0.25
+"""A member resets its correction if the merge gave its update at most this weight factor."""
+
+
+@dataclass(frozen=True)
+class StartingPoint:
+    """The version that a round starts from. Without ``model``, the member keeps its own initial weights.
+
+    ``previous_model`` is the model that the version was merged from. It replaces a missing ``mean_step``.
+    """
+
+    spec: ModelSpec
+    version: NumberedVersion | int | None = None
+    model: ModelSource | None = None
+    mean_step: MeanStep | None = None
+    previous_model: ModelSource | None = None
+
+
+@dataclass(frozen=True)
+class NewerVersion:
+    """A version that ``age`` merges separate from the one that the round started from."""
+
+    version: NumberedVersion | int
+    model: ModelSource
+    age: int
+
+
+@dataclass
+class _Round:
+    start: StartingPoint
+    mapping: ClassMapping | None
+    corrections: dict[str, Array]
+    schedule: CorrectionSchedule
+    freezes_absent_rows: bool
+    class_counts: Array | None = None
+    log_prior: Tensor | None = None
+
+
+def _detach_absent_logits(logits: Tensor, targets: Tensor, row_counts: Array) -> Tensor:
+    """The prior leaves a class without samples a tiny gradient, which Adam would scale to full steps."""
+    if targets.shape == logits.shape:
+        is_target = (targets > 0).any(dim=0)
+    else:
+        is_target = torch.isin(torch.arange(logits.shape[1], device=logits.device), targets.long())
+    has_samples = torch.as_tensor(row_counts > 0, device=logits.device)
+    return torch.where(has_samples | is_target, logits, logits.detach())
+
+
+class RoundTrainer:
+    """``count_labels`` returns the number of samples of each label, up to at least the largest that occurs.
+
+    The caller keeps ``state`` between rounds, and completes it with ``DriftState.add_mean_step``. With
+    ``loss_function``, labels are not counted, and gradients are not clipped, since their scale is unknown.
+    Nor is drift corrected, which lowered the scores of such tasks; see journal/loss-functions.md.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        loader: Iterable[Any],
+        count_labels: Callable[[], Array],
+        class_names: Iterable[str] | None = None,
+        recipe: Recipe | None = None,
+        loss_function: LossFunction | None = None,
+    ) -> None:
+        self.loss_function = loss_function
+        self.model, self.loader, self.recipe = model, loader, recipe or Recipe()
+        self.class_names = None if class_names is None else parse_class_names(class_names)
+        self.state = DriftState()
+        self._count_labels = count_labels
+        self._round: _Round | None = None
+        self.hooks = StepHooks(model, self.recipe.max_gradient_norm if loss_function is None else None)
+
+    @property
+    def is_in_round(self) -> bool:
+        return self._round is not None
+
+    def check_class_names(self, spec: ModelSpec) -> None:
+        if self.class_names is None:
+            require_class_names(spec, ())
+        else:
+            parse_label_names(self.class_names, spec)
+
+    def load_model(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
+        """Load ``source``, if there is one. Return the mapping from the labels to the classifier's rows."""
+        self.check_class_names(spec)
+        return self._load_rows(spec, source)
+
+    def map_classes(self, spec: ModelSpec) -> ClassMapping | None:
+        """The rows always follow the catalog. The label of a missing or retired class is ignored."""
+        if self.class_names is None or spec.class_names is None:
+            return None
+        return ClassMapping(self.class_names, spec.class_names, frozenset(spec.retired_class_names))
+
+    def _load_rows(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
+        self._round = self.hooks.schedule = None
+        if source is None and spec.class_names is not None:  # The member's own initial rows have no class.
+            source = {
+                name: array[: spec.class_count] if name in spec.class_tensor_names else array
+                for name, array in copy_model_arrays(self.model).items()
+            }
+        if source is not None:
+            load_model(self.model, source, spec=spec)
+        return self.map_classes(spec)
+
+    def start_round(self, start: StartingPoint, importance: ImportanceKind = DEFAULT_IMPORTANCE) -> None:
+        """Load the version, add the round momentum, and schedule the corrections of ``state``."""
+        mapping = self._load_rows(start.spec, start.model)
+        with unwrap_model(self.model) as root:
+            parameters = dict(root.named_parameters())
+
+        def arrange_classes(name: str, array: Array, class_names: RowNames | None) -> Array:
+            if mapping is None or name not in start.spec.class_tensor_names:
+                return array
+            catalog_prefix = (start.spec.class_names or ())[: len(array)]
+            return arrange_rows(array, class_names or catalog_prefix, mapping.row_names)
+
+        if start.mean_step is not None:
+            momentum = float(start.mean_step.get(MOMENTUM_KEY, self.recipe.round_momentum))
+            with unwrap_model(self.model) as root, use_training_mode(root), torch.no_grad():
+                for name, parameter in parameters.items():
+                    if parameter.requires_grad and (step := start.mean_step.read_change(name)) is not None:
+                        change = convert_to_tensor(arrange_classes(name, step, start.mean_step.class_names))
+                        parameter.add_(change.to(parameter.device), alpha=momentum)
+        elif start.previous_model is not None:
+            previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
+            extrapolate_model(self.model, previous_model, self.recipe.round_momentum)
+
+        corrections = {}
+        if start.model is not None and self.state.pending_digest is None:
+            number: Any = getattr(start.version, "number", start.version)
+            age_factor = self.state.compute_age_factor(number or 0)
+            for name, array in self.state.corrections.items():
+                correction = arrange_classes(name, array, self.state.corrections.class_names)
+                if name in parameters and parameters[name].shape == correction.shape:
+                    corrections[name] = np.asarray(age_factor * correction)
+        schedule = self.hooks.schedule = CorrectionSchedule(corrections, self.state.rate_sums)
+        # A diagonal merge averages the trained rows of the classifier, and a Kronecker merge fits new ones.
+        self._round = _Round(start, mapping, corrections, schedule, importance == "diagonal")
+
+    def attach_optimizer(self, optimizer: Optimizer) -> None:
+        """Install the step hooks, once for each optimizer. They serve every later round."""
+        self.hooks.attach_optimizer(optimizer)
+
+    def _get_round(self, caller: str) -> _Round:
+        if self._round is None:
+            raise InvalidInputError("round_not_started", f"Call start_round before {caller}.")
+        return self._round
+
+    def _count_classes(self, mapping: ClassMapping | None, row_count: int) -> Array:
+        """Return the number of samples of each label, including those that have none."""
+        counts, label_count = self._count_labels(), len(mapping.label_names) if mapping else row_count
+        if counts[label_count:].any():
+            raise InvalidInputError(
+                "invalid_labels",
+                f"loader yields the label {np.flatnonzero(counts)[-1]}; expected 0 to {label_count - 1}.",
+            )
+        return np.pad(counts[:label_count], (0, max(label_count - len(counts), 0)))
+
+    def compute_log_prior(self, mapping: ClassMapping | None, row_count: int) -> Tensor:
+        """Return the member's log prior of each of the classifier's rows."""
+        counts = self._count_classes(mapping, row_count)
+        return compute_log_prior(
+            mapping.map_class_counts(counts) if mapping else counts, self.recipe.prior_offset
+        )
+
+    def refresh_prior(self) -> None:
+        """Make the next ``compute_loss`` call ``count_labels`` again."""
+        if self._round is not None:
+            self._round.log_prior = None
+
+    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+        """Return the recipe's loss of the model's output, for the member's own labels."""
+        if self.loss_function is not None:
+            raise InvalidInputError(
+                "invalid_argument", "compute_loss is a classifier's loss; call loss_function(model, batch)."
+            )
+        current = self._get_round("compute_loss")
+        logits, mapping = expand_logits(extract_logits(logits), len(labels)), current.mapping
+        if current.log_prior is None:
+            current.class_counts = self._count_classes(mapping, logits.shape[1])
+            current.log_prior = self.compute_log_prior(mapping, logits.shape[1]).to(logits.device)
+        labels = labels.to(logits.device)
+        if (mean_step := current.start.mean_step) is not None and LOGIT_SCALE_KEY in mean_step:
+            logits = logits * float(mean_step[LOGIT_SCALE_KEY])
+        targets = mapping.map_labels(labels) if mapping else labels
+        if current.freezes_absent_rows and (counts := current.class_counts) is not None:
+            row_counts = mapping.map_class_counts(counts) if mapping else counts
+            logits = _detach_absent_logits(logits, targets, row_counts)
+        return compute_loss(
+            logits,
+            targets,
+            current.log_prior,
+            label_smoothing=self.recipe.label_smoothing,
+            margin=select_margin(current.start.spec, self.recipe.margin),
+        )
+
+    def finish_round(
+        self, newer: NewerVersion | None = None, loader: Iterable[Any] | None = None, /, **update_options: Any
+    ) -> Update:
+        """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options.
+
+        With ``newer``, the update holds the member's change moved onto that version. The model is unchanged.
+        ``loader`` replaces the training loader as the source of the update's samples.
+        """
+        current = self._get_round("finish_round")
+        start, schedule = current.start, current.schedule
+        options = {
+            "class_counts": current.class_counts,
+            "class_names": current.mapping,
+            "loss_function": self.loss_function,
+            **update_options,
+        }
+        with unwrap_model(self.model) as root, ExitStack() as stack:
+            row_names = current.mapping.row_names if current.mapping else None
+            read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
+            base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
+            version, model, weights = start.version, start.model, None
+            if base and newer is not None:
+                version, model = newer.version, newer.model
+                new_base = read_arrays(model, spec=start.spec)
+                weights = stack.enter_context(rebase_model(root, start.spec, base, new_base, newer.age))
+            update = create_update(
+                root,
+                self.loader if loader is None else loader,
+                base_version=version,
+                base_model=model,
+                spec=start.spec,
+                **options,
+            )
+        state = DriftState()
+        if start.model is not None and schedule.rate_sums:
+            arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
+            if current.log_prior is not None:
+                arrays[SCALES_LOGITS_KEY] = np.array(True)
+            if schedule.step_count:
+                arrays[STEP_COUNT_KEY] = np.array(schedule.step_count, np.float32)
+                mean_rate = max(schedule.rate_sums.values()) / max(schedule.step_count, 1)
+                arrays[LEARNING_RATE_KEY] = np.array(mean_rate, np.float32)
+            update = Update(arrays, update.sample_count, update.base_version, update.base_digest)
+            weights, pending = weights or update.resolve_tensors(base), {}
+            for name in schedule.rate_sums if self.loss_function is None else ():
+                pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
+                if fraction := schedule.get_applied_fraction(name):
+                    pending[name] += self.recipe.correction_decay * fraction * current.corrections[name]
+            corrections = name_rows(pending, update.class_names, start.spec.class_tensor_names)
+            state = DriftState(corrections, schedule.rate_sums, update.digest, update.base_version)
+        self.state, self._round, self.hooks.schedule = state, None, None
+        return update

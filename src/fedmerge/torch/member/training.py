@@ -1,0 +1,393 @@
+"""A member's training on all of its ranks: the recipe, with its data, its checkpoints and early checks."""
+
+import logging
+import shutil
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from numpy.typing import ArrayLike
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.settings import ImportanceKind
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import Update
+from fedmerge.importance.probe import validate_class_counts
+from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
+from fedmerge.torch.data.class_mapping import ClassMapping
+from fedmerge.torch.member.base_monitor import BaseMonitor
+from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt, attach_progress
+from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.optimizers import replace_hooks, unwrap_optimizer
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
+from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.inference import convert_class_counts, extract_logits
+from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
+from fedmerge.torch.model.sharding import unshard_model
+from fedmerge.torch.model.state import get_parameters, isolate_model, unwrap_model
+from fedmerge.torch.updates import create_update
+
+logger = logging.getLogger("fedmerge")
+
+_DRY_RUN_SAMPLE_COUNT = 16
+# A sharpness-aware optimizer undoes its perturbation only up to rounding.
+_UNCHANGED_TOLERANCE = 1e-6
+
+
+@dataclass(frozen=True)
+class RoundSettings:
+    """``is_continued`` tells that an earlier process began the round, so that a checkpoint may be loaded.
+
+    Rank 0 consults ``base_monitor`` after each step, and every rank raises its error. ``on_input_mismatch``
+    is called before the loop's inputs are refused.
+    """
+
+    importance: ImportanceKind
+    sample_directory: Path
+    is_continued: bool = False
+    base_monitor: BaseMonitor | None = None
+    on_input_mismatch: Callable[[], None] | None = None
+
+
+@dataclass
+class _Round:
+    start: StartingPoint
+    settings: RoundSettings
+    base_name: str
+    starting_weights: WeightExcerpt
+    first_items: list[Any]
+    checked_structure: object = None
+    is_checked: bool = False
+    is_progress_lost: bool = False
+    has_computed_loss: bool = False
+
+
+def _describe_structure(model: nn.Module) -> object:
+    """Return a value that changes if a library wraps, patches, hooks, shards or converts the model."""
+    modules = [
+        (name, type(module), id(vars(module).get("forward")), *module._forward_hooks)
+        for name, module in model.named_modules()
+    ]
+    return modules, [(item.dtype, item.shape, item.device) for item in model.parameters()]
+
+
+def _name_base(start: StartingPoint) -> str:
+    if start.model is None:
+        return "the member's own initial weights"
+    digest = getattr(start.version, "model_digest", "")
+    return f"version {getattr(start.version, 'number', start.version)} (digest {digest[:12]})"
+
+
+class LocalTraining:
+    """The part of a member that needs no cluster. Every rank makes the same calls.
+
+    The caller unshards the model around ``inspect_data``, ``start_round`` and ``prepare_update``.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        loader: Iterable[Any],
+        ranks: RankGroup,
+        class_names: Iterable[str] | None,
+        class_counts: ArrayLike | Tensor | None,
+        unpack_batch: BatchUnpacker | None,
+        loss_function: LossFunction | None,
+        check_inputs: bool,
+    ) -> None:
+        if loss_function is not None:
+            refuse_classifier_options(
+                class_names=class_names, class_counts=class_counts, unpack_batch=unpack_batch
+            )
+        check_reiterable(loader, "loader")
+        counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
+        self.trainer = RoundTrainer(
+            model, loader, self._count_labels, class_names, loss_function=loss_function
+        )
+        self.source = DataSource(
+            loader, unpack_batch, self.trainer.class_names, counts, loss_function, check_inputs
+        )
+        self._model, self._ranks = model, ranks
+        self._data: TrainingData
+        self._round: _Round | None = None
+        self._checkpoint: RoundProgress | None = None
+        self._finished_progress: RoundProgress | None = None
+        self._has_optimizer = False
+        self._initial_shapes = {name: item.shape for name, item in get_parameters(model).items()}
+        self._has_read_rows = False
+
+    @property
+    def is_in_round(self) -> bool:
+        return self._round is not None
+
+    def get_row_names(self) -> RowNames | None:
+        self._has_read_rows = True
+        with unwrap_model(self._model, allow_sharded=True) as root:
+            return get_recorded_classes(root)[0]
+
+    def get_label_rows(self) -> Tensor | None:
+        row_names, class_names = self.get_row_names(), self.source.class_names
+        return ClassMapping(class_names, row_names).label_rows if row_names and class_names else None
+
+    def inspect_data(self, spec: ModelSpec, previous_counts: NamedCounts) -> None:
+        """Estimate the label counts. It ends a round in progress."""
+        self.end_round()
+        self._data = TrainingData(self._model, self.source, spec, self._ranks)
+        self._data.add_previous_counts(previous_counts)
+
+    def get_trained_counts(self) -> NamedCounts:
+        return self._data.name_counts()[1]
+
+    def check_validation_inputs(self, validation_loader: Iterable[Any]) -> None:
+        self._data.check_validation_inputs(validation_loader)
+
+    def limit_loader(self) -> Iterable[Any]:
+        return self._data.limit_loader()
+
+    def _count_labels(self) -> Array:
+        return self._data.get_label_counts() if self.source.class_counts is None else self.source.class_counts
+
+    def start_round(self, start: StartingPoint, settings: RoundSettings) -> None:
+        """Load the starting point after ``inspect_data``, and refuse whatever would prevent an update."""
+        self.trainer.start_round(start, settings.importance)
+        # Reading these in the first step would restart a loader with persistent workers.
+        with isolate_model(self._model, self.source.loader) as root:
+            first_items = list(self.source.read_first_items(root, _DRY_RUN_SAMPLE_COUNT))
+            template = max(
+                first_items, key=lambda item: len(self.source.read_labels(root, item)), default=None
+            )
+        current = _Round(start, settings, _name_base(start), WeightExcerpt(self._model), first_items)
+        self._refuse_ignored_data(start.spec)
+        self._run_dry_run(current)
+        if not settings.is_continued:
+            shutil.rmtree(settings.sample_directory, ignore_errors=True)
+        self._ranks.run_on_all_ranks(
+            partial(self._data.start_recording, settings.sample_directory, current.base_name, template)
+        )
+        self._round = current
+        if self._checkpoint is not None:
+            self._restore_progress(self._checkpoint)
+
+    def end_round(self) -> None:
+        if self._round is not None:
+            self._data.stop_recording()
+        self._round = None
+
+    def _refuse_ignored_data(self, spec: ModelSpec) -> None:
+        mapping, counts = self.trainer.map_classes(spec), self._count_labels()
+        if (
+            self._data.is_searchable
+            and mapping
+            and not any(
+                row >= 0 and count for row, count in zip(mapping.label_rows.tolist(), counts, strict=False)
+            )
+        ):
+            raise InvalidInputError("invalid_loader", "loader yielded only samples of retired classes.")
+
+    def _run_dry_run(self, current: _Round) -> None:
+        """Create an update from a few samples, and validate it as the cluster will."""
+
+        def create_trial_update() -> None:
+            spec, importance = current.start.spec, current.settings.importance
+            mapping = None
+            if self.source.class_names and spec.class_names:
+                # Every label gets the first row, because the true mapping may ignore all of these samples.
+                mapping = ClassMapping(spec.class_names[:1] * len(self.source.class_names), spec.class_names)
+            create_update(
+                self._model,
+                current.first_items,
+                importance=importance,
+                importance_sample_count=_DRY_RUN_SAMPLE_COUNT,
+                unpack_batch=self.source.unpack_batch,
+                class_names=mapping,
+                spec=spec,
+                loss_function=self.trainer.loss_function,
+            ).validate(spec, importance)
+
+        self._ranks.run_on_first_rank(create_trial_update)
+        current.checked_structure = _describe_structure(self._model)
+
+    def attach_optimizer(self, optimizer: Optimizer) -> None:
+        self.trainer.attach_optimizer(optimizer)
+        optimizers = unwrap_optimizer(optimizer)
+        replace_hooks(
+            optimizers[-1],
+            "training",
+            optimizers[-1].register_step_pre_hook(torch.compiler.disable(self._prepare_step)),
+            optimizers[-1].register_step_post_hook(torch.compiler.disable(self._complete_step)),
+        )
+        attach_progress(optimizers, self._get_progress, self._restore_progress)
+        self._has_optimizer = True
+
+    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+        if self._round is not None and self.source.has_labels and extract_logits(logits).requires_grad:
+            self._round.has_computed_loss = True
+            torch.compiler.disable(self._count_batch)(extract_logits(logits), labels)
+        return self.trainer.compute_loss(logits, labels)
+
+    def _count_batch(self, logits: Tensor, labels: Tensor) -> None:
+        """In eval mode, only the backward pass distinguishes training from validation without ``no_grad``."""
+        if self._model.training:
+            self._add_batch(labels)
+        else:
+            logits.register_hook(lambda _: self._add_batch(labels))
+
+    def _add_batch(self, labels: Tensor) -> None:
+        self._check_loop_inputs(labels)
+        self._data.add_labels(labels)
+
+    def _check_loop_inputs(self, labels: Tensor | None = None) -> None:
+        try:
+            self._data.check_loop_inputs(labels)
+        except InvalidInputError:
+            if self._round is not None and (callback := self._round.settings.on_input_mismatch):
+                callback()
+            raise
+
+    def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        # torch.distributed.checkpoint takes a step at a rate of 0 before it loads, to create the state.
+        if self._round is None or all(group.get("lr") == 0 for group in optimizer.param_groups):
+            return
+        self._check_loop_inputs()  # The loop may not call compute_loss.
+        if not self._round.is_checked:
+            if not any((*args[1:], *kwargs.values())):  # A closure has not computed its loss yet.
+                self._check_label_order(self._round)
+            self._check_checkpoint(self._round)
+            is_changed = self._round.checked_structure != _describe_structure(self._model)
+            if self._ranks.run_on_first_rank(lambda: is_changed):
+                with unshard_model(self._model):
+                    self._run_dry_run(self._round)
+            self._round.is_checked = True
+
+    def _complete_step(self, *_: Any) -> None:
+        if self._round is None:
+            return
+        monitor, has_failed = self._round.settings.base_monitor, False
+        try:
+            if monitor and self._ranks.rank == 0:
+                monitor.check_base()
+        except FedmergeError:
+            has_failed = True
+        if self._data.complete_step(has_failed) and monitor:
+            self._ranks.run_on_first_rank(monitor.check_base)
+        self.trainer.refresh_prior()
+
+    def may_assume_label_order(self, spec: ModelSpec) -> bool:
+        """Whether the classifier was built with one row per label, although logit i is not label i."""
+        names = self.source.class_names
+        if names is None or spec.class_names is None or self._has_read_rows:
+            return False
+        has_row_per_label = self._initial_shapes[spec.class_tensor_names[0]][0] == len(names)
+        return has_row_per_label and spec.class_names[: len(names)] != names
+
+    def _check_label_order(self, current: _Round) -> None:
+        """Refuse a loop that takes its labels for row indices, which would train other classes' rows."""
+        if not current.has_computed_loss and self.may_assume_label_order(current.start.spec):
+            raise InvalidInputError(
+                "invalid_labels",
+                "The logits follow the catalog and not class_names, but this step did not use compute_loss. "
+                "Call it, or give your own loss logits[:, member.label_rows].",
+            )
+
+    def _get_progress(self) -> RoundProgress | None:
+        schedule = self.trainer.hooks.schedule
+        if self._checkpoint is not None or self._round is None:
+            return self._checkpoint or self._finished_progress
+        estimated_counts, trained_counts = self._data.name_counts()
+        return RoundProgress(
+            base=self._round.base_name,
+            rate_sums={} if schedule is None else schedule.rate_sums,
+            step_counts={} if schedule is None else schedule.step_counts,
+            estimated_counts=estimated_counts,
+            trained_counts=trained_counts,
+        )
+
+    def _restore_progress(self, progress: RoundProgress) -> None:
+        """The model's checkpoint may be loaded after the optimizer's, so the next step compares the two."""
+        self._checkpoint = progress
+        if self._round is not None:
+            self._round.is_checked = False
+            if progress.base == self._round.base_name:
+                self._data.restore_counts(progress.estimated_counts, progress.trained_counts)
+                self.trainer.refresh_prior()
+                if progress.has_steps:  # The middle of a sorted stream need not resemble its start.
+                    self._data.stop_input_check()
+                if (schedule := self.trainer.hooks.schedule) is not None:
+                    schedule.rate_sums = dict(progress.rate_sums)
+                    schedule.step_counts = Counter(progress.step_counts)
+
+    def _check_checkpoint(self, current: _Round) -> None:
+        """Require that the model's weights and the optimizer's progress belong together and to this round."""
+        progress, weights = (
+            self._checkpoint or RoundProgress(base=current.base_name),
+            current.starting_weights,
+        )
+        is_identical, is_trained = self._ranks.run_on_first_rank(
+            lambda: (not weights.has_changed(0.0), weights.has_changed(_UNCHANGED_TOLERANCE))
+        )
+        if progress.base != current.base_name:
+            if is_trained:
+                raise InvalidInputError(
+                    "invalid_checkpoint",
+                    f"The loaded checkpoint was trained from {progress.base}, but this round starts from "
+                    f"{current.base_name}. Load only a checkpoint of the version that start_round returned.",
+                )
+        elif progress.has_steps and is_identical:
+            if current.settings.is_continued:
+                raise InvalidInputError(
+                    "invalid_checkpoint",
+                    "The optimizer's checkpoint is loaded, but the model has the round's starting weights. "
+                    "Load the model's checkpoint after start_round, which overwrites the model.",
+                )
+            self._restore_progress(RoundProgress(base=current.base_name))
+        elif is_trained and not progress.has_steps and current.settings.is_continued:
+            logger.warning(
+                "The model's checkpoint was loaded without the state of an attached optimizer, which holds "
+                "the round's progress. This round and the next get no drift correction."
+            )
+            current.is_progress_lost, self.trainer.hooks.schedule = True, None
+        self._checkpoint = None
+
+    def prepare_update(self, update_options: dict[str, Any]) -> Callable[..., Update] | None:
+        """Collect the samples, and return the function with which rank 0 creates the update.
+
+        It takes the ``NewerVersion``, if any, and default options. Outside a round, the result is None.
+        """
+        if (current := self._round) is None:
+            return None
+        self._ranks.run_on_all_ranks(self._check_loop_inputs)
+        if not current.is_checked:
+            if self._has_optimizer and current.has_computed_loss and self._checkpoint is None:
+                logger.warning(
+                    "No attached optimizer has called step(), so the round had no clipping and no drift "
+                    "correction. Call attach_optimizer with the optimizer that updates the weights."
+                )
+            self._check_checkpoint(current)
+        loader, options = self._data.select_samples(update_options)
+        options["importance"] = current.settings.importance
+
+        def finish_round(newer: NewerVersion | None, **default_options: Any) -> Update:
+            update = self.trainer.finish_round(newer, loader, **default_options | options | update_options)
+            if current.is_progress_lost:
+                self.trainer.state = DriftState()
+            return update
+
+        return finish_round
+
+    def complete_round(self) -> None:
+        """Discard the round's samples, once its update exists."""
+        if self._round is not None:
+            shutil.rmtree(self._round.settings.sample_directory, ignore_errors=True)
+            self._finished_progress = RoundProgress(base=self._round.base_name)
+            self.trainer.hooks.schedule = None
+            self.end_round()

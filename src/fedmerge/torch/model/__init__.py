@@ -1,0 +1,1 @@
+"""Calling, reading and loading a member's model, without changing it otherwise."""

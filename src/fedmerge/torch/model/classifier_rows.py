@@ -1,0 +1,92 @@
+"""The class names that ``load_model`` records on a model, and resizing its classifier in place."""
+
+import re
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.torch.model.sharding import is_gathered_parameter
+
+_ATTRIBUTE = "_fedmerge_classes"  # It holds plain tuples, so that it survives deepcopy and pickle.
+
+
+def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
+    if arrays.class_names is not None:
+        setattr(root, _ATTRIBUTE, (arrays.class_names, arrays.class_tensor_names))
+        _update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
+    elif hasattr(root, _ATTRIBUTE):
+        delattr(root, _ATTRIBUTE)
+
+
+def _update_label_attributes(root: nn.Module, names: RowNames, weight_name: str) -> None:
+    """Update the description of the logits in the transformers and timm models around the classifier."""
+    path = weight_name.split(".")
+    for depth in range(len(path)):
+        attributes = vars(root.get_submodule(".".join(path[:depth])))
+        attributes.update({key: len(names) for key in ("num_labels", "num_classes") if key in attributes})
+        config: Any = attributes.get("config")
+        if hasattr(config, "id2label"):
+            config.id2label = {row: name or f"LABEL_{row}" for row, name in enumerate(names)}
+            config.label2id = {name: row for row, name in config.id2label.items()}
+
+
+def get_recorded_classes(root: nn.Module) -> tuple[RowNames | None, tuple[str, ...]]:
+    """Return the class of each row and the names of the class tensors, unless their size has changed."""
+    names, tensor_names = getattr(root, _ATTRIBUTE, (None, ()))
+    parameters = dict(root.named_parameters(remove_duplicate=False))
+    is_current = all(
+        name in parameters and len(parameters[name]) == len(names or ()) for name in tensor_names
+    )
+    return (names, tensor_names) if is_current else (None, ())
+
+
+def pad_row_names(names: RowNames, row_count: int) -> RowNames:
+    return names + (None,) * (row_count - len(names))
+
+
+def list_resized_tensors(tensors: Mapping[str, Tensor], arrays: ModelArrays) -> dict[str, Tensor]:
+    """Return a placeholder with the row count of ``arrays`` for each class tensor in ``tensors``.
+
+    peft keeps the unused original of a classifier in ``modules_to_save``. It has the rows of the catalog at
+    the time when the model was built, so it is resized too.
+    """
+    originals = (
+        re.sub(r"modules_to_save\.\w+", "original_module", name) for name in arrays.class_tensor_names
+    )
+    return {
+        name: tensors[name].new_empty((len(arrays[name]), *tensors[name].shape[1:]), device="meta")
+        for name in (*arrays.class_tensor_names, *originals)
+        if name in tensors and name in arrays
+    }
+
+
+def resize_classifier(model: nn.Module, root: nn.Module, placeholders: Mapping[str, Tensor]) -> None:
+    """Give the class tensors of ``root``, the unwrapped ``model``, the row counts of ``placeholders``.
+
+    Each parameter keeps its identity: an optimizer that holds it goes on updating it, or fails on the shape
+    of its state, where a replaced parameter would silently stop training.
+    """
+    is_replicated = any(isinstance(item, nn.parallel.DistributedDataParallel) for item in model.modules())
+    for name, placeholder in placeholders.items():
+        parameter, row_count = root.get_parameter(name), len(placeholder)
+        module = root.get_submodule(name.rpartition(".")[0])
+        if len(parameter) != row_count:
+            if is_replicated or is_gathered_parameter(parameter):
+                raise InvalidInputError(
+                    "unsupported_model",
+                    f"Tensor {name!r} must change from {len(parameter)} to {row_count} rows, which "
+                    "DistributedDataParallel and fully_shard do not permit. Call start_round or load_model "
+                    "before wrapping the model.",
+                )
+            resized = parameter.new_zeros((row_count, *parameter.shape[1:]))
+            parameter.grad = None
+            # A live graph keeps the gradient accumulator and its old shape. A change of dtype discards it.
+            parameter.data = parameter.new_empty(0, dtype=torch.complex64)
+            parameter.data = resized
+        if isinstance(module, nn.Linear):
+            module.out_features = row_count

@@ -1,0 +1,133 @@
+"""A member's own loss function: calling it, and selecting whole batches for it.
+
+A loss may couple the samples of a batch, and its targets may have any format. So a batch is never parsed,
+split or regrouped.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.importance import select_sample_indices
+from fedmerge.torch.data.batches import check_reiterable
+from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
+    create_loader,
+    has_index_batches,
+    list_sample_indices,
+    rebuild_loader,
+)
+from fedmerge.torch.model.inference import run_model
+from fedmerge.torch.model.operations import OperationMode
+
+LossFunction = Callable[[Any, Any], Tensor]
+"""Takes the model and one item of the loader, and returns the batch's mean loss."""
+ScoreFunction = Callable[[Any, Any], float]
+"""Takes the model and a loader, and returns a score of which higher values are better."""
+
+
+def refuse_classifier_options(**options: object) -> None:
+    for name, value in options.items():
+        if value is not None and value is not False:
+            raise InvalidInputError(
+                "invalid_argument", f"{name} applies only to a classifier; omit it or loss_function."
+            )
+
+
+def call_loss_function(loss_function: LossFunction, model: nn.Module, batch: Any) -> Tensor:
+    loss = loss_function(model, batch)
+    if not isinstance(loss, Tensor) or loss.numel() != 1:
+        result = f"the shape {list(loss.shape)}" if isinstance(loss, Tensor) else f"a {type(loss).__name__}"
+        raise InvalidInputError(
+            "invalid_loss", f"loss_function returned {result}; expected a tensor with one element."
+        )
+    return loss.reshape(())
+
+
+def compute_batch_loss(
+    model: nn.Module,
+    loss_function: LossFunction,
+    batch: Any,
+    mode: OperationMode | None = None,
+    substitutes: Mapping[str, Tensor] | None = None,
+) -> Tensor:
+    """Return the isolated model's loss under ``mode``, with ``substitutes`` for its tensors."""
+    return run_model(
+        model, ((batch,), {}), mode, substitutes, lambda *args: call_loss_function(loss_function, *args)
+    )
+
+
+def collect_outputs(function: Callable[..., Any], model: nn.Module, /, *args: Any, **kwargs: Any) -> Tensor:
+    """Return one vector with the result of ``function`` and every output of ``model.forward`` during it.
+
+    A permutation must preserve all of them: a detector's boxes as well as its logits.
+    """
+    outputs: list[Any] = []
+    with model.register_forward_hook(lambda _module, _args, output: outputs.append(output)):
+        outputs.append(function(model, *args, **kwargs))
+    tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor) and leaf.is_floating_point()]
+    return torch.cat([tensor.flatten() for tensor in tensors])
+
+
+def _list_fields(value: Any) -> list[Any]:
+    if isinstance(value, Mapping):
+        return [field for item in value.values() for field in _list_fields(item)]
+    return [value]
+
+
+def count_batch_samples(batch: Any) -> int:
+    """Return the length of the batch's first tensor field, or else that of its first list."""
+    fields = [
+        field
+        for item in (batch if isinstance(batch, tuple | list) else [batch])
+        for field in _list_fields(item)
+    ]
+    lengths = [len(field) for field in fields if isinstance(field, Tensor | np.ndarray) and field.ndim]
+    lengths += [len(field) for field in fields if isinstance(field, tuple | list)]
+    if not lengths:
+        raise InvalidInputError(
+            "invalid_batch",
+            f"The loader yielded a {type(batch).__name__} without a tensor or list to count the samples by.",
+        )
+    return lengths[0]
+
+
+class BatchSample(NamedTuple):
+    """``batches`` yields ``selected_count`` of the loader's ``total_count`` samples, once, with each size."""
+
+    total_count: int
+    selected_count: int
+    batches: Iterator[tuple[Any, int]]
+
+
+def sample_batches(loader: Iterable[Any], sample_limit: int, generator: np.random.Generator) -> BatchSample:
+    """Select whole batches uniformly, with about ``sample_limit`` samples in total.
+
+    A ``DataLoader`` over an indexed data set loads only those batches. Any other loader is read twice.
+    """
+    check_reiterable(loader, "loader")
+    indices = list_sample_indices(loader)
+    index_batches: Sequence[Any] | None = None
+    if can_rebuild_loader(loader) and indices and loader.batch_sampler is not None:
+        index_batches = [list(batch) for batch in loader.batch_sampler]
+        index_batches = index_batches or list(rebuild_loader(loader, indices).batch_sampler or ())
+    sizes = list(map(len, index_batches) if index_batches else map(count_batch_samples, loader))
+    if not any(sizes):
+        raise InvalidInputError("invalid_loader", "loader yielded no samples.")
+    batch_limit = max(1, sample_limit * len(sizes) // sum(sizes))
+    selected = set(select_sample_indices(len(sizes), batch_limit, generator).tolist())
+    if index_batches and can_rebuild_loader(loader):
+        index_batches = [index_batches[index] for index in sorted(selected)]
+        subset_loader = create_loader(loader, batch_sampler=index_batches)
+        batches: Iterator[tuple[Any, int]] = zip(subset_loader, map(len, index_batches), strict=True)
+    else:
+        batches = (
+            (item, count_batch_samples(item)) for index, item in enumerate(loader) if index in selected
+        )
+    total_count = len(indices) if indices and has_index_batches(loader) else sum(sizes)
+    return BatchSample(total_count, sum(sizes[index] for index in selected), batches)

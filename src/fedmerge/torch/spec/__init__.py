@@ -1,0 +1,1 @@
+"""Deriving a model's spec from one traced forward pass."""

@@ -1,0 +1,111 @@
+"""A restore keeps the operator's later decisions about the surviving versions, and reports what is lost."""
+
+import pytest
+
+from fedmerge import Client, ConflictError
+from fedmerge.formats.digest import compute_file_digest
+from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from tests.end_to_end.test_absent_members import list_replicas
+from tests.support.commands import run_json_command
+from tests.support.federations import start_federation
+from tests.support.refits import CATALOG, run_measured_round, start_measured_federation
+from tests.support.training import TrainedFederation
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=2)
+
+
+def test_restore_keeps_statuses_prunes_and_settings_and_reports_the_losses(cluster, tmp_path):
+    trained = TrainedFederation(cluster, tmp_path, 4)
+    operator = trained.operator
+    trained.run_round(range(4))
+    pruned_id = trained.receipts[0].upload_id
+    for _ in range(2):
+        trained.run_round(range(4))
+    operator.withdraw_version(1)
+    operator.approve_version(2)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
+
+    trained.run_round(range(4))
+    operator.withdraw_version(2)
+    operator.approve_version(1, "The audit passed.")
+    operator.change_federation(quorum=4, deadline_seconds=1234)
+    operator.prune_inputs(1)
+    lost_name = start_federation(cluster, tmp_path).name
+    wait_until(lambda: not list_replicas(cluster, pruned_id), "the input to be deleted")
+
+    for last_known_version in (4, None):  # The second restore loses only the first one's rollback.
+        last_known_version = last_known_version or operator.get_version().number
+        report = restore_backup(cluster, tmp_path / "backup")
+        assert report["lost_federations"] == [lost_name]
+        assert report["federations"] == [
+            {
+                "federation": trained.federation.name,
+                "last_kept_version": 3,
+                "last_known_version": last_known_version,
+                "first_lost_round": 4,
+                "restored_version": 3,
+                "best_version": 1,
+            }
+        ]
+        versions = operator.list_versions()
+        assert [version.status for version in versions[1:4]] == ["approved", "withdrawn", "unreviewed"]
+        assert versions[1].review.operator_reason == "The audit passed."
+        assert (operator.get_status().quorum, operator.get_federation().deadline_seconds) == (4, 1234)
+        with pytest.raises(ConflictError, match="pruned"):
+            operator.export_version(1, tmp_path / "export")
+    assert run_json_command("replay", *trained.options, "--version", 2)["matches"]
+    assert trained.run_round(range(4)).manifest.noise_variance > 0
+
+
+def test_only_surviving_version_is_not_approved_after_its_withdrawal(cluster, tmp_path):
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
+    operator, first = federation.operator, federation.run_round()
+    operator.approve_version(1)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    federation.run_round()
+    operator.withdraw_version(1)
+
+    for _ in range(2):
+        assert restore_backup(cluster, tmp_path / "backup")["federations"][0]["best_version"] is None
+        latest = federation.clients["member-00"].get_latest_version()
+        assert (latest.model_digest, latest.status) == (first.model_digest, "unreviewed")
+
+
+def test_restore_gives_no_catalog_row_to_another_class(cluster, tmp_path):
+    operator = start_federation(cluster, tmp_path, 3).operator
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    operator.name_classes(CATALOG)
+    operator.add_classes(["added", "retired"])
+    operator.retire_classes(["retired", CATALOG[0]])
+    expected = operator.get_catalog()
+
+    restore_backup(cluster, tmp_path / "backup")
+    assert operator.get_catalog() == expected
+    operator.add_classes(["later"])
+    assert operator.get_catalog().class_names == (*CATALOG, "added", "retired", "later")
+
+
+def test_refitted_classifier_is_restored_with_the_version_that_published_it(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    for _ in range(2):
+        run_measured_round(federation)
+    expected_digest = compute_file_digest(federation.operator.download_model(1, refitted=True))
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    for name in cluster.nodes:
+        cluster.copy_disk(name, tmp_path / name)
+    run_measured_round(federation)
+    federation.operator.add_classes(["added"])
+
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+    restore_backup(cluster, tmp_path / "backup")
+    client = Client(federation.config_paths["member-00"], state_directory=tmp_path / "new-state")
+    assert compute_file_digest(client.download_model(1, refitted=True)) == expected_digest
+    assert run_json_command("replay", "--version", 2, "--config", cluster.operator_config_path)["matches"]
+    assert client.get_version(2).refitted_by is None
+    assert run_measured_round(federation).number == client.get_version(2).refitted_by

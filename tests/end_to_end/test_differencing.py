@@ -1,0 +1,135 @@
+"""A member tries to compute the others' changes from all of its downloads, over a random history."""
+
+import numpy as np
+import pytest
+
+from fedmerge import merge_updates, read_model
+from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.tensor_file import write_model_file
+from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from tests.support import recovery
+from tests.support.commands import run_json_command
+from tests.support.federations import start_federation
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+
+LATE_PROBABILITY = 0.1
+
+
+class History:
+    """``ancestry`` has the version number of each depth. Member 0 is never absent, and does the analysis."""
+
+    def __init__(self, cluster, directory, seed, member_count):
+        write_model_file(directory / "initial", recovery.BASE)
+        options = {"quorum": 3, "initial_model": directory / "initial", "max_rounds_per_week": 100}
+        self.federation = start_federation(cluster, directory, member_count, spec=recovery.SPEC, **options)
+        self.operator, self.clients = self.federation.operator, list(self.federation.clients.values())
+        self.generator, self.seed = np.random.default_rng(seed), seed
+        self.ancestry, self.changes, self.absent_members = [0], {}, set()
+
+    def run_random_round(self):
+        """Exactly one member leaves or returns, which is the worst case for a difference of two rounds."""
+        members = range(len(self.clients))
+        candidates = sorted(self.absent_members) if len(self.absent_members) > 1 else members[1:]
+        self.absent_members ^= {int(self.generator.choice(candidates))}
+        self.run_round(accepts_late_updates=bool(self.operator.get_version().manifest.inputs))
+
+    def run_round(self, accepts_late_updates=False):
+        members = range(len(self.clients))
+        for member in sorted(set(members) - self.absent_members, reverse=True):
+            depth, is_late = (
+                len(self.ancestry),
+                accepts_late_updates and self.generator.random() < LATE_PROBABILITY,
+            )
+            change = self.changes[member, depth] = recovery.create_change(self.seed, member, depth)
+            base_version = self.ancestry[-2 if is_late else -1]
+            base = read_model(self.operator.download_model(base_version))
+            receipt = self.clients[member].upload(recovery.create_update(base, change, base_version))
+        if self.absent_members:
+            self.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        self.ancestry.append(self.clients[0].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number)
+
+    def undo_merges(self, count):
+        self.ancestry[-count - 1 :] = [self.operator.roll_back(self.ancestry[-count - 1]).number]
+
+    def list_downloads(self):
+        reader, arrays = self.clients[0], []
+        for number in range(1, self.ancestry[-1] + 1):
+            model = read_model(reader.download_model(number))
+            arrays.append(model[recovery.WEIGHT] - recovery.BASE[recovery.WEIGHT])
+            if path := reader.download_mean_step(number):
+                arrays.append(MeanStep.load(path).read_change(recovery.WEIGHT))
+        return arrays
+
+    def compute_largest_share(self):
+        own_changes = [change for (member, _), change in self.changes.items() if member == 0]
+        other_changes = [change for (member, _), change in self.changes.items() if member != 0]
+        return recovery.compute_explained_shares([*self.list_downloads(), *own_changes], other_changes).max()
+
+    def get_noise_variance(self):
+        return self.clients[0].get_version().manifest.noise_variance
+
+
+@pytest.mark.parametrize(("seed", "member_count"), [(0, 16), (1, 6), (2, 6)])
+def test_no_combination_of_downloads_reveals_more_than_a_merge_of_three(
+    shared_cluster, tmp_path, seed, member_count
+):
+    history, undone_count = History(shared_cluster, tmp_path, seed, member_count), 1 + seed % 2
+    for _ in range(history.generator.integers(undone_count, 3)):
+        history.run_random_round()
+    history.undo_merges(undone_count)
+    for _ in range(undone_count + 1):
+        history.run_random_round()
+    assert 1 / member_count < history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
+    assert history.get_noise_variance() == 0
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_round_of_four_that_is_repeated_twice_hides_its_absent_members(shared_cluster, tmp_path, is_pruned):
+    history = History(shared_cluster, tmp_path, 0, member_count=4)
+    history.run_round()
+    for absent_members in (set(), {3}, {2}):
+        history.undo_merges(1)
+        if is_pruned:
+            history.operator.prune_inputs(history.ancestry[-1])
+        history.absent_members = absent_members
+        history.run_round()
+        assert (history.get_noise_variance() > 0) == bool(absent_members)
+    assert history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
+
+    export = history.operator.export_version(history.ancestry[-1], tmp_path / "export")
+    assert run_json_command("replay", "--from-export", export.path)["matches"]
+    updates = [
+        recovery.create_update(recovery.BASE, history.changes[m, 1], history.ancestry[0]) for m in (0, 1, 3)
+    ]
+    expected = merge_updates(
+        recovery.SPEC, updates, base_model=recovery.BASE, noise_variance=history.get_noise_variance()
+    )
+    assert expected.model_digest == history.operator.get_version().model_digest
+
+
+def test_repetition_with_new_changes_gets_no_noise(shared_cluster, tmp_path):
+    history = History(shared_cluster, tmp_path, 0, member_count=4)
+    history.run_round()
+    history.undo_merges(1)
+    history.seed, history.absent_members = 1, {3}
+    history.run_round()
+    assert history.get_noise_variance() == 0
+
+
+def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=4)
+    history.run_round()
+    history.undo_merges(1)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    history.seed = 1
+    history.run_round()
+    lost_downloads = history.list_downloads()
+    restore_backup(cluster, tmp_path / "backup")
+    history.ancestry, history.absent_members = [history.operator.get_version().number], {3}
+    history.run_round()
+    model_change = (
+        read_model(history.clients[0].download_model())[recovery.WEIGHT] - recovery.BASE[recovery.WEIGHT]
+    )
+    known = [*lost_downloads, model_change, history.changes[0, 1]]
+    assert recovery.compute_explained_shares(known, [history.changes[3, 1]]) < recovery.MAX_EXPLAINED_SHARE

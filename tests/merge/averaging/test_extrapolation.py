@@ -1,0 +1,127 @@
+import numpy as np
+import pytest
+
+from fedmerge.formats.spec import LayerSpec, ModelSpec
+from tests.merge.averaging.support import (
+    create_batch_norm_spec,
+    create_linear_spec,
+    create_members,
+    create_tensor_spec,
+    merge_members,
+)
+from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
+
+EQUAL_SHARES = np.full(3, 1 / 3)
+
+
+def create_round(spec):
+    """Return three members whose weights are near a base and slightly smaller, and that base."""
+    origin, *members = create_members(spec, "kronecker", member_count=4)
+    base = {tensor.name: origin[f"weight/{tensor.name}"] for tensor in spec.tensors}
+    for member in members:
+        member |= {
+            f"weight/{name}": 0.9 * array + member[f"weight/{name}"] / 8 for name, array in base.items()
+        }
+    return members, base
+
+
+def merge_with_base(spec, members, base):
+    return merge_members(spec, members, [100] * 3, base, algorithm_version=3).tensors
+
+
+def solve_one_step(dense):
+    """Return the elementwise weighted mean, moved to the minimum along its preconditioned gradient."""
+    weights = dense.weights.reshape(len(dense.weights), -1)
+    center = np.average(weights, axis=0, weights=dense.elementwise_weights)
+    residual = sum(
+        hessian @ (weight - center) for hessian, weight in zip(dense.hessians, weights, strict=True)
+    )
+    preconditioner = np.kron(np.mean(dense.output_factors, axis=0), np.mean(dense.input_factors, axis=0))
+    direction = np.linalg.solve(preconditioner, residual)
+    step = (direction @ residual) / (direction @ sum(dense.hessians) @ direction)
+    return (center + step * direction).reshape(dense.weights.shape[1:])
+
+
+def extrapolate_weight(weight, base_weight, moment, factor=1.0):
+    damped = np.eye(len(moment)) + moment / moment.diagonal().mean()
+    columns, change = slice(weight.shape[1]), weight - base_weight.reshape(weight.shape)
+    return weight + factor * change @ np.linalg.inv(damped[columns, columns])
+
+
+@pytest.mark.parametrize("has_bias", [True, False])
+def test_linear_layer_matches_the_dense_reference(has_bias):
+    spec = create_linear_spec(has_bias=has_bias)
+    members, base = create_round(spec)
+    dense, merged = DenseLayer(members, EQUAL_SHARES, has_base=True), merge_with_base(spec, members, base)
+    moment = dense.covariance if has_bias else dense.second_moments.mean(axis=0)
+    expected = extrapolate_weight(solve_one_step(dense)[:, :7], base["weight"], moment)
+    np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
+    if has_bias:
+        np.testing.assert_allclose(
+            fold_tensors(merged) @ dense.mean, solve_one_step(dense) @ dense.mean, atol=1e-3
+        )
+
+
+def test_batch_norm_gets_the_members_output_statistics_after_the_extrapolation():
+    spec = create_batch_norm_spec()
+    members, base = create_round(spec)
+    dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
+    merged = fold_tensors(merge_with_base(spec, members, base))
+    np.testing.assert_allclose(dense.predict_outputs(merged), dense.pool_outputs(), rtol=1e-3, atol=1e-3)
+
+    def normalize_rows(matrix):
+        return matrix / np.linalg.norm(matrix, axis=1, keepdims=True)
+
+    row_norms = np.mean([np.linalg.norm(m["weight/weight"].reshape(6, -1), axis=1) for m in members], axis=0)
+    weight = normalize_rows(solve_one_step(dense)[:, :-1]) * row_norms[:, None]
+    expected = extrapolate_weight(weight, base["weight"], dense.covariance)
+    np.testing.assert_allclose(normalize_rows(merged[:, :-1]), normalize_rows(expected), atol=1e-3)
+
+
+@pytest.mark.parametrize("base_scale", [0.7, 0.0])
+@pytest.mark.parametrize("is_first_layer", [True, False])
+def test_later_layers_approach_the_plain_mean_as_the_members_norms_grow(base_scale, is_first_layer):
+    spec = create_linear_spec()
+    layers = (LayerSpec(name="other", kind="linear", weight="other"), *spec.layers)
+    spec = ModelSpec(
+        tensors=(*spec.tensors, create_tensor_spec("other", (7, 5))),
+        layers=layers[::-1] if is_first_layer else layers,
+    )
+    members, base = create_round(spec)
+    base["weight"] = base_scale * base["weight"]
+    squared_norm = np.mean([np.square(member["weight/weight"]).sum() for member in members])
+    ratio = squared_norm / max(np.square(base["weight"]).sum(), squared_norm / 3)
+    assert ratio > 1.5
+    factor = 1 if is_first_layer else ratio**2
+    dense = DenseLayer(members, EQUAL_SHARES, has_base=True, damping_factor=factor)
+    expected = extrapolate_weight(solve_one_step(dense)[:, :7], base["weight"], dense.covariance, 1 / factor)
+    np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nearly_parallel_dominant_factors_leave_the_merge_among_the_members(seed):
+    """A pretrained transformer has such factors. The minimum of J then lies far outside the members."""
+    spec, generator = create_linear_spec((32, 32), has_bias=False), np.random.default_rng(seed)
+    members = create_members(spec, "kronecker", rank=1)
+    directions = {"input": generator.normal(size=(1, 32)), "output": generator.normal(size=(1, 32))}
+    base = generator.normal(size=(32, 32)).astype(np.float32)
+    for member, scale in zip(members, (-0.01, 0.002, 0.008), strict=True):
+        member["weight/weight"] = np.float32(base + scale * directions["output"].T @ directions["input"])
+        member["kronecker/layer/input_mean"][:] = 0
+        for side, direction in directions.items():
+            member[f"kronecker/layer/{side}_basis"][:] = generator.normal(direction, 0.15)
+            member[f"kronecker/layer/{side}_diagonal"][:] = 0
+    max_distance = max(np.linalg.norm(member["weight/weight"] - base) for member in members)
+    assert np.linalg.norm(DenseLayer(members, EQUAL_SHARES, has_base=True).solve() - base) > 2 * max_distance
+    assert np.linalg.norm(merge_with_base(spec, members, {"weight": base})["weight"] - base) < max_distance
+
+
+def test_versions_converge_if_members_reach_the_same_weights_from_every_base():
+    spec = create_linear_spec()
+    members, version = create_round(spec)
+    solution, distances = solve_one_step(DenseLayer(members, EQUAL_SHARES, has_base=True))[:, :-1], []
+    for _ in range(8):
+        distances.append(np.linalg.norm(version["weight"] - solution))
+        version = merge_with_base(spec, members, version)
+    assert distances == sorted(distances, reverse=True)
+    assert distances[-1] < distances[0] / 4

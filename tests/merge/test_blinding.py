@@ -1,0 +1,117 @@
+"""Secret noise hides a change that is not merged with two other new changes."""
+
+import numpy as np
+import pytest
+
+from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
+from fedmerge.merge.api import OldBase
+from fedmerge.merge.permutation import permute_tensor
+from tests.support.catalogs import create_class_names
+from tests.support.recovery import (
+    BASE,
+    MAX_EXPLAINED_SHARE,
+    SAMPLING_TOLERANCE,
+    SPEC,
+    WEIGHT,
+    compute_explained_shares,
+    create_change,
+    create_update,
+)
+
+
+def merge_changes(changes, base_version=0, **options):
+    updates = [create_update(BASE, change, base_version, 100 + index) for index, change in enumerate(changes)]
+    return merge_updates(SPEC, updates, base_model=BASE, thread_count=1, **options)
+
+
+def list_downloads(*results):
+    steps = [result.mean_step.read_change(WEIGHT) for result in results if result.mean_step]
+    return [*(result.tensors[WEIGHT] - BASE[WEIGHT] for result in results), *steps]
+
+
+@pytest.mark.parametrize("rows", [slice(None), slice(40, None)], ids=["layer", "rows"])
+@pytest.mark.parametrize("contributor_count", [1, 2])
+def test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged(contributor_count, rows):
+    shares = []
+    for seed in range(8):
+        changes = np.array([create_change(member, seed) for member in range(6)])
+        changes[contributor_count:, rows] = 0
+        downloads = list_downloads(merge_changes(changes))
+        known = [*downloads, changes[1]]
+        if contributor_count == 2:  # Input 1 computes its own noise, by a merge with invented updates.
+            known += list_downloads(merge_changes([1e-4 * create_change(9), *changes[1:]]))
+        shares.append(compute_explained_shares([array[rows] for array in known], [changes[0, rows]]))
+    assert np.mean(shares) == pytest.approx(MAX_EXPLAINED_SHARE, abs=SAMPLING_TOLERANCE)
+
+    mean = changes.mean(axis=0)
+    assert np.vdot(downloads[0][rows], mean[rows]) == pytest.approx(np.square(mean[rows]).sum(), rel=0.1)
+    np.testing.assert_allclose(np.delete(downloads[0] - mean, rows, axis=0), 0, atol=1e-6)
+
+
+def test_rows_that_three_inputs_changed_and_unchanged_tensors_get_no_noise():
+    changes = np.array([create_change(member) * (member >= 3) for member in range(6)])
+    np.testing.assert_allclose(list_downloads(merge_changes(changes))[0], changes.mean(axis=0), atol=1e-6)
+    blinded = merge_changes(changes, noise_variance=4)
+    for name in BASE.keys() - {WEIGHT}:
+        np.testing.assert_array_equal(blinded.tensors[name], BASE[name])
+
+
+def test_class_of_one_member_is_blinded_as_by_a_third_input_of_the_least_weight():
+    names = create_class_names(100)
+    spec, generator = create_mlp_spec((128, 100), class_names=names), np.random.default_rng(0)
+    base = {tensor.name: generator.standard_normal(tensor.shape, np.float32) for tensor in spec.tensors}
+    updates = []
+    for class_count in (100, 10, 10):
+        model = {name: array[:class_count] for name, array in base.items()}
+        model[WEIGHT] = model[WEIGHT] + 0.01 * generator.standard_normal(model[WEIGHT].shape, np.float32)
+        fisher = {name: np.ones_like(array) for name, array in model.items()}
+        updates.append(Update.from_arrays(model, fisher, 100, class_names=names[:class_count]))
+    published, trained = (
+        (item.tensors[WEIGHT] - base[WEIGHT])[10:]
+        for item in (merge_updates(spec, updates, base_model=base), updates[0])
+    )
+    assert compute_explained_shares([published], [trained]) == pytest.approx(16 / 17, abs=0.01)
+
+
+def test_noise_follows_the_rows_of_a_permuted_late_input():
+    changes = np.array([create_change(member) for member in range(5)])
+    changes[1:, 40:] = 0
+    old_base = BASE | {WEIGHT: BASE[WEIGHT] + create_change(9)}
+    order = {SPEC.groups[0].name: np.random.default_rng(0).permutation(64).astype(np.int32)}
+    trained = old_base | {WEIGHT: old_base[WEIGHT] + changes[0]}
+    permuted = {tensor.name: permute_tensor(trained[tensor.name], tensor, order) for tensor in SPEC.tensors}
+    updates = [create_update(permuted, 0, 0), *(create_update(BASE, change, 1) for change in changes[1:])]
+    result = merge_updates(SPEC, updates, base_model=BASE, old_bases={0: OldBase(1, old_base)})
+
+    changes[0] /= 2
+    noise = 5 * list_downloads(result)[0] - changes.sum(axis=0)
+    np.testing.assert_allclose(noise[:40], 0, atol=1e-5)
+    assert np.linalg.norm(noise[40:]) == pytest.approx(np.linalg.norm(changes[0, 40:]), rel=0.1)
+
+
+def test_noise_of_all_inputs_has_the_requested_variance_and_full_rank():
+    changes = np.array([create_change(member) for member in range(9)])
+    noise = 9 * list_downloads(merge_changes(changes, noise_variance=2))[0] - changes.sum(axis=0)
+    assert np.square(noise).sum() == pytest.approx(2 * np.square(changes).sum() / 8, rel=0.1)
+    assert np.linalg.cond(noise) < 100
+
+
+def test_each_repetition_of_the_same_changes_gets_independent_noise():
+    changes = np.array([create_change(member) for member in range(4)])
+    first, second = (
+        list_downloads(merge_changes(changes, base_version, noise_variance=2))[0] - changes.mean(axis=0)
+        for base_version in (2, 4)
+    )
+    assert compute_explained_shares([first], [second]) < 0.01
+
+
+def test_merge_of_a_small_quorum_gets_no_noise():
+    changes = [create_change(0), 0 * create_change(1)]
+    (download,) = list_downloads(merge_changes(changes, noise_variance=2))
+    np.testing.assert_allclose(download, changes[0] / 2, atol=1e-6)
+
+
+@pytest.mark.parametrize("noise_variance", [-1, np.nan, np.inf])
+def test_invalid_noise_variance_is_refused(noise_variance):
+    with pytest.raises(InvalidInputError, match="noise_variance"):
+        merge_changes([create_change(0)], noise_variance=noise_variance)

@@ -1,0 +1,370 @@
+"""The outlier stage, on fabricated members: the base plus noise, with statistics of Gaussian classes."""
+
+import numpy as np
+import pytest
+
+from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
+from fedmerge.formats.update_schema import (
+    ACCURACY_GAIN_KEY,
+    LEARNING_RATE_KEY,
+    LOGIT_SCALES,
+    OVERCONFIDENCE_KEY,
+    STEP_COUNT_KEY,
+)
+from fedmerge.importance import ClassStatistics
+from fedmerge.merge.api import OldBase
+from fedmerge.merge.graph import InputReport
+from fedmerge.merge.outliers.labels import ClassSample, compute_conflicts, find_mislabelled_inputs
+from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.permutation import permute_tensor
+from tests.merge.alignment_support import create_model, create_permutations
+from tests.merge.released.cases import NETWORK_SPEC, create_importance, perturb_model
+
+SPEC = create_mlp_spec([100, 48, 12])
+BASE, OTHER_MODEL = (create_model(SPEC, np.random.default_rng(seed)) for seed in (100, 101))
+CLASS_MEANS = np.random.default_rng(0).standard_normal((12, 48))
+STEP = 0.6  # A change of 0.15 times the base's norm.
+TRAINED_OVERCONFIDENCE = np.linspace(-0.8, 0.2, len(LOGIT_SCALES))  # That of a base with an accuracy of 0.8.
+
+
+def train_member(seed, step=STEP, sample_count=1000, start=BASE, spec=SPEC, **options):
+    generator, importance = np.random.default_rng(seed), options.get("importance", "kronecker")
+    tensors = perturb_model(spec, start, step, generator, options.get("frozen_prefixes", ()))
+    arrays = {f"weight/{name}": array for name, array in tensors.items()}
+    arrays |= create_importance(spec, tensors, importance, 1.0, generator)
+    if importance == "kronecker" and spec is SPEC:
+        labels = np.repeat(options.get("classes", range(12)), 16)
+        features = options.get("class_means", CLASS_MEANS)[labels] + generator.normal(size=(len(labels), 48))
+        features = features.astype(np.float32)
+        arrays |= ClassStatistics(features, labels, 12, features).compute_arrays()
+    for name, key in (
+        ("gain", ACCURACY_GAIN_KEY),
+        ("step_count", STEP_COUNT_KEY),
+        ("rate", LEARNING_RATE_KEY),
+        ("overconfidence", OVERCONFIDENCE_KEY),
+    ):
+        if name in options:
+            arrays[key] = np.array(options[name], np.float32)
+    return Update(arrays, sample_count, options.get("base_version", 0))
+
+
+def train_peers(count, **options):
+    return [train_member(seed + 10, **options) for seed in range(count)]
+
+
+def scale_arrays(update, factor, prefix="weight/"):
+    scaled = {k: (a * factor).astype(a.dtype) for k, a in update.arrays.items() if k.startswith(prefix)}
+    assert scaled
+    return Update(update.arrays | scaled, update.sample_count, update.base_version)
+
+
+def merge_members(updates, spec=SPEC, base_model=BASE, **arguments):
+    return merge_updates(spec, updates, base_model=base_model, algorithm_version=3, **arguments)
+
+
+def get_weight_factor(update, peers):
+    return merge_members([update, *peers]).input_reports[update.digest].weight_factor
+
+
+def assert_none_is_discounted(updates, **arguments):
+    assert set(merge_members(updates, **arguments).input_reports.values()) == {InputReport()}
+
+
+def assert_rejected(faulty_updates, peers, code, **arguments):
+    result = merge_members([*faulty_updates, *peers], **arguments)
+    assert {result.input_reports[update.digest].rejection_code for update in faulty_updates} == {code}
+    assert {result.input_reports[update.digest] for update in peers} == {InputReport()}
+    assert result.model_digest == merge_members(peers, **arguments).model_digest
+
+
+@pytest.mark.parametrize("peer_count", [2, 6])
+@pytest.mark.parametrize(
+    ("code", "options"),
+    [
+        ("outlier_distance", {"step": 20 * STEP}),
+        ("outlier_random", {"start": OTHER_MODEL}),
+        ("outlier_random", {"start": {name: 0 * array for name, array in BASE.items()}, "step": 0}),
+        ("outlier_labels", {"class_means": np.roll(CLASS_MEANS, 1, axis=0)}),
+    ],
+)
+def test_a_faulty_input_is_rejected_with_its_reason(code, options, peer_count):
+    assert_rejected([train_member(0, **options)], train_peers(peer_count), code)
+
+
+def test_a_large_change_without_a_step_count_is_only_discounted_if_that_protects_the_others():
+    assert get_weight_factor(train_member(0, 6 * STEP, gain=0.1), train_peers(3, gain=0.1)) == 1 / 512
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "evidence"), [(2, {"step_count": 100}), (6, {"step_count": 100}), (2, {"gain": 0.1})]
+)
+def test_a_large_change_is_rejected_if_the_input_did_not_train_longer(evidence, peer_count):
+    update = train_member(0, 3.3 * STEP, **evidence)
+    assert_rejected([update], train_peers(peer_count, **evidence), "outlier_distance")
+
+
+@pytest.mark.parametrize("peer_count", [1, 2, 6])
+@pytest.mark.parametrize(
+    ("evidence", "peer_evidence"),
+    [({}, {}), ({"step_count": 1000}, {"step_count": 100}), ({"gain": 0.05}, {"gain": 0.01})],
+)
+def test_ten_times_the_steps_are_not_rejected_even_along_a_straight_line(evidence, peer_evidence, peer_count):
+    assert get_weight_factor(train_member(0, 10 * STEP, **evidence), train_peers(peer_count, **peer_evidence))
+
+
+@pytest.mark.parametrize(
+    ("evidence", "peer_evidence"),
+    [({"step_count": 1000}, {"step_count": 100}), ({"gain": 0.8}, {"gain": 0.3})],
+)
+def test_a_change_that_long_training_explains_keeps_its_weight(evidence, peer_evidence):
+    assert_none_is_discounted([train_member(0, 3 * STEP, **evidence), *train_peers(3, **peer_evidence)])
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "expected"), [(5, [1, 1 / 2, 1 / 4, 1 / 8, 0]), (2, [1, 1 / 2, 1 / 4, 1 / 4, 0])]
+)
+def test_weight_factor_falls_with_the_change_and_keeps_three_inputs_hidden(peer_count, expected):
+    peers = train_peers(peer_count, step_count=100)
+    updates = (train_member(0, ratio * STEP, step_count=100) for ratio in (1.3, 1.6, 1.9, 2.3, 3.3))
+    assert [get_weight_factor(update, peers) for update in updates] == expected
+
+
+@pytest.mark.parametrize(("faulty_count", "peer_count", "factor"), [(3, 2, 4), (4, 1, 1e6), (1, 1, 5)])
+def test_scaled_inputs_are_rejected_without_an_honest_majority(faulty_count, peer_count, factor):
+    faulty_updates = [scale_arrays(train_member(seed), factor) for seed in range(faulty_count)]
+    assert_rejected(faulty_updates, train_peers(peer_count), "outlier_norm")
+
+
+@pytest.mark.parametrize("base_model", [BASE, None], ids=["base", "no base"])
+@pytest.mark.parametrize("prefix", ["weight/", "weight/layers.1.bias"])
+def test_a_round_in_which_every_input_exploded_is_refused(prefix, base_model):
+    with pytest.raises(InvalidInputError, match="far larger") as error:
+        merge_members([scale_arrays(update, 1e6, prefix) for update in train_peers(4)], base_model=base_model)
+    assert error.value.code == "all_inputs_rejected"
+
+
+@pytest.mark.parametrize("factor", [900, 1e36])
+@pytest.mark.parametrize(
+    "prefix", ["kronecker/layers.0/input_basis", "class_statistics/means", "feature_map/slopes"]
+)
+def test_exploded_statistics_are_rejected(prefix, factor):
+    assert_rejected([scale_arrays(train_member(0), factor, prefix)], train_peers(2), "outlier_norm")
+
+
+@pytest.mark.parametrize("has_base", [True, False])
+@pytest.mark.parametrize("name", ["stem_norm.running_mean", "range", "head.bias"])
+def test_one_exploded_tensor_is_rejected(name, has_base):
+    base = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0))
+    first, *peers = train_peers(3, step=0.1, start=base, spec=NETWORK_SPEC)
+    options = {"spec": NETWORK_SPEC, "base_model": base if has_base else None}
+    assert_rejected([scale_arrays(first, 900, f"weight/{name}")], peers, "outlier_norm", **options)
+
+
+@pytest.mark.parametrize("exponent", [0, 0.5])
+@pytest.mark.parametrize("sample_counts", [(10_000, 3000, 1000), (10_000, 7000, 4100, 2500, 1500, 1000)])
+def test_members_of_every_size_keep_their_weight(sample_counts, exponent):
+    assert_none_is_discounted([train_member(n, STEP * (n / 3000) ** exponent, n) for n in sample_counts])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param({"classes": [3]}, id="one class"),
+        pytest.param({"step": 0}, id="untrained"),
+        pytest.param({"classes": [9, 10, 11], "class_means": CLASS_MEANS[::-1]}, id="new classes"),
+        pytest.param({"class_means": CLASS_MEANS + 3 * CLASS_MEANS[0]}, id="offset features"),
+        pytest.param({"class_means": 0.05 * CLASS_MEANS}, id="collapsed features"),
+    ],
+)
+def test_an_unusual_honest_member_discounts_nobody(options):
+    assert_none_is_discounted([train_member(0, **options), *train_peers(2, classes=range(9))])
+
+
+@pytest.mark.parametrize(
+    "options", [{"step": 0}, {"frozen_prefixes": ("layers.0",)}, {"step": STEP / 20, "classes": [1]}]
+)
+def test_peers_with_nothing_to_train_do_not_discount_the_member_that_trained(options):
+    assert_none_is_discounted([train_member(0, step_count=9), *train_peers(4, step_count=9, **options)])
+
+
+def test_members_that_train_different_layers_keep_their_weight():
+    base = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0))
+    base |= {name: 0 * array for name, array in base.items() if name.startswith("hidden")}  # As an adapter.
+    options = {"start": base, "spec": NETWORK_SPEC, "step": 0.5, "step_count": 9}
+    peers = train_peers(4, frozen_prefixes=("stem", "block", "depthwise", "hidden"), **options)
+    assert_none_is_discounted([train_member(0, **options), *peers], spec=NETWORK_SPEC, base_model=base)
+
+
+def test_members_that_all_have_one_class_keep_their_weight():
+    assert_none_is_discounted([train_member(label, classes=[label], step_count=9) for label in range(4)])
+
+
+def test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay():
+    decayed = {name: 0.2 * array for name, array in BASE.items()}
+    assert_none_is_discounted([train_member(0, STEP / 10), *train_peers(3, start=decayed)])
+
+
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 4), (5, 1 / 64)])
+def test_a_small_change_is_only_discounted_however_little_the_others_changed(peer_count, expected):
+    peers = train_peers(peer_count, step=STEP / 10, step_count=9, rate=0.1)
+    assert get_weight_factor(train_member(0, STEP / 2, step_count=9, rate=0.1), peers) == expected
+
+
+@pytest.mark.parametrize("peer_gain", [0.04, 0.0, -0.01])
+def test_one_of_three_inputs_that_moved_and_gained_twice_as_much_is_only_discounted(peer_gain):
+    """A member that missed a round applies an older and larger drift correction."""
+    update = train_member(0, 2.1 * STEP, step_count=9, gain=0.1)
+    assert get_weight_factor(update, train_peers(2, step_count=9, gain=peer_gain)) in (1 / 4, 1 / 2)
+
+
+def test_random_weights_are_rejected_even_if_training_moves_further():
+    update = train_member(0, 0, start=OTHER_MODEL, gain=0)
+    assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
+
+
+@pytest.mark.parametrize(("step_count", "expected"), [(100, 0), (1000, 1)])
+def test_only_long_training_explains_weights_that_lost_the_base(step_count, expected):
+    update = train_member(0, start=OTHER_MODEL, gain=0.2, step_count=step_count, rate=0.1)
+    peers = train_peers(2, step=9 * STEP, gain=0.1, step_count=100, rate=0.1)
+    assert get_weight_factor(update, peers) == expected
+
+
+def test_random_matrices_are_unrelated_although_the_normalisation_gains_agree():
+    base, other = (perturb_model(NETWORK_SPEC, None, 0.1, np.random.default_rng(seed)) for seed in (0, 1))
+    update, *peers = (
+        train_member(seed + 2, 0.3, start=start, spec=NETWORK_SPEC, gain=gain)
+        for seed, (start, gain) in enumerate([(other, 0.0), *[(base, 0.8)] * 3])
+    )
+    assert_rejected([update], peers, "outlier_random", spec=NETWORK_SPEC, base_model=base)
+
+
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 4), (5, 1 / 32)])
+def test_a_tripled_change_is_rejected_at_a_tripled_rate_and_discounted_at_the_usual_one(peer_count, expected):
+    peers = train_peers(peer_count, step_count=9, rate=0.1)
+    updates = (train_member(0, 3 * STEP, step_count=9, rate=rate) for rate in (0.3, 0.1))
+    assert [get_weight_factor(update, peers) for update in updates] == [0, expected]
+
+
+@pytest.mark.parametrize("peer_count", [2, 5])
+@pytest.mark.parametrize("gain", [0.1, 0.9])
+def test_any_change_above_the_limit_is_rejected_at_a_tripled_rate(peer_count, gain):
+    update = train_member(0, 1.4 * STEP, step_count=9, rate=0.3, gain=gain)
+    assert_rejected([update], train_peers(peer_count, step_count=9, rate=0.1, gain=0.1), "outlier_distance")
+
+
+@pytest.mark.parametrize(("ratio", "rate", "expected"), [(1.1, 0.003, 1), (1.6, 0.1, 1 / 2), (4, 0.1, 0)])
+def test_a_high_rate_is_accepted_with_a_typical_change_or_as_that_of_another_optimizer(ratio, rate, expected):
+    update = train_member(0, ratio * STEP, step_count=9, rate=rate)
+    assert get_weight_factor(update, train_peers(4, step_count=9, rate=0.001)) == expected
+
+
+def test_a_start_from_an_older_model_is_rejected_but_weight_decay_is_only_discounted():
+    schedule = {"step_count": 9, "rate": 0.1}
+    base = train_member(50, 3 * STEP).tensors
+    peers = train_peers(2, start=base, **schedule)
+    assert_rejected([train_member(0, **schedule)], peers, "outlier_distance", base_model=base)
+    decayed = train_member(0, start={name: 0.6 * array for name, array in base.items()}, **schedule)
+    result = merge_members([decayed, *peers], base_model=base)
+    assert result.input_reports[decayed.digest].weight_factor == 1 / 4
+
+
+def test_inputs_that_damage_their_base_are_rejected_without_an_honest_majority():
+    diverged = [train_member(seed, 2 * STEP, gain=-0.3) for seed in range(3)]
+    diverged.append(train_member(3, 1.64 * STEP, gain=-0.15))  # Just within the limit.
+    assert_rejected(diverged, train_peers(1, gain=0.1), "outlier_distance")
+    with pytest.raises(InvalidInputError, match="Training diverged") as error:
+        merge_members(diverged)
+    assert error.value.code == "all_inputs_rejected"
+
+
+@pytest.mark.parametrize("gain", [0.0, 0.1, 0.4])
+def test_large_changes_of_a_trained_base_that_lose_no_accuracy_are_merged(gain):
+    updates = train_peers(3, step=10 * STEP, gain=gain, overconfidence=TRAINED_OVERCONFIDENCE)
+    assert_none_is_discounted(updates)
+
+
+def test_a_round_of_multiples_of_the_base_is_refused_but_one_that_grew_as_much_is_not():
+    with pytest.raises(InvalidInputError, match="far larger"):
+        merge_members([scale_arrays(update, 30) for update in train_peers(4)])
+    assert_none_is_discounted(train_peers(4, step=200 * STEP))
+
+
+def test_reordered_units_are_measured_after_alignment():
+    permutations = create_permutations(SPEC, np.random.default_rng(0))
+    start = {tensor.name: permute_tensor(BASE[tensor.name], tensor, permutations) for tensor in SPEC.tensors}
+    assert_none_is_discounted([train_member(0, STEP, 2000, start), *train_peers(2)])
+
+
+def test_a_late_input_is_compared_with_its_own_base():
+    old_model = train_member(50, 6 * STEP).tensors
+    late = train_member(0, 2 * STEP, start=old_model, class_means=CLASS_MEANS[::-1], step_count=9)
+    peers = train_peers(3, base_version=3, step_count=9)
+    assert_none_is_discounted([late, *peers], old_bases={0: OldBase(3, old_model)})
+    misdeclared = train_member(0, start=old_model, base_version=3, step_count=9)
+    assert_rejected([misdeclared], peers, "outlier_distance")
+
+
+def test_a_label_conflict_without_a_third_holder_rejects_nobody():
+    first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1])
+    assert_none_is_discounted(
+        [first, train_member(1, classes=range(8)), train_member(2, classes=range(8, 12))]
+    )
+
+
+def test_a_trained_base_decides_a_label_conflict_between_two_holders():
+    trained, untrained = ({"overconfidence": TRAINED_OVERCONFIDENCE + offset} for offset in (0, 0.8))
+    first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1], **untrained)
+    peers = [train_member(1, classes=range(8), **trained), train_member(2, classes=range(8, 12), **untrained)]
+    assert_rejected([first], peers, "outlier_labels")
+
+
+def test_two_members_with_the_same_wrong_label_order_are_rejected():
+    faulty_updates = [train_member(seed, class_means=CLASS_MEANS[::-1]) for seed in range(2)]
+    assert_rejected(faulty_updates, train_peers(4), "outlier_labels")
+
+
+def test_sampling_noise_is_never_a_label_conflict():
+    generator = np.random.default_rng(0)
+    for _ in range(300):
+        feature_count, class_count = generator.integers(2, 12, 2)
+        means = generator.choice([0, 0.3, 3]) * generator.normal(size=(class_count, feature_count))
+        samples = {}
+        for index in range(generator.integers(3, 8)):
+            rows = np.flatnonzero(generator.random(class_count) < 0.6)
+            counts = generator.choice([0.2, 5.0, 16.0], rows.size)
+            noise = generator.normal(size=(rows.size, feature_count)) / np.sqrt(counts)[:, None]
+            samples[index] = ClassSample(rows, counts, means[rows] + noise, feature_count, rows.size)
+        assert find_mislabelled_inputs(samples, OutlierParameters()) == []
+
+
+def test_a_label_order_is_found_in_class_means_with_as_much_noise_as_signal():
+    generator, rows = np.random.default_rng(0), np.arange(60)
+    means = generator.normal(size=(60, 50))
+    samples = {
+        index: ClassSample(rows, np.ones(60), means[order] + generator.normal(size=means.shape), 50, 60)
+        for index, order in enumerate([rows[::-1], rows, rows])
+    }
+    assert find_mislabelled_inputs(samples, OutlierParameters()) == [0]
+
+
+def test_the_feature_offsets_of_two_peers_are_no_label_conflict():
+    generator = np.random.default_rng(0)
+    means, offsets = generator.normal(size=(60, 50)), 3 * generator.normal(size=(3, 50))
+    samples = {
+        index: ClassSample(rows, np.full(rows.size, 16.0), means[rows] + offsets[index], 1, rows.size)
+        for index, rows in enumerate([np.arange(60), np.arange(33), np.arange(27, 60)])
+    }
+    assert max(compute_conflicts(samples, OutlierParameters()).values()) <= 0
+
+
+def test_members_that_all_see_the_classes_differently_are_not_mislabelled():
+    generator, rows = np.random.default_rng(0), np.arange(100)
+    means = generator.normal(size=(100, 50))
+    samples = {
+        index: ClassSample(
+            rows, np.full(100, 16.0), means + scale * generator.normal(size=means.shape), 1, 100
+        )
+        for index, scale in enumerate([0.8] * 7 + [1.8])
+    }
+    assert compute_conflicts(samples, OutlierParameters())[7] > OutlierParameters().max_label_conflict
+    assert find_mislabelled_inputs(samples, OutlierParameters()) == []

@@ -1,0 +1,99 @@
+"""A repeated merge gets the least noise that hides every change."""
+
+import numpy as np
+import pytest
+
+from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
+from fedmerge.rounds.merge_requests import list_replaced_merges
+from fedmerge.rounds.records import Federation, VersionSummary
+from tests.merge.test_blinding import list_downloads, merge_changes
+from tests.support.recovery import (
+    MAX_EXPLAINED_SHARE,
+    SAMPLING_TOLERANCE,
+    compute_explained_shares,
+    create_change,
+)
+
+
+def sample_merge(changes):
+    return SampledMerge(
+        {str(member): SampledInput(2.0, change.ravel()) for member, change in changes.items()}
+    )
+
+
+def create_changes(members):
+    return {member: create_change(member) for member in members}
+
+
+@pytest.mark.parametrize("member_count", [4, 5, 16])
+@pytest.mark.parametrize("event", ["same_absent", "other_absent", "joining", "rescaled"])
+def test_three_exact_repetitions_reveal_no_more_than_a_merge_of_three(member_count, event):
+    merges, results = [], []
+    for index in range(4):
+        changes = create_changes(range(member_count + index * (event == "joining")))
+        if index and event.endswith("absent"):
+            del changes[index if event == "other_absent" else 1]
+        elif event == "rescaled":
+            changes[1] /= 1 + index / 2
+        merge = sample_merge(changes)
+        variance = choose_noise_variance([*merges, merge]) if index else 0.0
+        merges.append(merge._replace(noise_variance=variance))
+        results.append(merge_changes(changes.values(), 2 * index, noise_variance=variance))
+    own, *others = create_changes(range(member_count + 3)).values()
+    shares = compute_explained_shares([own, *list_downloads(*results)], others)
+    assert 0.3 < shares.max() < MAX_EXPLAINED_SHARE + SAMPLING_TOLERANCE
+
+
+@pytest.mark.parametrize("member_count", [3, 4, 16])
+def test_same_changes_of_the_same_members_need_no_noise(member_count):
+    assert choose_noise_variance([sample_merge(create_changes(range(member_count)))] * 2) == 0
+
+
+def test_new_parts_of_the_changes_replace_the_noise():
+    first = create_changes(range(16))
+
+    def choose_variance(new_scale):
+        second = {member: first[member] + new_scale * create_change(member, 1) for member in range(15)}
+        return choose_noise_variance([sample_merge(first), sample_merge(second)])
+
+    assert choose_variance(0.01) > choose_variance(0.25) > choose_variance(0.5) == 0
+
+
+def test_unknown_changes_count_as_repeated_exactly():
+    first, second = (sample_merge(create_changes(range(count))) for count in (8, 7))
+    unknown_first, unknown_second = (
+        SampledMerge(dict.fromkeys(m.inputs, SampledInput())) for m in (first, second)
+    )
+    zeros = [sample_merge(dict.fromkeys(range(count), np.zeros(4))) for count in (8, 7)]
+    for merges in (
+        [first, second],
+        [unknown_first, second],
+        [first, unknown_second],
+        [assume_lost_merge(second), second],
+        zeros,
+    ):
+        assert 1.5 <= choose_noise_variance(merges) <= 2
+
+
+@pytest.mark.parametrize(
+    ("latest_number", "rollback_origins", "lost_version_ranges", "expected"),
+    [
+        (3, {}, (), []),
+        (4, {4: 3}, (), []),
+        (4, {4: 1}, (), [2]),
+        (5, {4: 1}, (), [3]),
+        (6, {4: 1}, (), []),
+        (4, {2: 0, 4: 0}, (), [1, 3]),
+        (5, {4: 1, 5: 3}, (), []),
+        (90, {90: 3}, ((4, 90),), [None]),
+        (91, {90: 3}, ((4, 90),), []),
+    ],
+)
+def test_merge_replaces_those_of_its_depth(latest_number, rollback_origins, lost_version_ranges, expected):
+    federation = Federation.model_construct(
+        has_initial_model=True,
+        latest_version=VersionSummary.model_construct(number=latest_number),
+        rollback_origins=rollback_origins,
+        lost_version_ranges=lost_version_ranges,
+    )
+    assert list_replaced_merges(federation) == expected

@@ -1,0 +1,47 @@
+"""After the last round: reads back everything that was promised, and adds the answers to the history."""
+
+from functools import partial
+
+import fedmerge
+from tests.history.audit import read_final_uploads, read_version
+from tests.history.http_client import HttpClient
+from tests.history.record import OPERATOR
+from tests.support.commands import run_command
+from tests.support.waiting import wait_until
+
+
+def audit_federation(federation):
+    history, operator = federation.history, federation.operator
+    http = HttpClient(history, OPERATOR, operator.credentials)
+    # An upload that lost the race with the last seal would stay unresolved.
+    federation.cancel_round(None, operator.get_status())
+    read_final_uploads(http, history)
+    for version in operator.list_versions():
+        read_version(http, version.version)
+        if version.version:
+            federation.record_replay(version.version)
+    number = operator.get_version().number
+    history.record_call(
+        OPERATOR, "replay_export", partial(_replay_export, federation, number), version=number
+    )
+    operator.export_evidence(federation.directory / "evidence.json")
+    paths = [federation.directory / "evidence.json", *federation.directory.glob("members/**/evidence")]
+    verify = partial(fedmerge.verify_evidence, paths, [operator.credentials.ca_certificate])
+    history.record_call(OPERATOR, "verify_evidence", verify)
+    wait_until(lambda: all(item.state == "complete" for item in operator.list_deletions()), "all erasures")
+    history.record_fact(OPERATOR, "list_stored_objects", federation.environment.list_stored_objects())
+
+
+def delete_federation(federation):
+    """Delete it after the audit, and record what remains on the disks."""
+    operator = federation.operator
+    operator.delete_federation(confirm=federation.plan.name, wait_seconds=0)
+    wait_until(lambda: all(item.state == "complete" for item in operator.list_deletions()), "the deletion")
+    remaining_objects = federation.environment.list_stored_objects()
+    federation.history.record_fact(OPERATOR, "list_remaining_objects", remaining_objects)
+
+
+def _replay_export(federation, number):
+    export = federation.operator.export_version(number, federation.directory / "export")
+    if (result := run_command("replay", "--from-export", export.path)).exit_code:
+        raise fedmerge.FedmergeError("replay_failed", result.stderr)

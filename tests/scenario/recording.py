@@ -1,0 +1,49 @@
+"""Records what the SDK sends and receives, in files that survive the crash of a member's process."""
+
+import json
+from functools import partial
+
+from tests.history.record import Event
+
+_OPERATIONS_SURVIVING_RESTORE = (
+    "operator.",
+    "list_erased_members",
+    "start_round",
+    "create_update",
+    "inject_fault",
+)
+
+
+class EventFile:
+    """Replaces ``History.events`` in a member's process."""
+
+    def __init__(self, path):
+        self._path = path
+
+    def append(self, event):
+        with self._path.open("ab", buffering=0) as file:
+            file.write(json.dumps(vars(event)).encode() + b"\n")
+
+    def __iter__(self):
+        return (Event(**json.loads(line)) for line in self._path.read_text().split("\n")[:-1])
+
+
+def record_requests(client, history, actor):
+    """Record every JSON document that ``client`` fetches, as an event named after its route."""
+    fetch_document = client.transport.fetch_document
+
+    def fetch_and_record(route_name, *arguments, query=None, timer=None, **path):
+        fetch = partial(fetch_document, route_name, *arguments, query=query, timer=timer, **path)
+        return history.trace_call(actor, route_name, fetch, **path)
+
+    client.transport.fetch_document = fetch_and_record
+    return client
+
+
+def mark_lost_events(history):
+    """Prefix ``lost.`` to the operation of each answer that a restore has made void."""
+    for restore in history.list_answers("restore_backup"):
+        for event in history.events:
+            is_void = not event.operation.startswith(_OPERATIONS_SURVIVING_RESTORE)
+            if is_void and restore.arguments["backup_time"] < event.start < restore.start:
+                event.operation = f"lost.{event.operation}"

@@ -1,0 +1,20 @@
+import random
+
+import pytest
+
+from fedmerge.storage.checksums import SegmentChecksums
+
+
+@pytest.mark.parametrize("size", [1, 2**16, 2**16 + 3, 2**20 - 1])
+def test_a_flipped_bit_is_detected_in_every_extent_that_contains_it(size):
+    generator = random.Random(size)
+    payload = memoryview(bytearray(generator.randbytes(size)))
+    checksums = SegmentChecksums(payload)
+    for index in (0, size - 1, *generator.choices(range(size), k=50)):
+        start, stop = generator.randint(0, index), generator.randint(index + 1, size)
+        assert checksums.is_unchanged(payload, start, stop - start)
+        mask = 1 << generator.randrange(8)
+        payload[index] ^= mask
+        assert not checksums.is_unchanged(payload, start, stop - start)
+        assert not checksums.is_unchanged(payload, index, 1)
+        payload[index] ^= mask

@@ -1,0 +1,41 @@
+"""What a node deletes from its disk, and that nothing writes it back."""
+
+import pytest
+
+from fedmerge.metadata.store import Put
+from fedmerge.storage.catalog import ORPHAN_DELETION_KEY, TransactionPart, build_deletion
+from tests.storage.storage_cluster import Upload, create_update
+from tests.support.waiting import wait_until_async
+
+pytestmark = pytest.mark.anyio
+
+
+async def test_orphans_are_deleted_only_on_request_and_objects_in_use_stay(start_cluster):
+    cluster = await start_cluster(2)
+    storage, committed = cluster.get_storage("node0"), await cluster.store_upload()
+    uncommitted = await storage.store_bytes(b"model")
+    pending, orphan = Upload(create_update()), Upload(create_update())
+    cluster.upload_ids.add(pending.object_id)
+    for upload in (pending, orphan):
+        await upload.send_chunk(storage, 0)
+    quarantined_path = cluster.get_directory("node0") / "corrupt" / "other-orphan.0"
+    quarantined_path.write_bytes(b"weights")
+    await cluster.wait_for_maintenance()
+    assert cluster.list_holders(orphan.object_id, 0) == {"node0", "node1"}
+
+    await cluster.apply(TransactionPart([], [Put(ORPHAN_DELETION_KEY, b"1")]))
+    await wait_until_async(lambda: orphan.object_id not in cluster.list_object_ids())
+    await cluster.wait_for_maintenance()
+    assert cluster.list_object_ids() == {committed.object_id, uncommitted.object_id, pending.object_id}
+    assert not quarantined_path.exists()
+
+
+async def test_restarted_node_stores_no_late_replica_of_a_deleted_object(start_cluster):
+    cluster = await start_cluster(2)
+    upload = await cluster.store_upload()
+    await cluster.apply(build_deletion(upload.object_id))
+    await wait_until_async(lambda: not cluster.list_object_ids())
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1", maintenance_interval_seconds=3600)
+    await upload.send_chunks(cluster.get_storage("node0"))
+    assert cluster.list_object_ids() == set()

@@ -1,0 +1,126 @@
+"""A round that continues in a new process, from an ordinary checkpoint of the model and the optimizer."""
+
+import json
+import shutil
+
+import pytest
+import torch
+
+import fedmerge
+from tests.torch.stream_training import (
+    CLASS_NAMES,
+    CatalogFederation,
+    Stream,
+    TrainingProcess,
+    create_unsent_update,
+)
+
+SORTED_STREAM = Stream([[0]] * 9 + [[1]] * 9 + [[2]] * 4 + [[3]] * 2)
+BATCHES = list(Stream([[0, 0, 1, 2, 3]] * 4))
+
+
+@pytest.fixture
+def federation(create_federation, tmp_path):
+    return CatalogFederation(create_federation, tmp_path)
+
+
+def copy_client(path, directory):
+    shutil.copytree(path.parent / ".fedmerge", directory)
+    return fedmerge.Client(path, state_directory=directory)
+
+
+def assert_checkpoint_is_refused(text, function, *arguments):
+    with pytest.raises(fedmerge.InvalidInputError, match=text) as error:
+        function(*arguments)
+    assert error.value.code == "invalid_checkpoint"
+
+
+@pytest.mark.parametrize("loader", [BATCHES * 6, SORTED_STREAM], ids=["list", "sorted_stream"])
+def test_restarts_give_the_uninterrupted_update_and_correction(federation, loader, tmp_path):
+    federation.run_round()
+    batches, clients = list(loader), [copy_client(federation.paths[0], tmp_path / name) for name in "ab"]
+    expected = create_unsent_update(TrainingProcess(clients[0], loader).train_batches(batches).member)
+
+    process = TrainingProcess(clients[1], loader)
+    for start, end in [(0, 5), (5, 19), (19, 24)]:
+        checkpoint = process.train_batches(batches[start:end]).save_checkpoint()
+        process.train_batches(batches[end : end + 3])  # These steps are lost.
+        federation.operator.add_classes([f"tea-{end}"])
+        process = TrainingProcess(clients[1], loader)
+        if end == 19:
+            process.optimizer = torch.optim.AdamW(process.model.parameters())
+        process.load_checkpoint(checkpoint).member.attach_optimizer(process.optimizer)
+    assert create_unsent_update(process.member).digest == expected.digest
+    assert len({client.get_state_path("drift.safetensors").read_bytes() for client in clients}) == 1
+
+
+def test_unfinished_round_keeps_its_base_until_a_restart(federation):
+    checkpoint = TrainingProcess(federation.paths[3], BATCHES).train_batches(BATCHES).save_checkpoint()
+    federation.run_round(range(3))
+    assert TrainingProcess(federation.paths[3], BATCHES).version.number == 0
+    assert TrainingProcess(federation.paths[3], BATCHES, restart=True).version.number == 1
+    process = TrainingProcess(federation.paths[3], BATCHES).load_checkpoint(checkpoint)
+    assert_checkpoint_is_refused("trained from version 0", process.train_batches, BATCHES[:1])
+    assert_checkpoint_is_refused("starts from version 1", process.finish_round)
+
+
+def test_unfinished_round_whose_base_was_rolled_back_is_abandoned(federation, caplog):
+    federation.run_round()
+    TrainingProcess(federation.paths[0], BATCHES)
+    rollback = federation.operator.roll_back(0, round_number=2)
+    assert TrainingProcess(federation.paths[0], BATCHES).version == rollback
+    assert "from version 1 can no longer be merged" in caplog.text
+
+
+def test_training_from_before_a_withdrawn_version_is_moved_onto_the_rollback(federation):
+    checkpoint = TrainingProcess(federation.paths[3], BATCHES).train_batches(BATCHES).save_checkpoint()
+    federation.run_round(range(3))
+    federation.operator.roll_back(0, round_number=2)
+    update = TrainingProcess(federation.paths[3], BATCHES).load_checkpoint(checkpoint).finish_round()
+    assert update.base_version == 2
+    assert update.tensors["0.weight"] == pytest.approx(checkpoint[0]["0.weight"].numpy(), abs=1e-6)
+
+
+def test_class_that_was_added_during_the_round_is_ignored_until_the_next(federation, caplog):
+    checkpoint = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).save_checkpoint()
+    federation.operator.add_classes(["tea"])
+    batches = list(Stream([[0, 1, 2, 3, 4], [4]]))
+    process = TrainingProcess(federation.paths[0], batches, [*CLASS_NAMES, "tea"]).load_checkpoint(checkpoint)
+    assert "lacks the class 'tea'" in caplog.text
+    assert process.member.compute_loss(process.model(batches[1][0]), batches[1][1]) == 0
+    assert process.train_batches(batches).finish_round().class_names == tuple(CLASS_NAMES)
+
+
+def test_optimizer_checkpoint_needs_the_models_unless_it_is_from_an_earlier_round(federation):
+    earlier = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).save_checkpoint()
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    process.optimizer.load_state_dict(earlier[1])
+    assert_checkpoint_is_refused("after start_round", process.train_batches, BATCHES[:1])
+
+    federation.run_round()
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    process.optimizer.load_state_dict(earlier[1])
+    assert process.train_batches(BATCHES).finish_round().base_version == 1
+
+
+def test_model_checkpoint_without_the_optimizers_gets_no_second_correction(federation, caplog):
+    federation.run_round()
+    weights, _ = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).save_checkpoint()
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    process.model.load_state_dict(weights)
+    process.optimizer.step()
+    assert "no drift correction" in caplog.text
+    torch.testing.assert_close(process.model.state_dict(), weights, rtol=0, atol=0)
+
+
+def test_state_directory_without_a_record_of_rounds_keeps_its_correction(federation, tmp_path):
+    federation.run_round()
+    current, released = (copy_client(federation.paths[0], tmp_path / name) for name in "ab")
+    record = json.loads(released.get_state_path("member.json").read_text())
+    del record["unfinished_round"]
+    released.get_state_path("member.json").write_text(json.dumps(record))
+    released.get_state_path("trained-counts.json").rename(released.get_state_path("label-counts.json"))
+    first, second = (
+        TrainingProcess(client, BATCHES).train_batches(BATCHES) for client in (current, released)
+    )
+    torch.testing.assert_close(first.model.state_dict(), second.model.state_dict(), rtol=0, atol=0)

@@ -1,0 +1,186 @@
+"""A member on two ranks, each with its own classes in its shard of a stream."""
+
+import itertools
+import shutil
+from datetime import timedelta
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import fedmerge
+import fedmerge.torch
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
+from fedmerge.torch.member import base_monitor, ranks
+from tests.torch.stream_training import (
+    BATCH_SIZE,
+    CENTERS,
+    CLASS_NAMES,
+    CatalogFederation,
+    Stream,
+    TrainingProcess,
+    create_model,
+    create_unsent_update,
+    run_ranks,
+    train_batches,
+)
+
+STEP_COUNT = 20
+
+
+@pytest.fixture
+def federation(create_federation, tmp_path):
+    return CatalogFederation(create_federation, tmp_path)
+
+
+def create_shard(rank, batch_count=STEP_COUNT):
+    """The last class of each shard is beyond the samples that ``start_round`` reads."""
+    return Stream([[rank]] * (batch_count - 1) + [[rank + 2]], seed=rank)
+
+
+def shard_model(model):
+    from torch.distributed import device_mesh, fsdp
+
+    mesh = device_mesh.init_device_mesh("cpu", (2,))
+    fsdp.fully_shard(model[0], mesh=mesh)
+    return fsdp.fully_shard(model, mesh=mesh)
+
+
+def train_with_each_wrapper(rank, directory, config):
+    from torch.distributed import checkpoint
+    from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+    def start_process(name, wrap, is_wrapped_first):
+        client = fedmerge.Client(config, state_directory=directory / name)
+        model = wrap(create_model(5)) if is_wrapped_first else create_model()
+        member = fedmerge.torch.Member(
+            client, model, create_shard(rank), class_names=CLASS_NAMES, validation_loader=batches[:1]
+        )
+        member.start_round()
+        model = model if is_wrapped_first else wrap(model)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+        member.attach_optimizer(optimizer)
+        return member, model, optimizer
+
+    def collect_state(model, optimizer):
+        return dict(zip(("model", "optimizer"), get_state_dict(model, optimizer), strict=True))
+
+    batches = list(create_shard(rank))
+    member, model, optimizer = start_process("replicated", nn.parallel.DistributedDataParallel, False)
+    train_batches(member, model, optimizer, batches)
+    create_unsent_update(member)
+
+    member, model, optimizer = start_process("sharded", shard_model, False)
+    train_batches(member, model, optimizer, batches[:8])
+    checkpoint.save(collect_state(model, optimizer), checkpoint_id=directory / "checkpoint")
+    train_batches(member, model, optimizer, batches[8:11])
+    member, model, optimizer = start_process("sharded", shard_model, True)
+    checkpoint.load(state := collect_state(model, optimizer), checkpoint_id=directory / "checkpoint")
+    set_state_dict(model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"])
+    train_batches(member, model, optimizer, batches[8:])
+    member.finish_round()
+
+    member.load_version(0)
+    expected = create_model()
+    fedmerge.torch.load_model(expected, member.client.download_model(0), spec=member.client.get_spec())
+    torch.testing.assert_close(model(CENTERS), expected(CENTERS))
+    with pytest.raises(fedmerge.InvalidInputError, match="before wrapping"):
+        fedmerge.torch.Member(config, shard_model(create_model()), [], class_names=CLASS_NAMES).load_version(
+            0
+        )
+
+
+def test_restarted_fsdp_gives_the_update_of_uninterrupted_ddp(federation, tmp_path):
+    federation.run_round()
+    federation.operator.add_classes(["tea"])
+    for name in ("replicated", "sharded"):
+        shutil.copytree(federation.paths[0].parent / ".fedmerge", tmp_path / name)
+    run_ranks(train_with_each_wrapper, tmp_path, federation.paths[0])
+    replicated, sharded = (
+        fedmerge.Update.load(next((tmp_path / name).glob("*/member-00/update.safetensors")))
+        for name in ("replicated", "sharded")
+    )
+    assert federation.operator.get_status().accepted_members == ("member-00",)
+    assert replicated.sample_count == sharded.sample_count == 2 * STEP_COUNT * BATCH_SIZE
+    assert sharded.arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
+    for name, array in replicated.tensors.items():
+        np.testing.assert_allclose(sharded.tensors[name], array, atol=1e-5)
+
+
+def train_uneven_shards(rank, directory, config):
+    ranks._STEP_TIMEOUT = timedelta(seconds=0.5)
+    shard = create_shard(rank, STEP_COUNT + 3 * rank)
+    process = TrainingProcess(config, shard)
+    model = nn.parallel.DistributedDataParallel(process.model)
+    for _ in range(2):
+        with model.join():
+            train_batches(process.member, model, process.optimizer, shard)
+    assert process.finish_round().sample_count == 2 * (2 * STEP_COUNT + 3) * BATCH_SIZE
+
+
+def test_rank_whose_shard_ends_early_blocks_no_step(federation, tmp_path):
+    run_ranks(train_uneven_shards, tmp_path, federation.paths[0])
+    assert federation.operator.get_status().accepted_members == ("member-00",)
+
+
+def fail_on_all_ranks(rank, directory, config):
+    with pytest.raises(fedmerge.InvalidInputError, match="label 5"):
+        TrainingProcess(config, Stream([[5 * rank]]))
+    with pytest.raises(fedmerge.InvalidInputError, match="not a pair"):
+        TrainingProcess(config, [CENTERS] if rank else Stream([[0]]))
+    base_monitor.POLL_INTERVAL_SECONDS, base_monitor.is_base_revoked = 0, lambda *_: rank == 0
+    stream = Stream([[rank]], is_endless=True)
+    with pytest.raises(fedmerge.UploadRejectedError, match="withdrawn"):
+        TrainingProcess(config, stream).train_batches(stream)
+
+
+def test_every_rank_raises_the_error_of_one(federation, tmp_path):
+    run_ranks(fail_on_all_ranks, tmp_path, federation.paths[0])
+    assert federation.operator.get_status().accepted_members == ()
+
+
+def create_mixed_shard(rank):
+    """Classes 2 and 3 exceed ``CLASS_SAMPLE_COUNT`` on each rank, but not in the uniform sample."""
+    return Stream([[rank] * 121 + [2, 2, 3, 3]] * STEP_COUNT, seed=rank)
+
+
+def train_with_and_without_restarts(rank, directory, config):
+    batches = list(create_mixed_shard(rank))
+    for name, boundaries in (("uninterrupted", (0, STEP_COUNT)), ("restarted", (0, 1, 9, STEP_COUNT))):
+        client, checkpoint = fedmerge.Client(config, state_directory=directory / name), None
+        for start, end in itertools.pairwise(boundaries):
+            process = TrainingProcess(client, create_mixed_shard(rank))
+            if checkpoint:
+                process.load_checkpoint(checkpoint)
+            model = nn.parallel.DistributedDataParallel(process.model)
+            train_batches(process.member, model, process.optimizer, batches[start:end])
+            checkpoint = process.save_checkpoint()
+            train_batches(process.member, model, process.optimizer, batches[end : end + 3])
+        create_unsent_update(process.member)
+
+
+def test_update_depends_on_neither_restarts_nor_the_rank_count(federation, tmp_path):
+    federation.run_round()
+    for name in ("uninterrupted", "restarted", "single"):
+        shutil.copytree(federation.paths[0].parent / ".fedmerge", tmp_path / name)
+    run_ranks(train_with_and_without_restarts, tmp_path, federation.paths[0])
+    uninterrupted, restarted = (
+        fedmerge.Update.load(next((tmp_path / name).glob("*/member-00/update.safetensors")))
+        for name in ("uninterrupted", "restarted")
+    )
+    assert restarted.digest == uninterrupted.digest
+
+    class GlobalBatches:
+        def __iter__(self):
+            for batches in zip(create_mixed_shard(0), create_mixed_shard(1), strict=True):
+                yield tuple(map(torch.cat, zip(*batches, strict=True)))
+
+    client = fedmerge.Client(federation.paths[0], state_directory=tmp_path / "single")
+    expected = TrainingProcess(client, GlobalBatches()).train_batches(GlobalBatches()).finish_round()
+    assert restarted.sample_count == expected.sample_count
+    for key in (KEYS.counts, KEYS.means, KEYS.feature_mean, "kronecker/0/input_mean"):
+        actual_array, expected_array = (item.arrays[key].astype(np.float32) for item in (restarted, expected))
+        np.testing.assert_allclose(actual_array, expected_array, rtol=2**-7, atol=1e-4)  # bfloat16 rounding.
+    for name, array in expected.tensors.items():
+        np.testing.assert_allclose(restarted.tensors[name], array, atol=1e-4)

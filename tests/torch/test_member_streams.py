@@ -1,0 +1,168 @@
+"""Streams that are long, endless or sorted by class."""
+
+import itertools
+import shutil
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch.utils import data
+
+import fedmerge.torch
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
+from fedmerge.importance import CLASS_SAMPLE_COUNT, IMPORTANCE_SAMPLE_COUNT
+from fedmerge.torch.data.sample_store import SampleStore
+from tests.torch.stream_training import (
+    BATCH_SIZE,
+    CENTERS,
+    CatalogFederation,
+    Stream,
+    TrainingProcess,
+    create_batch,
+    create_model,
+)
+
+
+@pytest.fixture
+def paths(create_federation, tmp_path):
+    return CatalogFederation(create_federation, tmp_path).paths
+
+
+def measure_losses(member):
+    return [member.compute_loss(torch.zeros(1, 4), torch.tensor([label])).item() for label in range(4)]
+
+
+def test_sorted_stream_is_covered_by_reads_that_do_not_depend_on_its_length(paths):
+    read_counts = []
+    for path, scale in zip(paths, (20, 40), strict=False):
+        stream = Stream([[0]] * 2 * scale + [[1]] * scale + [[2]] * scale + [[3]])
+        process = TrainingProcess(path, data.DataLoader(stream, None)).train_batches(stream)
+        counts = np.array([2 * scale, scale, scale, 1]) * BATCH_SIZE
+        reference = TrainingProcess(paths[3], [next(iter(stream))], class_counts=counts)
+        assert measure_losses(process.member) == pytest.approx(measure_losses(reference.member), abs=0.25)
+        update = process.finish_round()
+        assert update.sample_count == counts.sum()
+        assert update.arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
+        expected_mean = counts @ CENTERS[:4].numpy() / counts.sum()
+        assert update.arrays["kronecker/0/input_mean"] == pytest.approx(expected_mean, abs=0.25)
+        assert not process.member.client.get_state_path("samples-0").exists()
+        read_counts.append(stream.read_count - counts.sum())
+    assert read_counts[0] == read_counts[1] < 3 * IMPORTANCE_SAMPLE_COUNT
+
+
+@pytest.mark.parametrize(("class_counts", "expected"), [(None, 30 * BATCH_SIZE), ([900] * 4, 3600)])
+def test_endless_stream_counts_the_samples_that_were_trained_on(paths, class_counts, expected):
+    stream = Stream([[0, 1, 2, 3]], is_endless=True)
+    process = TrainingProcess(paths[0], stream, class_counts=class_counts)
+    for inputs, labels in itertools.islice(stream, 30):
+        with torch.no_grad():
+            process.member.compute_loss(process.model(inputs), labels.flip(0))
+        for _ in range(2):  # As a sharpness-aware optimizer does.
+            process.member.compute_loss(process.model(inputs), labels).backward()
+        process.optimizer.step()
+    assert process.finish_round().sample_count == expected
+    if class_counts is not None:
+        process.member.load_version(0, personalize=True)
+        assert process.model(CENTERS[:4]).argmax(dim=1).tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("trains_in_eval_mode", [False, True])
+def test_validation_pass_with_gradients_enabled_stays_out_of_the_update(paths, trains_in_eval_mode):
+    stream = Stream([[0, 1, 2]], is_endless=True)
+    process = TrainingProcess(paths[0], stream)
+    inputs, labels = create_batch([3], seed=1000)
+    for _ in range(3):
+        process.model.train(not trains_in_eval_mode)
+        process.train_batches(itertools.islice(stream, 10))
+        process.member.compute_loss(process.model.eval()(inputs), labels)
+    update = process.finish_round()
+    assert update.arrays[KEYS.classes].tolist() == [0, 1, 2]
+    assert update.sample_count == 30 * BATCH_SIZE
+
+
+def test_prior_moves_from_the_last_rounds_counts_to_this_rounds(create_federation, tmp_path):
+    federation, stream = CatalogFederation(create_federation, tmp_path), Stream([[0]] * 20 + [[1]] * 20)
+    TrainingProcess(federation.paths[0], stream).train_batches(stream).finish_round()
+    federation.run_round(range(1, 4))
+    stream = Stream([[0]] * 20 + [[2]] * 20)
+    process = TrainingProcess(federation.paths[0], stream)
+    losses = measure_losses(process.member)
+    assert losses[0] < losses[1] < losses[2] == losses[3]
+    losses = measure_losses(process.train_batches(stream).member)
+    assert losses[0] == losses[2] < losses[1] == losses[3]
+
+
+def test_epochs_over_a_stream_with_a_length_count_once(paths):
+    class SizedStream(data.IterableDataset):
+        def __len__(self):
+            return 20 * BATCH_SIZE
+
+        def __iter__(self):
+            return (sample for batch in Stream([[0, 1]] * 20) for sample in zip(*batch, strict=True))
+
+    loader = data.DataLoader(SizedStream(), 500)
+    assert TrainingProcess(paths[0], loader).train_batches([*loader] * 2).finish_round().sample_count == 5000
+
+
+def test_images_that_the_loop_mixes_are_not_used_for_the_update(paths):
+    stream = Stream([[0, 1, 2, 3]], is_endless=True)
+    process = TrainingProcess(paths[0], stream)
+    for inputs, labels in itertools.islice(stream, 30):
+        logits = process.model(inputs.lerp(inputs.roll(1, 0), 0.7) + 1)
+        sum(process.member.compute_loss(logits, item) for item in (labels, labels.roll(1))).backward()
+        process.optimizer.step()
+    update = process.finish_round()
+    assert update.sample_count == 30 * BATCH_SIZE
+    input_mean = update.arrays["kronecker/0/input_mean"]
+    assert input_mean == pytest.approx(CENTERS[:4].mean(dim=0).numpy(), abs=0.25)
+
+
+def test_endless_stream_with_a_loss_function_gives_an_update(create_federation):
+    def compute_loss(model, batch):
+        return model(batch[0]).square().mean()
+
+    model, stream = create_model(), Stream([[0]], is_endless=True)
+    spec = fedmerge.torch.derive_spec(model, next(iter(stream)), loss_function=compute_loss)
+    path = create_federation(1, spec=spec).config_paths["member-00"]
+    process = TrainingProcess(path, stream, None, loss_function=compute_loss)
+    for batch in itertools.islice(stream, 30):
+        compute_loss(process.model, batch).backward()
+        process.optimizer.step()
+    assert process.finish_round().sample_count == 30 * BATCH_SIZE
+
+
+def test_create_update_reads_a_stream_of_known_size_only_as_far_as_it_must():
+    shuffled, ordered = (
+        Stream([[0, 1, 2, 3]], is_endless=True),
+        Stream([[0]] * 20 + [[1]] * 20, is_endless=True),
+    )
+    assert (
+        fedmerge.torch.create_update(create_model(), shuffled, class_counts=[10**6] * 4).sample_count == 4e6
+    )
+    assert shuffled.read_count < 10 * IMPORTANCE_SAMPLE_COUNT
+    for options in ({"class_counts": [5000, 5000, 0, 0]}, {"sample_count": 10_000}):
+        update = fedmerge.torch.create_update(create_model(), ordered, **options)
+        assert update.arrays[KEYS.classes].tolist() == [0, 1]
+
+
+def fill_store(directory, batches):
+    store = SampleStore(directory, 4, b"")
+    for inputs, labels in batches:
+        store.add_samples([inputs], labels.numpy())
+    return store
+
+
+def test_store_keeps_a_repeated_sample_once_and_skips_a_damaged_file(tmp_path):
+    store = fill_store(tmp_path, [(CENTERS[:3], torch.tensor([0, 0, 3]))] * 5)
+    assert store.class_counts.tolist() == [2, 0, 0, 1]
+    next(tmp_path.glob("classes/*-3")).write_bytes(b"")
+    assert [label for label, _ in fill_store(tmp_path, []).read_class_samples()] == [0, 0]
+
+
+def test_store_uses_a_quarter_of_the_free_disk_for_the_classes(tmp_path, monkeypatch, caplog):
+    batches = list(Stream([[0, 1], [2, 3]]))
+    assert fill_store(tmp_path / "a", batches).class_counts.tolist() == [CLASS_SAMPLE_COUNT] * 4
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=50 * 4096))
+    assert fill_store(tmp_path / "b", batches).class_counts.tolist() == [3] * 4
+    assert "has room for 12 samples" in caplog.text
