@@ -12,7 +12,7 @@ from typing import Literal
 from pydantic import ConfigDict
 
 from fedmerge.cluster import recovery
-from fedmerge.cluster.storage_format import ensure_formats
+from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, ensure_formats
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Schema
@@ -33,7 +33,7 @@ from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.recovery import recover_federations
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.revocations import revoke_tokens_and_approvals
-from fedmerge.storage.holds import HOLD_PREFIX, create_hold, release_hold
+from fedmerge.storage.holds import HOLD_PREFIX, START_PREFIX, create_hold, release_hold
 
 # Holds the digest of the backup file until the restore has finished. No node serves meanwhile.
 RESTORE_MARKER_KEY = "restore-in-progress"
@@ -53,13 +53,15 @@ async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float
 
     The chunks that they name stay on the disks until ``finish_backup``, for at most ``hold_seconds``.
     """
-    await create_hold(store, str(path.resolve()), hold_seconds)
-    entries = sorted(await _list_records(store), key=lambda entry: entry.revision)
-    backup = _Backup(format_version=1, records=tuple((entry.key, entry.value) for entry in entries))
+    storage_format = await store.get(FORMAT_MARKER_NAME)
+    is_enforced = storage_format is None or storage_format.value != b"1"  # Release 0.1.0 writes format 1.
+    hold_keys = await create_hold(store, str(path.resolve()), hold_seconds, is_enforced)
     try:
+        entries = sorted(await _list_records(store), key=lambda entry: entry.revision)
+        backup = _Backup(format_version=1, records=tuple((entry.key, entry.value) for entry in entries))
         write_file_durably(path, gzip.compress(backup.model_dump_json().encode()))
-    except OSError:
-        await finish_backup(store, path)
+    except BaseException:
+        await store.commit([], [Delete(key) for key in hold_keys])
         raise
     return len(entries)
 
@@ -118,7 +120,8 @@ async def restore_metadata(
 
 async def _list_records(store: MetadataStore) -> list[Entry]:
     listing = await store.list_prefix("")
-    return [entry for entry in listing.entries if not entry.key.startswith((INTERNAL_PREFIX, HOLD_PREFIX))]
+    excluded_prefixes = (INTERNAL_PREFIX, HOLD_PREFIX, START_PREFIX)
+    return [entry for entry in listing.entries if not entry.key.startswith(excluded_prefixes)]
 
 
 def _split_batches(records: Sequence[tuple[str, bytes]]) -> Iterator[list[Put]]:

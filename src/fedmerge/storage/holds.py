@@ -2,36 +2,80 @@
 
 A hold covers every object whose tombstone is written after it. A node removes an expired hold before it
 deletes what the hold covered, so a hold that still exists has protected its backup throughout.
+
+Each backup also writes a *start record* at the revision of its hold, which outlives the hold's expiry.
+Overlapping backups with one name are indistinguishable, so a release must be valid for the oldest of them.
 """
 
 import hashlib
 import logging
 import math
 import time
+import uuid
 
 from fedmerge.errors import ConflictError
-from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put
+from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, PrefixUnchanged, Put
+from fedmerge.storage.catalog import CatalogMirror
 
 logger = logging.getLogger(__name__)
 
 HOLD_PREFIX = "deletion-holds/"
+START_PREFIX = "backup-starts/"
+_ENFORCED = b"enforced"
 
 
-async def create_hold(store: MetadataStore, name: str, duration_seconds: float) -> None:
-    """Replace any hold with the same ``name``."""
-    await store.commit([], [Put(_get_key(name), b"%f" % (time.time() + duration_seconds))])
+async def create_hold(
+    store: MetadataStore, name: str, duration_seconds: float, is_enforced: bool
+) -> list[str]:
+    """Add a hold to those of ``name``, and return the keys whose deletion cancels it.
+
+    ``is_enforced`` is false if the nodes run a release that ignores holds.
+    """
+    suffix = f"{_hash_name(name)}/{uuid.uuid4().hex}"
+    writes = [
+        Put(HOLD_PREFIX + suffix, b"%f" % (time.time() + duration_seconds)),
+        Put(START_PREFIX + suffix, _ENFORCED if is_enforced else b"ignored"),
+    ]
+    await store.commit([], writes)
+    return [write.key for write in writes]
 
 
 async def release_hold(store: MetadataStore, name: str) -> None:
-    entry = await store.get_confirmed(_get_key(name))
-    if entry is None or not await store.commit(
-        [KeyUnchanged(entry.key, entry.revision)], [Delete(entry.key)]
-    ):
-        raise ConflictError(
-            "backup_not_held",
-            f"No hold exists for the backup {name}: it has expired, was released, or has another path. "
-            "Chunks that were copied after its end may be incomplete; repeat the backup.",
+    """End one backup of ``name``, and with the last one all holds. Raise unless its chunks were kept."""
+    start_prefix = START_PREFIX + _hash_name(name)
+    while True:
+        await store.get_confirmed(start_prefix)  # Makes the following reads current.
+        listing = await store.list_prefix(start_prefix)
+        starts = sorted(listing.entries, key=lambda entry: entry.revision)
+        holds = (await store.list_prefix(HOLD_PREFIX + _hash_name(name))).entries
+        problem = None
+        if not holds:
+            problem = "it has no hold, which has expired, was released, or has another path"
+        elif starts and starts[0].value != _ENFORCED:
+            if await _has_tombstone(store, starts[0].revision, math.inf):
+                problem = "data was deleted after its start, and release 0.1.0 ignores holds"
+        elif starts and await _has_tombstone(store, starts[0].revision, min(hold.revision for hold in holds)):
+            problem = "an earlier backup to this path is unfinished, and its hold has expired"
+        ended = starts[:1] if problem else starts[-1:]
+        deletions = [Delete(entry.key) for entry in (*ended, *(holds if len(starts) <= 1 else ()))]
+        guards = [KeyUnchanged(entry.key, entry.revision) for entry in (*ended, *holds)]
+        if not deletions or await store.commit(
+            [PrefixUnchanged(start_prefix, listing.revision), *guards], deletions
+        ):
+            break
+    if problem:
+        remedy = (
+            "run finish-backup again for the later backup" if holds and starts[1:] else "repeat the backup"
         )
+        raise ConflictError("backup_not_held", f"The backup {name} may lack chunks: {problem}; {remedy}.")
+
+
+async def _has_tombstone(store: MetadataStore, start_revision: int, stop_revision: float) -> bool:
+    if start_revision >= stop_revision:
+        return False
+    mirror = CatalogMirror(store)
+    await mirror.refresh()
+    return any(start_revision < revision < stop_revision for revision in mirror.tombstone_revisions.values())
 
 
 async def find_oldest_hold(store: MetadataStore) -> float:
@@ -46,5 +90,5 @@ async def find_oldest_hold(store: MetadataStore) -> float:
     return min(revisions)
 
 
-def _get_key(name: str) -> str:
-    return HOLD_PREFIX + hashlib.sha256(name.encode(errors="surrogateescape")).hexdigest()
+def _hash_name(name: str) -> str:
+    return hashlib.sha256(name.encode(errors="surrogateescape")).hexdigest()
