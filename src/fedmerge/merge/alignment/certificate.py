@@ -20,7 +20,12 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_margins
-from fedmerge.merge.alignment.pinning import find_restrictions, get_anchor_index, get_classes_key
+from fedmerge.merge.alignment.pinning import (
+    find_restrictions,
+    get_anchor_index,
+    get_classes_key,
+    get_movable_key,
+)
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, gather_units
 
@@ -132,4 +137,4 @@ def find_movable_inputs(
     if not plan.has_base and step.feature_count >= MIN_CERTIFICATE_FEATURE_COUNT:
         is_movable[0] = is_movable[1:].any()  # The anchor's own certificate says nothing.
     restrictions = {key: array for key, array in uncertain.items() if key == get_classes_key(step.group)}
-    return {step.group: is_movable, **restrictions} if is_movable.any() else {}
+    return {get_movable_key(plan, step.group): is_movable, **restrictions} if is_movable.any() else {}

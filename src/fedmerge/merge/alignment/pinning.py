@@ -28,6 +28,11 @@ def get_classes_key(group: str) -> str:
     return f"classes/{group}"
 
 
+def get_movable_key(plan: MergePlan, group: str) -> str:
+    """The bare name can equal another group's ``get_classes_key``. Algorithms 1 and 2 must replay that."""
+    return group if plan.algorithm_version <= 2 else f"movable/{group}"
+
+
 def get_anchor_index(plan: MergePlan) -> int:
     return BASE_INDEX if plan.has_base else 0
 

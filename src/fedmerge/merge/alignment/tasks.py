@@ -11,7 +11,7 @@ from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_references, match_group
-from fedmerge.merge.alignment.pinning import get_classes_key
+from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
 from fedmerge.merge.permutation import create_identity, is_identity
@@ -70,7 +70,8 @@ class MatchInputs:
             reader = InputReader(context, self.plan, input_index)
             permutations = read_permutations(context, locations)
             for step in self.steps:
-                if step.group in movable and movable[step.group][input_index]:
+                is_movable = movable.get(get_movable_key(self.plan, step.group))
+                if is_movable is not None and is_movable[input_index]:
                     classes = movable.get(get_classes_key(step.group))
                     permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
                     result[step.group][row] = permutations[step.group]
@@ -88,7 +89,8 @@ class AverageInputs:
     groups: Sequence[str]
 
     def __call__(self, context: TaskContext) -> Arrays:
-        if context.get_result(MOVABLE_KEY).keys().isdisjoint(self.groups):
+        keys = (get_movable_key(self.plan, group) for group in self.groups)
+        if context.get_result(MOVABLE_KEY).keys().isdisjoint(keys):
             return {}
         inputs = (
             (
