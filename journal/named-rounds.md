@@ -26,7 +26,6 @@ What each action costs if it reaches the next round instead:
 
 ## Choice
 
-A cancellation without a number is refused for five minutes after the previous round published, by the cluster clock,
-unless a member that did not miss that round has uploaded since. Uploads of members that missed it do not count:
-`upload(wait=True)` delivers them as soon as the round opens. The five minutes are an estimate of the time between
+A cancellation without a number is refused for five minutes after the previous round published, by the cluster clock.
+[A later fix](k29-action-reaches-next-round.md) also protects a new round's uploads. The five minutes are an estimate of the time between
 reading a status and running a command, not a measurement. `--round` is exact at any time.

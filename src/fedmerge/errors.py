@@ -76,3 +76,18 @@ class RateLimitedError(UnavailableError):
     """The caller is above its request rate. The request was not executed."""
 
     http_status = 429
+
+
+REFUSAL_TYPES: dict[int, type[FedmergeError]] = {
+    error_type.http_status: error_type
+    for error_type in (
+        InvalidInputError,
+        AuthenticationError,
+        PermissionDeniedError,
+        NotFoundError,
+        ConflictError,
+        LimitExceededError,
+        UploadRejectedError,
+    )
+}
+"""The errors that are a final answer to a request, by HTTP status."""

@@ -187,7 +187,9 @@ def test_file_with_another_digest_than_the_declared_one_is_refused(create_federa
     assert federation.send("upload_file", "a", body, query=query).json()["digest"] == update.digest
 
 
-def test_small_update_takes_one_request_and_leaves_a_signed_receipt(create_federation, monkeypatch, caplog):
+def test_small_update_is_sent_in_one_request_and_leaves_a_signed_receipt(
+    create_federation, monkeypatch, caplog
+):
     federation, route_names = create_federation(), []
     client = federation.members["a"]
     open_response = client.transport.open_response
@@ -198,7 +200,7 @@ def test_small_update_takes_one_request_and_leaves_a_signed_receipt(create_feder
 
     monkeypatch.setattr(client.transport, "open_response", record_request)
     receipt = federation.upload("abc")["a"]
-    assert route_names == ["upload_file"]
+    assert route_names == ["get_member_request_id", "upload_file"]
     (signed,) = client._evidence.list_statements()
     assert receipt.upload_id in signed.statement
     client.wait_for_version(receipt)

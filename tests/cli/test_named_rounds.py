@@ -4,7 +4,7 @@ from datetime import timedelta
 
 import pytest
 
-from fedmerge.client.round_selection import check_unambiguous_round
+from fedmerge.client.round_selection import check_unambiguous_round, check_unambiguous_uploads
 from fedmerge.errors import ConflictError
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -28,6 +28,11 @@ def test_action_applies_only_to_the_current_round(create_federation, command, ro
     assert_command_fails("round_not_current", "Round 1", *arguments, "--round=1")
     assert federation.operator.get_status() == status
 
+    if not round_options and command.startswith(("round cancel", "rollback")):
+        assert_command_fails("ambiguous_round", "--round 2", *arguments)
+        assert federation.operator.get_status() == status
+        check_unambiguous_uploads(status, status.opened_at + timedelta(minutes=5))
+        round_options = ("--round=2",)
     assert run_command(*arguments, *round_options).exit_code == 0
     assert federation.operator.get_status() != status
 

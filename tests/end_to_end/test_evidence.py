@@ -60,7 +60,7 @@ def test_every_honest_end_of_a_receipt_is_recognised(shared_cluster, tmp_path):
     trained.upload(3)
     operator.cancel_round(round_number=3)
     trained.upload(3)
-    operator.roll_back(1)
+    operator.roll_back(1, round_number=4)
     trained.upload(3)
 
     path, config = tmp_path / "evidence.json", ("--config", trained.federation.config_paths["member-03"])

@@ -29,18 +29,6 @@ _MIN_BULK_READ_BYTES = 2**18  # Above io.DEFAULT_BUFFER_SIZE, which is 128 KiB f
 _MAX_ERROR_BYTES = 2**16
 _MAX_RETRY_AFTER_SECONDS = 30
 _TRANSIENT_STATUSES = (408, 429, 502, 503, 504, 507)
-_ERROR_TYPES = {
-    error_type.http_status: error_type
-    for error_type in (
-        errors.InvalidInputError,
-        errors.AuthenticationError,
-        errors.PermissionDeniedError,
-        errors.NotFoundError,
-        errors.ConflictError,
-        errors.LimitExceededError,
-        errors.UploadRejectedError,
-    )
-}
 # After a link drops, a node can answer new connections while an old one is dead. TCP then fails the old
 # one within 20 s. Options that the platform lacks are omitted.
 _TCP_OPTIONS = {
@@ -203,7 +191,7 @@ class Endpoint:
             retry_after = response.headers.get("Retry-After", "")
             seconds = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS) if retry_after.isdecimal() else 1
             return errors.UnavailableError(code, message, seconds)
-        return _ERROR_TYPES.get(response.status, errors.FedmergeError)(code, message)
+        return errors.REFUSAL_TYPES.get(response.status, errors.FedmergeError)(code, message)
 
     def _translate_error(self, error: urllib3.exceptions.HTTPError) -> ConnectionFailedError:
         cause = error.__cause__ or error.args[-1]

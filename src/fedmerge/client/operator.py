@@ -2,22 +2,22 @@
 
 import operator
 import os
-import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from fedmerge.client.base import BaseClient
-from fedmerge.client.round_selection import check_unambiguous_round
+from fedmerge.client.new_credentials import NewCredentials
+from fedmerge.client.round_selection import check_unambiguous_round, check_unambiguous_uploads
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Document, RetryTimer
 from fedmerge.client.versions import Version
-from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError, NotFoundError
+from fedmerge.errors import FedmergeError, InvalidInputError, NotFoundError
 from fedmerge.formats.catalog import parse_class_names
-from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.formats.spec import ModelSpec
@@ -25,7 +25,6 @@ from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
 from fedmerge.protocol.deletion_messages import DeletionList, DeletionStatus, EraseMember, Erasure
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo, VersionStatus
-from fedmerge.protocol.tokens import generate_token, hash_token
 
 if TYPE_CHECKING:
     from fedmerge.formats.export import ExportDirectory
@@ -37,11 +36,6 @@ _DELETION_WAIT_SECONDS = 30.0
 
 def _create_request(request_type: type[Document], **fields: Any) -> Document:
     return request_type.parse_document(fields, "invalid_request", "The request")
-
-
-def _create_new_member(name: str, token: str) -> messages.NewMember:
-    document = {"name": name, "token_hash": hash_token(token)}
-    return messages.NewMember.parse_document(document, "invalid_name", f"The member name {name[:80]!r}")
 
 
 def _check_confirmation(name: str, confirm: str) -> None:
@@ -56,7 +50,8 @@ class OperatorClient(BaseClient):
     """The operator's connection to a cluster. ``federation`` is optional while the cluster has only one.
 
     A call that acts on a round is bound to ``round_number``, by default the round that is current when the
-    call starts. It fails with ``round_not_current`` if that round has ended.
+    call starts. It fails with ``round_not_current`` if that round has ended. Without ``round_number``, a call
+    that would end a new round with accepted uploads fails with ``ambiguous_round``.
     """
 
     _requires_operator = True
@@ -91,7 +86,7 @@ class OperatorClient(BaseClient):
         for member, count in Counter(members).items():
             if count > 1:
                 raise InvalidInputError("duplicate_member", f"members lists {member!r} {count} times.")
-        tokens = {member: generate_token() for member in members}
+        credentials = NewCredentials(self.credentials, name, members, Path(output_directory))
         settings: dict[str, Any] = {"importance": importance}
         if realignment_count is not None:
             settings["realignment_count"] = realignment_count
@@ -99,7 +94,7 @@ class OperatorClient(BaseClient):
             messages.CreateFederation,
             name=name,
             spec=spec,
-            members=[_create_new_member(member, token) for member, token in tokens.items()],
+            members=credentials.describe_members(),
             quorum=quorum,
             deadline_seconds=deadline_seconds,
             max_rounds_per_week=max_rounds_per_week,
@@ -107,7 +102,7 @@ class OperatorClient(BaseClient):
             allow_small_quorum=allow_small_quorum,
         )
         messages.check_quorum_size(request)  # Fails before the transfer of the initial model.
-        with self._stage_credentials(name, tokens, Path(output_directory)) as paths:
+        with credentials.stage_files():
             if initial_model is not None:
                 from fedmerge.client.upload import upload_initial_model
 
@@ -117,7 +112,8 @@ class OperatorClient(BaseClient):
                 "create_federation", FederationInfo, request
             )
         self._federation = name
-        return paths
+        credentials.publish_files(self._successor_id)
+        return credentials.paths
 
     def delete_federation(
         self, *, confirm: str, wait_seconds: float = _DELETION_WAIT_SECONDS
@@ -190,11 +186,13 @@ class OperatorClient(BaseClient):
 
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Add a member from the next round on, and return its credentials file."""
-        token = generate_token()
-        request = _create_new_member(member, token)
-        with self._stage_credentials(self.federation, {member: token}, Path(output_directory)) as paths:
-            self._federation_info = self._fetch("add_member", FederationInfo, request)
-        return paths[member]
+        credentials = NewCredentials(self.credentials, self.federation, [member], Path(output_directory))
+        with credentials.stage_files():
+            self._federation_info = self._fetch(
+                "add_member", FederationInfo, credentials.describe_members()[0]
+            )
+        credentials.publish_files(self._successor_id)
+        return credentials.paths[member]
 
     def remove_member(self, member: str) -> FederationInfo:
         """Revoke a member's token, and stop awaiting the member. Its accepted upload stays."""
@@ -202,12 +200,15 @@ class OperatorClient(BaseClient):
 
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Revoke a member's token now, and return a credentials file with a new one."""
-        token = generate_token()
         self.get_federation()  # The file can need its id, and no request may follow the registration.
-        request = messages.ReplaceToken(token_hash=_create_new_member(member, token).token_hash)
-        with self._stage_credentials(self.federation, {member: token}, Path(output_directory)) as paths:
+        credentials = NewCredentials(
+            self.credentials, self.federation, [member], Path(output_directory), reuses_pending_tokens=False
+        )
+        request = messages.ReplaceToken(token_hash=credentials.describe_members()[0].token_hash)
+        with credentials.stage_files():
             self.transport.send_request("replace_token", request, federation=self.federation, member=member)
-        return paths[member]
+        credentials.publish_files(self._successor_id)
+        return credentials.paths[member]
 
     def change_round(
         self,
@@ -233,10 +234,11 @@ class OperatorClient(BaseClient):
         """
         request = _create_request(messages.CancelRound, reason=reason)
         if round_number is None:
-            status = self.get_status()
+            status = self._get_unambiguous_status()
             if status.latest_version:
-                now = self.transport.fetch_document("get_overview", messages.Overview).time
-                check_unambiguous_round(status, self.get_version(status.latest_version).manifest, now)
+                check_unambiguous_round(
+                    status, self.get_version(status.latest_version).manifest, self._fetch_cluster_time()
+                )
             round_number = status.round
         return self._fetch("cancel_round", RoundStatus, request, round=round_number)
 
@@ -250,7 +252,8 @@ class OperatorClient(BaseClient):
 
         That approves ``version``, and withdraws the versions that were merged after it.
         """
-        round_number = self._resolve_round(round_number)
+        if round_number is None:
+            round_number = self._get_unambiguous_status().round
         request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
@@ -315,6 +318,14 @@ class OperatorClient(BaseClient):
     def _resolve_round(self, round_number: int | None) -> int:
         return self.get_status().round if round_number is None else round_number
 
+    def _get_unambiguous_status(self) -> RoundStatus:
+        status = self.get_status()
+        check_unambiguous_uploads(status, self._fetch_cluster_time())
+        return status
+
+    def _fetch_cluster_time(self) -> datetime:
+        return self.transport.fetch_document("get_overview", messages.Overview).time
+
     def _change_status(self, version: Version | int, status: VersionStatus, reason: str) -> Version:
         request = _create_request(messages.ChangeVersionStatus, status=status, reason=reason)
         info = self._fetch("change_version_status", VersionInfo, request, version=operator.index(version))
@@ -327,47 +338,3 @@ class OperatorClient(BaseClient):
             if status.state in ("complete", "held") or time.monotonic() >= deadline:
                 return status
             time.sleep(_DELETION_POLL_SECONDS)
-
-    @contextmanager
-    def _stage_credentials(
-        self, federation: str, tokens: dict[str, str], output_directory: Path
-    ) -> Iterator[dict[str, Path]]:
-        """Write the credentials files first, and give them their final names if the ``with`` block succeeds.
-
-        So an unwritable directory registers no token, and a refused request replaces no working file.
-        """
-        paths = {member: output_directory / f"{member}.toml" for member in tokens}
-        for member, path in paths.items():
-            if path.exists() and not _holds_credentials_of(path, federation, member):
-                raise ConflictError(
-                    "output_exists",
-                    f"{path} exists and does not belong to member {member!r} of federation {federation!r}; "
-                    "choose another output directory.",
-                )
-        output_directory.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".staging-", dir=output_directory) as staging_directory:
-
-            def write_files(federation_id: str | None) -> None:
-                for member, token in tokens.items():
-                    fields = {
-                        "federation": federation,
-                        "federation_id": federation_id,
-                        "member": member,
-                        "token": token,
-                    }
-                    self.credentials.model_copy(update=fields).save(Path(staging_directory, member))
-
-            write_files(None)
-            yield paths
-            if successor_id := self._successor_id:
-                write_files(successor_id)
-            for member, path in paths.items():
-                Path(staging_directory, member).replace(path)
-
-
-def _holds_credentials_of(path: Path, federation: str, member: str) -> bool:
-    try:
-        credentials = Credentials.load(path)
-    except InvalidInputError:
-        return False
-    return (credentials.federation, credentials.member) == (federation, member)

@@ -1,4 +1,4 @@
-"""Authenticated API calls that are retried across nodes. Every route is idempotent."""
+"""Authenticated API calls that are retried across nodes. All attempts of a call share one request id."""
 
 import logging
 import os
@@ -14,11 +14,12 @@ from urllib3 import BaseHTTPResponse
 
 from fedmerge.client.connection import Body, Endpoint, Result, create_tls_context
 from fedmerge.client.failover import EndpointSelector
-from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
+from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
 from fedmerge.protocol.messages import DISCOUNT_HEADER, MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
-from fedmerge.protocol.routes import ROUTES
+from fedmerge.protocol.request_ids import REQUEST_ID_HEADER, SUPERSEDED_CODE, NewRequestId
+from fedmerge.protocol.routes import ROUTES, Route
 
 Document = TypeVar("Document", bound=Schema)
 
@@ -118,13 +119,50 @@ class Transport:
         body = None if request is None else request.model_dump_json().encode()
         headers = {} if request is None else {"Content-Type": "application/json"}
 
-        def attempt() -> bytes:
+        def attempt(id_headers: Mapping[str, str]) -> bytes:
             with self.open_response(
-                route_name, path_parameters, retry_timer, query=query, headers=headers, body=body
+                route_name,
+                path_parameters,
+                retry_timer,
+                query=query,
+                headers={**headers, **id_headers},
+                body=body,
             ) as response:
                 return response.read()
 
-        return retry_timer.retry(attempt)
+        return self.call_with_request_id(
+            route_name,
+            path_parameters,
+            retry_timer,
+            lambda id_headers: retry_timer.retry(lambda: attempt(id_headers)),
+        )
+
+    def call_with_request_id(
+        self,
+        route_name: str,
+        path_parameters: Mapping[str, str | int],
+        timer: RetryTimer,
+        send_attempts: Callable[[Mapping[str, str]], Result],
+    ) -> Result:
+        """Call ``send_attempts`` with the headers that each attempt of one request must have."""
+        route = ROUTES[route_name]
+        while True:
+            headers = self._fetch_id_headers(route, path_parameters, timer) if route.subjects else {}
+            try:
+                return send_attempts(headers)
+            except ConflictError as error:
+                if not (route.is_renewable and error.code == SUPERSEDED_CODE):
+                    raise
+
+    def _fetch_id_headers(
+        self, route: Route, path_parameters: Mapping[str, str | int], timer: RetryTimer
+    ) -> dict[str, str]:
+        route_name = "get_operator_request_id" if route.access == "operator" else "get_member_request_id"
+        try:
+            content = self.send_request(route_name, None, query=None, timer=timer, **path_parameters)
+        except NotFoundError:  # During a rolling upgrade, a node of an earlier release lacks the route.
+            return {}
+        return {REQUEST_ID_HEADER: parse_response(content, NewRequestId).request_id}
 
     @contextmanager
     def open_response(

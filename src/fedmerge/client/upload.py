@@ -70,14 +70,20 @@ def _send_file(
     timer = RetryTimer(transport.retry_timeout_seconds)
     responses = []
 
-    def send_body(report_amount: Callable[[int], None]) -> None:
-        headers, body = _create_binary_headers(byte_count), _iterate_slices(parts, report_amount)
+    def send_body(id_headers: Mapping[str, str], report_amount: Callable[[int], None]) -> None:
+        headers = {**_create_binary_headers(byte_count), **id_headers}
+        body = _iterate_slices(parts, report_amount)
         with transport.open_response(
             route_name, path_parameters, timer, query=query, headers=headers, body=body
         ) as response:
             responses.append((response.read(), response.headers))
 
-    transfer_parts([send_body], timer, on_progress, 0, byte_count, max_stream_count=1)
+    def send_attempts(id_headers: Mapping[str, str]) -> None:
+        transfer_parts(
+            [partial(send_body, id_headers)], timer, on_progress, 0, byte_count, max_stream_count=1
+        )
+
+    transport.call_with_request_id(route_name, path_parameters, timer, send_attempts)
     return responses[-1]
 
 

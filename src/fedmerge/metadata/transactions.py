@@ -76,6 +76,10 @@ class StoreTransaction(StoreReader):
     def delete_record(self, key: Key[Record]) -> None:
         self.writes[key.path] = Delete(key.path)
 
+    def discard_writes(self) -> None:
+        self.writes.clear()
+        self.events.clear()
+
     def include_operations(self, guards: Sequence[Guard], writes: Sequence[Write]) -> None:
         self.guards.extend(guards)
         self.writes.update((write.key, write) for write in writes)

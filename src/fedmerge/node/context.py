@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 from functools import partial
+from weakref import WeakValueDictionary
 
 from async_lru import alru_cache
 
@@ -71,6 +72,8 @@ class NodeContext:
         )
         self.verification_permits = asyncio.Semaphore(_MAX_CONCURRENT_VERIFICATION_COUNT)
         self.spool_budget = MemoryBudget(_SPOOL_BYTES, _SPOOL_TIMEOUT_SECONDS)
+        # A caller's concurrent commands all write its request log. Without a queue, some would starve.
+        self.request_log_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
         self.get_spec = alru_cache(64)(self._read_spec)
         self.get_token_owners = alru_cache(64)(self._read_token_owners)

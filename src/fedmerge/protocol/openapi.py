@@ -9,6 +9,7 @@ from pydantic.json_schema import models_json_schema
 
 from fedmerge.formats.schema import Schema
 from fedmerge.protocol.messages import ErrorResponse
+from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import INTEGER_PARAMETERS, PARAMETER_PATTERNS, ROUTES, Route
 
 _REFERENCE_TEMPLATE = "#/components/schemas/{model}"
@@ -65,6 +66,8 @@ def _describe_operation(route: Route) -> dict[str, Any]:
     parameters += [
         {"name": name, "in": "query", "schema": schema} for name, schema in query["properties"].items()
     ]
+    if route.subjects:
+        parameters.append({"name": REQUEST_ID_HEADER, "in": "header", "schema": {"type": "string"}})
     operation = {
         "operationId": route.name,
         "summary": route.summary,

@@ -1,6 +1,6 @@
 """The route table. The server, the SDK and the OpenAPI document are all built from it.
 
-Every route is idempotent, so a client may repeat a request on any node after a 503 or a lost response.
+A client may repeat a request on any node after a 503 or a lost response, with the same request id.
 """
 
 from dataclasses import dataclass
@@ -19,6 +19,7 @@ from fedmerge.protocol import (
     monitoring_messages,
     node_messages,
     operator_messages,
+    request_ids,
 )
 
 Access = Literal["public", "member", "member_or_operator", "operator", "metrics"]
@@ -26,7 +27,13 @@ Access = Literal["public", "member", "member_or_operator", "operator", "metrics"
 
 @dataclass(frozen=True)
 class Route:
-    """``request`` and ``response`` are a JSON schema, ``bytes`` or ``str`` for a raw body, or None."""
+    """``request`` and ``response`` are a JSON schema, ``bytes`` or ``str`` for a raw body, or None.
+
+    A route with ``subjects`` takes a request id. They name what it changes, as templates over the path's
+    parameters, the request's ``body``, its id's ``nonce`` and the version's ``origin``. A subject includes
+    the paths below it. A request is refused if one with a common subject overtakes it. With ``is_renewable``,
+    concurrent calls are valid in either order, so the SDK then continues with a new id.
+    """
 
     name: str
     method: str
@@ -36,6 +43,8 @@ class Route:
     request: type[Schema] | type[bytes] | None = None
     response: type[Schema] | type[bytes] | type[str] | type[dict[str, Any]] | None = None
     query: type[Schema] = messages.NoQuery
+    subjects: tuple[str, ...] = ()
+    is_renewable: bool = False
 
     def format_path(self, **parameters: str | int) -> str:
         return self.path.format_map({name: quote(str(value), safe="") for name, value in parameters.items()})
@@ -52,6 +61,9 @@ PARAMETER_PATTERNS = {
 _FEDERATION = "/v1/federations/{federation}"
 _UPLOAD = _FEDERATION + "/uploads/{upload_id}"
 _VERSION = _FEDERATION + "/versions/{version}"
+_MEMBER = _FEDERATION + "/members/{member}"
+_ROUND = _FEDERATION + "/rounds/{round}"
+_CATALOG = _FEDERATION + "/catalog"
 
 # fmt: off
 _ROUTES = (
@@ -72,9 +84,12 @@ _ROUTES = (
     Route("get_status", "GET", _FEDERATION + "/status", "member_or_operator",
           "Get the current round.", response=messages.RoundStatus, query=messages.StatusQuery),
 
+    Route("get_member_request_id", "GET", _FEDERATION + "/request-id", "member_or_operator",
+          "Get the id for the caller's next writing request.", response=request_ids.NewRequestId),
     Route("start_upload", "POST", _FEDERATION + "/uploads", "member",
           "Start or resume an upload. For an accepted update, return its receipt.",
-          request=UpdateDescriptor, response=messages.UploadStatus),
+          request=UpdateDescriptor, response=messages.UploadStatus,
+          subjects=(_FEDERATION + "/uploads",), is_renewable=True),
     Route("put_chunk", "PUT", _UPLOAD + "/chunks/{index}", "member",
           "Store one chunk: its blocks, concatenated.", request=bytes),
     Route("commit_upload", "POST", _UPLOAD + "/commit", "member",
@@ -82,7 +97,8 @@ _ROUTES = (
           response=messages.Receipt),
     Route("upload_file", "POST", _FEDERATION + "/updates", "member",
           "Upload and commit a whole update file in one request.",
-          request=bytes, response=messages.Receipt, query=messages.UploadFileQuery),
+          request=bytes, response=messages.Receipt, query=messages.UploadFileQuery,
+          subjects=(_FEDERATION + "/uploads",), is_renewable=True),
     Route("get_upload", "GET", _UPLOAD, "member_or_operator",
           "Get an upload. With wait, hold the request until it is published or rejected.",
           response=messages.UploadStatus, query=messages.WaitQuery),
@@ -119,10 +135,13 @@ _ROUTES = (
           response=bytes),
     Route("report_evaluation", "PUT", _VERSION + "/evaluation", "member",
           "Report or replace the member's scores for a version. Enough reports decide its status.",
-          request=messages.Evaluation),
+          request=messages.Evaluation,
+          subjects=(_VERSION + "/evaluation",)),
     Route("list_evaluations", "GET", _FEDERATION + "/evaluations", "member_or_operator",
           "Get the aggregated scores of each version.", response=messages.EvaluationList),
 
+    Route("get_operator_request_id", "GET", "/v1/request-id", "operator",
+          "Get the id for the operator's next writing request.", response=request_ids.NewRequestId),
     Route("get_cluster_status", "GET", "/v1/cluster", "operator",
           "Get the coordinator and the nodes.", response=operator_messages.ClusterStatus),
     Route("get_overview", "GET", "/v1/overview", "operator",
@@ -133,78 +152,100 @@ _ROUTES = (
     Route("list_webhooks", "GET", "/v1/webhooks", "operator",
           "List the webhooks and the state of their deliveries.", response=monitoring_messages.WebhookList),
     Route("add_webhook", "PUT", "/v1/webhooks/{webhook}", "operator",
-          "Add a webhook, and send it a webhook_added event.", request=monitoring_messages.Webhook),
+          "Add a webhook, and send it a webhook_added event.", request=monitoring_messages.Webhook,
+          subjects=("/v1/webhooks/{webhook}",)),
     Route("remove_webhook", "DELETE", "/v1/webhooks/{webhook}", "operator",
-          "Remove a webhook if it exists."),
+          "Remove a webhook if it exists.",
+          subjects=("/v1/webhooks/{webhook}",)),
     Route("list_nodes", "GET", "/v1/nodes", "operator",
           "List the nodes with their etcd members and replica counts.", response=node_messages.NodeList),
     Route("add_node", "PUT", "/v1/nodes/{node}", "operator",
-          "Register a node that has not started yet.", request=node_messages.NewNode),
+          "Register a node that has not started yet.", request=node_messages.NewNode,
+          subjects=("/v1/nodes/{node}",)),
     Route("change_node_state", "PUT", "/v1/nodes/{node}/state", "operator",
-          "Drain, reactivate or remove a node, or declare it lost.", request=node_messages.ChangeNodeState),
+          "Drain, reactivate or remove a node, or declare it lost.", request=node_messages.ChangeNodeState,
+          subjects=("/v1/nodes/{node}",)),
     Route("list_audit_entries", "GET", "/v1/audit", "operator",
           "Get the audit log, oldest entry first.", response=operator_messages.AuditLog),
     Route("stage_model", "POST", "/v1/models", "operator",
           "Store a safetensors file for use as an initial model.",
-          request=bytes, response=operator_messages.StagedModel),
+          request=bytes, response=operator_messages.StagedModel,
+          subjects=("/v1/models/{nonce}",)),
     Route("list_federations", "GET", "/v1/federations", "operator",
           "List the federations.", response=operator_messages.FederationList),
     Route("create_federation", "POST", "/v1/federations", "operator",
           "Create a federation and open round 1.",
-          request=operator_messages.CreateFederation, response=messages.FederationInfo),
+          request=operator_messages.CreateFederation, response=messages.FederationInfo,
+          subjects=("/v1/federations/{body.name}",)),
     Route("change_federation", "PATCH", _FEDERATION, "operator",
           "Change the quorum or the deadline of the rounds that open from now on.",
-          request=operator_messages.ChangeLimits, response=messages.FederationInfo),
+          request=operator_messages.ChangeLimits, response=messages.FederationInfo,
+          subjects=(_FEDERATION + "/limits",)),
     Route("delete_federation", "DELETE", _FEDERATION, "operator",
           "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
-          response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery),
+          response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery,
+          subjects=(_FEDERATION,)),
     Route("list_deletions", "GET", "/v1/deletions", "operator",
           "List the deletions of federations and the erasures of members, with their progress.",
           response=deletion_messages.DeletionList),
     Route("add_classes", "POST", _FEDERATION + "/catalog", "operator",
           "Add the classes that the catalog lacks or has retired, from the next merge on.",
-          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
+          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
+          subjects=(_CATALOG,), is_renewable=True),
     Route("retire_classes", "POST", _FEDERATION + "/catalog/retired", "operator",
           "Retire classes: from the next merge on, no version predicts them. No row moves.",
-          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
+          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
+          subjects=(_CATALOG,), is_renewable=True),
     Route("name_classes", "PUT", _FEDERATION + "/catalog", "operator",
           "Name each row of a classifier that has no class names.",
-          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange),
+          request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
+          subjects=(_CATALOG,), is_renewable=True),
     Route("add_member", "POST", _FEDERATION + "/members", "operator",
           "Add a member from the next round on.",
-          request=operator_messages.NewMember, response=messages.FederationInfo),
+          request=operator_messages.NewMember, response=messages.FederationInfo,
+          subjects=(_FEDERATION + "/members/{body.name}",)),
     Route("remove_member", "DELETE", _FEDERATION + "/members/{member}", "operator",
           "Revoke a member's token, and stop awaiting the member. Its accepted upload stays.",
-          response=messages.FederationInfo),
+          response=messages.FederationInfo,
+          subjects=(_MEMBER,)),
     Route("erase_member", "POST", _FEDERATION + "/members/{member}/erase", "operator",
           "Erase a removed member's updates, and list the versions that no longer replay.",
-          request=deletion_messages.EraseMember, response=deletion_messages.Erasure),
+          request=deletion_messages.EraseMember, response=deletion_messages.Erasure,
+          subjects=(_MEMBER,)),
     Route("replace_token", "PUT", _FEDERATION + "/members/{member}/token", "operator",
-          "Revoke a member's token and register another.", request=operator_messages.ReplaceToken),
+          "Revoke a member's token and register another.", request=operator_messages.ReplaceToken,
+          subjects=(_MEMBER,)),
     Route("change_round", "PATCH", _FEDERATION + "/rounds/{round}", "operator",
           "Change the quorum or the deadline of the open round.",
-          request=operator_messages.ChangeLimits, response=messages.RoundStatus),
+          request=operator_messages.ChangeLimits, response=messages.RoundStatus,
+          subjects=(_ROUND + "/limits",)),
     Route("cancel_round", "POST", _FEDERATION + "/rounds/{round}/cancel", "operator",
           "Cancel the unpublished round, reject its uploads and schedule the next round.",
-          request=operator_messages.CancelRound, response=messages.RoundStatus),
+          request=operator_messages.CancelRound, response=messages.RoundStatus,
+          subjects=(_ROUND,)),
     Route("reject_input", "POST", _FEDERATION + "/rounds/{round}/reject", "operator",
           "Reject one accepted upload of the unpublished round. This voids the round's seal.",
-          request=operator_messages.RejectInput, response=messages.RoundStatus),
+          request=operator_messages.RejectInput, response=messages.RoundStatus,
+          subjects=(_ROUND + "/inputs/{body.member}",)),
     Route("roll_back", "POST", _FEDERATION + "/rollback", "operator",
           "Cancel the unpublished round and publish an earlier version's bytes as the next version.",
-          request=operator_messages.Rollback, response=messages.VersionInfo),
+          request=operator_messages.Rollback, response=messages.VersionInfo,
+          subjects=(_FEDERATION + "/rounds/{body.round}", _FEDERATION + "/versions")),
     Route("change_version_status", "PUT", _VERSION + "/status", "operator",
           "Approve or withdraw a version. Only a rollback withdraws the latest one.",
-          request=operator_messages.ChangeVersionStatus, response=messages.VersionInfo),
+          request=operator_messages.ChangeVersionStatus, response=messages.VersionInfo,
+          subjects=(_FEDERATION + "/versions/{origin}",)),
     Route("prune_inputs", "POST", _FEDERATION + "/prune", "operator",
           "Delete the inputs of published versions. Models, manifests and receipts stay.",
-          request=operator_messages.Prune, response=operator_messages.PruneResult),
+          request=operator_messages.Prune, response=operator_messages.PruneResult,
+          subjects=(_FEDERATION + "/prune",)),
     Route("list_inputs", "GET", _VERSION + "/inputs", "operator",
           "Get the merge request of a version; 409 inputs_pruned after a prune.",
           response=operator_messages.VersionInputs),
     Route("start_replay", "POST", _VERSION + "/replay", "operator",
           "Recompute a version on the cluster, unless a replay of it is running.",
-          response=operator_messages.ReplayStatus),
+          response=operator_messages.ReplayStatus,
+          subjects=(_FEDERATION + "/replays/{version}",), is_renewable=True),
     Route("get_replay", "GET", _VERSION + "/replay", "operator",
           "Get the last replay of a version. With wait, hold the request until it ends.",
           response=operator_messages.ReplayStatus, query=messages.WaitQuery),

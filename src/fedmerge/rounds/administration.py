@@ -1,5 +1,7 @@
 """The operator's transactions. Each writes its audit entry atomically, and does nothing when repeated."""
 
+import math
+
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
 from fedmerge.formats.manifest import Manifest, compute_document_digest
 from fedmerge.protocol.messages import ErrorDetail
@@ -64,11 +66,20 @@ async def read_staged_model(reader: Reader, model_id: str) -> StagedModelRecord:
     return await reader.require_record(get_staged_model_key(model_id), "model_not_found", message)
 
 
+async def _is_created_by(reader: Reader, federation: Federation, request: CreateFederation) -> bool:
+    """A repeated call stages the initial model again, so any copy of that model matches."""
+    if request.initial_model_id is not None and federation.has_initial_model:
+        staged = await reader.read_record(get_staged_model_key(request.initial_model_id))
+        initial = await read_version(reader, federation.name, 0)
+        if staged is not None and staged.model_digest == initial.manifest.model_digest:
+            request = request.model_copy(update={"initial_model_id": initial.object_id})
+    return federation.creation_digest == compute_document_digest(request)
+
+
 async def create_federation(transaction: Transaction, request: CreateFederation) -> Federation:
-    creation_digest = compute_document_digest(request)
     existing = await transaction.read_record(FederationKeys(request.name).federation)
     if existing is not None and not existing.is_deleted:
-        if existing.creation_digest != creation_digest:
+        if not await _is_created_by(transaction, existing, request):
             raise ConflictError("federation_exists", f"Federation {request.name!r} already exists.")
         return existing
     check_quorum_size(request)
@@ -81,7 +92,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
     keys = FederationKeys(name)
     federation = Federation(
         name=name,
-        creation_digest=creation_digest,
+        creation_digest=compute_document_digest(request),
         spec_digest=request.spec.digest,
         settings=request.settings,
         max_rounds_per_week=request.max_rounds_per_week,
@@ -174,12 +185,27 @@ async def change_round(transaction: Transaction, name: str, number: int, request
         return  # A lower quorum lets the round seal at once, so a repeated request can find it closed.
     lifecycle.check_current_round(federation, number)
     changed = lifecycle.change_round(federation, request.quorum, request.deadline_seconds, transaction.now)
+    if changed == federation:
+        return
     transaction.put_federation(federation, changed)
     transaction.put_record(change_key, request)
     transaction.add_audit_entry("round_changed", name, round=number, **request.model_dump(exclude_none=True))
 
 
-async def reject_input(transaction: Transaction, name: str, number: int, member: str, comment: str) -> None:
+async def reject_input(
+    transaction: Transaction,
+    name: str,
+    number: int,
+    member: str,
+    comment: str,
+    *,
+    max_upload_revision: float = math.inf,
+    may_be_repetition: bool = False,
+) -> None:
+    """Spare an upload that was accepted after ``max_upload_revision``, which the caller cannot have meant.
+
+    With ``may_be_repetition``, also spare one that follows a rejection with the same ``comment``.
+    """
     federation = await transaction.read_federation(name)
     participation = await uploads.read_participation(transaction, name, number, member)
     reason = _describe_action("rejected_by_operator", "The operator rejected the upload.", comment)
@@ -190,6 +216,17 @@ async def reject_input(transaction: Transaction, name: str, number: int, member:
             "upload_not_found", f"Member {member!r} has no accepted upload in round {number}."
         )
     lifecycle.check_current_round(federation, number)
+    upload_key = FederationKeys(name).get_upload_key(participation.accepted.upload_id)
+    upload_entry = await transaction.read_entry(upload_key.path)
+    if upload_entry is not None and upload_entry.revision > max_upload_revision:
+        message = f"The upload of member {member!r} was accepted after the request began, so it was kept."
+        raise ConflictError("upload_replaced", message)
+    if may_be_repetition and participation.has_rejection(reason):
+        raise ConflictError(
+            "upload_replaced",
+            f"Member {member!r} has uploaded again since a rejection with this reason. To reject that upload "
+            "too, give another reason or send a request id.",
+        )
     if await uploads.revoke_upload(transaction, federation, participation.accepted.upload_id, reason):
         transaction.add_audit_entry("input_rejected", name, round=number, member=member, reason=comment)
 
@@ -200,10 +237,10 @@ async def cancel_round(transaction: Transaction, name: str, number: int, comment
         FederationKeys(name).get_outcome_key(number),
     )
     outcome = await transaction.read_record(outcome_key)
-    if outcome is not None and outcome.reason is not None:
+    reason = _describe_action("round_cancelled", f"The operator cancelled round {number}.", comment)
+    if outcome is not None and outcome.reason == reason:
         return
     lifecycle.check_current_round(federation, number)
-    reason = _describe_action("round_cancelled", f"The operator cancelled round {number}.", comment)
     transaction.put_record(outcome_key, RoundOutcome(reason=reason))
     transaction.add_audit_entry("round_cancelled", name, round=number, reason=comment)
     is_used = await _may_have_accepted_upload(transaction, federation)
@@ -214,13 +251,11 @@ async def roll_back(transaction: Transaction, name: str, request: Rollback, appr
     """Return the number of the new version. With ``approves``, the restored model becomes approved."""
     federation = await transaction.read_federation(name)
     outcome = await transaction.read_record(FederationKeys(name).get_outcome_key(request.round))
-    if outcome is not None and outcome.version is not None:
-        published = await read_version(transaction, name, outcome.version)
-        if published.manifest.restores_version == request.version:
-            return outcome.version
-    lifecycle.check_current_round(federation, request.round)
     message = f"The operator cancelled round {request.round} and restored version {request.version}."
     reason = _describe_action("round_cancelled", message, request.reason)
+    if outcome is not None and outcome.version is not None and outcome.reason == reason:
+        return outcome.version
+    lifecycle.check_current_round(federation, request.round)
     changed = await restore_version(transaction, federation, request.version, reason, request.reason)
     if approves:
         changed = await version_status.approve_restored_version(

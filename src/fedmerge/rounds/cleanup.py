@@ -24,17 +24,25 @@ async def clean_up_federation(repository: Repository, name: str) -> None:
 
 
 async def delete_expired_models(repository: Repository) -> None:
-    async def delete_if_expired(transaction: Transaction, model_id: str) -> None:
+    await delete_staged_models(repository, repository.get_time() - STAGED_MODEL_LIFETIME_SECONDS)
+
+
+async def delete_staged_models(
+    repository: Repository, staged_before: float, model_digest: str | None = None
+) -> None:
+    """Delete the models that no federation has adopted, or with ``model_digest`` only the copies of one."""
+
+    async def delete_if_selected(transaction: Transaction, model_id: str) -> None:
         key = get_staged_model_key(model_id)
         staged = await transaction.read_record(key)
-        if staged is not None and transaction.now > staged.staged_at + STAGED_MODEL_LIFETIME_SECONDS:
+        if staged and staged.staged_at < staged_before and model_digest in (None, staged.model_digest):
             operations = build_deletion(model_id)
             transaction.include_operations(operations.guards, operations.writes)
             transaction.delete_record(key)
 
     for entry in (await repository.store.list_prefix(STAGED_MODEL_PREFIX)).entries:
         await repository.run_transaction(
-            partial(delete_if_expired, model_id=entry.key.removeprefix(STAGED_MODEL_PREFIX))
+            partial(delete_if_selected, model_id=entry.key.removeprefix(STAGED_MODEL_PREFIX))
         )
 
 

@@ -58,6 +58,9 @@ async def erase_member(
     """Exclude the member's updates from every later merge and read, and return the id of the deletion."""
     federation = await transaction.read_federation(name)
     stop_round = await find_erasure_bound(transaction, federation, member)
+    reuse = federation.reused_names.get(member)
+    if max_stop_round is None and federation.is_erased(member, reuse.first_round if reuse else 0):
+        max_stop_round = federation.erasure_stop_rounds[member]  # The name's last holder is already erased.
     stop_round = min(stop_round, max_stop_round or stop_round)
     deletion_id = hashlib.sha256(f"{federation.id}/{member}/{stop_round}".encode()).hexdigest()
     if await transaction.read_record(get_deletion_key(deletion_id)):

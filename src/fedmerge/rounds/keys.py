@@ -4,6 +4,7 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.metadata.keys import Key
+from fedmerge.metadata.request_log import RequestLog
 from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus, Review
 from fedmerge.rounds import records
 
@@ -45,6 +46,10 @@ class FederationKeys:
 
     def get_request_key(self, digest: str) -> Key[MergeRequest]:
         return Key(f"{self.data_prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)
+
+    def get_request_log_key(self, member: str) -> Key[RequestLog]:
+        """The path is read as a prefix, so it must not be the start of another member's."""
+        return Key(f"{self.data_prefix}member-requests/{member}/log", RequestLog, is_compressed=True)
 
     def get_upload_key(self, upload_id: str) -> Key[records.Upload]:
         return Key(self.upload_prefix + upload_id, records.Upload)

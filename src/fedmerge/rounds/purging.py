@@ -12,7 +12,7 @@ from typing import Literal, TypeVar
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
-from fedmerge.rounds import recovery, uploads
+from fedmerge.rounds import cleanup, recovery, uploads
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
@@ -104,6 +104,10 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
                 transaction.include_operations(*build_deletion(object_id))
         transaction.include_operations([], [Delete(entry.key)])
 
+    if initial_version := await repository.read_record(keys.get_version_key(0)):
+        await cleanup.delete_staged_models(
+            repository, deletion.requested_at, initial_version.manifest.model_digest
+        )
     # The uploads are first, so that the last listing does not load their descriptors.
     for prefix in (keys.upload_prefix, keys.replay_prefix, keys.data_prefix):
         await _apply_in_batches(

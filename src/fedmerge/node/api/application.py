@@ -92,6 +92,8 @@ class Api:
         is_exempt = route.access in ("public", "metrics") or call.is_operator
         async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
             await call.authenticate_caller()
+            if route.subjects:
+                await call.assign_request_id()
             result = await handler(call)
         if route.access == "operator" and route.method != "GET":
             await self._node.revocations.refresh_all_nodes()

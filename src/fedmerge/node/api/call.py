@@ -1,20 +1,34 @@
 """One authenticated request: its caller, its parameters and its body."""
 
+import asyncio
+import hashlib
 import hmac
 import time
 from collections.abc import Awaitable, Callable
-from typing import TypeVar, TypeVarTuple
+from typing import TypeVar, TypeVarTuple, cast
 
 from aiohttp import web
 
-from fedmerge.errors import AuthenticationError, NotFoundError, PermissionDeniedError
+from fedmerge.errors import (
+    REFUSAL_TYPES,
+    AuthenticationError,
+    ConflictError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from fedmerge.formats.schema import Schema
+from fedmerge.metadata import request_log
+from fedmerge.metadata.keys import Key
+from fedmerge.metadata.request_log import JsonResult, LoggedRequest, RequestLog
 from fedmerge.metadata.transactions import Result
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.context import NodeContext
 from fedmerge.node.watcher import Condition
+from fedmerge.protocol.request_ids import REQUEST_ID_HEADER, RequestId
 from fedmerge.protocol.routes import Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 
@@ -28,6 +42,7 @@ class Call:
     """``member`` is None for the operator. ``federation`` is the record that authentication last read."""
 
     federation: Federation
+    request_id: RequestId
 
     def __init__(self, node: NodeContext, route: Route, request: web.Request) -> None:
         self.node = node
@@ -36,6 +51,8 @@ class Call:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         self.token_hash = hash_token(token.strip()) if scheme.lower() == "bearer" else ""
         self.is_operator = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
+        self.body_digest = ""  # A handler that reads a binary body sets this before ``run_command``.
+        self._body: Schema | None = None
         self._route = route
         self._start_time = time.monotonic()
 
@@ -88,15 +105,95 @@ class Call:
 
     async def read_document(self, schema: type[Document], max_bytes: int = MAX_DOCUMENT_BYTES) -> Document:
         body = b"".join([piece async for piece in iterate_body(self.request, max_bytes)])
-        return schema.parse_document(body, "invalid_request", "The request body")
+        document = self._body = schema.parse_document(body, "invalid_request", "The request body")
+        self.body_digest = hashlib.sha256(body).hexdigest()
+        return document
+
+    @property
+    def has_client_request_id(self) -> bool:
+        return REQUEST_ID_HEADER in self.request.headers
+
+    async def create_request_id(self) -> RequestId:
+        return await request_log.create_request_id(self.node.repository.store, self._get_log_key())
+
+    async def assign_request_id(self) -> None:
+        """A request without an id gets one now, which protects later commands from any further delay."""
+        if self.has_client_request_id:
+            self.request_id = RequestId.parse_header(self.request.headers[REQUEST_ID_HEADER])
+        else:
+            self.request_id = await self.create_request_id()
 
     async def run_transaction(
         self, prepare: Callable[[Transaction, str, *Arguments], Awaitable[Result]], *arguments: *Arguments
     ) -> Result:
-        """Run ``prepare(transaction, federation name, *arguments)``."""
-        return await self.node.repository.run_transaction(
+        """Run ``prepare(transaction, federation name, *arguments)``, which must be harmless at any time."""
+
+        async def prepare_authenticated(transaction: Transaction) -> Result:
+            await self.guard_token(transaction)
+            return await prepare(transaction, self.federation.name, *arguments)
+
+        return await self.node.repository.run_transaction(prepare_authenticated)
+
+    async def run_federation_command(
+        self, prepare: Callable[[Transaction, str, *Arguments], Awaitable[JsonResult]], *arguments: *Arguments
+    ) -> JsonResult:
+        """Like ``run_command``, for ``prepare(transaction, federation name, *arguments)``."""
+        return await self.run_command(
             lambda transaction: prepare(transaction, self.federation.name, *arguments)
         )
+
+    async def run_command(self, prepare: Callable[[Transaction], Awaitable[JsonResult]]) -> JsonResult:
+        """Run the transaction of a route with ``subjects``, or repeat the outcome of an earlier attempt."""
+        command = self._create_command()
+
+        async def prepare_once(transaction: Transaction) -> LoggedRequest:
+            await self.guard_token(transaction)
+            return await command.prepare_once(transaction, lambda: prepare(transaction))
+
+        try:
+            async with self.node.request_log_locks.setdefault(command.log_key.path, asyncio.Lock()):
+                outcome = await self.node.repository.run_transaction(
+                    prepare_once, is_groupable=not self.is_operator
+                )
+        except ConflictError as error:
+            if self.has_client_request_id:
+                raise
+            # Only a caller that still waits repeats the request, and that attempt gets a new id.
+            raise UnavailableError("transaction_conflict", error.message) from None
+        if refusal := outcome.refusal:
+            raise REFUSAL_TYPES[refusal.http_status](refusal.code, refusal.message)
+        return cast(JsonResult, outcome.result)
+
+    async def guard_token(self, transaction: Transaction) -> None:
+        """Let ``transaction`` commit only while the member's token is valid."""
+        if self.member is not None:
+            federation = await transaction.find_federation(self.federation.name)
+            if federation is None or federation.token_generation != self.federation.token_generation:
+                await self.authenticate_caller()
+
+    def _get_log_key(self) -> Key[RequestLog]:
+        if self.member is None:
+            return request_log.OPERATOR_LOG_KEY
+        return FederationKeys(self.federation.name).get_request_log_key(self.member)
+
+    def _create_command(self) -> request_log.Command:
+        fields: dict[str, object] = {
+            **self.request.match_info,
+            "body": self._body,
+            "nonce": self.request_id.nonce,
+        }
+        if "version" in fields:
+            fields["origin"] = self.federation.get_origin(self.get_integer("version"))
+        identity = (self.request_id.nonce, self._route.name, self.request.raw_path, self.body_digest)
+        request = LoggedRequest(
+            digest=hashlib.sha256(ascii(identity).encode()).hexdigest()[:32],
+            route=self._route.name,
+            subjects=tuple(subject.format_map(fields) for subject in self._route.subjects),
+        )
+        max_entry_count = (
+            request_log.MAX_OPERATOR_ENTRY_COUNT if self.is_operator else request_log.MAX_MEMBER_ENTRY_COUNT
+        )
+        return request_log.Command(self._get_log_key(), max_entry_count, self.request_id.position, request)
 
     def get_remaining_seconds(self, wait_seconds: float) -> float:
         return self._start_time + wait_seconds - time.monotonic()

@@ -10,6 +10,7 @@ from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import Health
 from fedmerge.protocol.openapi import render_openapi_document
 from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
+from fedmerge.protocol.request_ids import NewRequestId
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
@@ -29,6 +30,13 @@ async def get_readiness(call: Call) -> Health:
 
 async def get_openapi(call: Call) -> web.Response:
     return web.json_response(text=render_openapi_document())
+
+
+async def get_operator_request_id(call: Call) -> NewRequestId:
+    return NewRequestId(request_id=(await call.create_request_id()).format_header())
+
+
+get_member_request_id = get_operator_request_id
 
 
 async def get_cluster_status(call: Call) -> ClusterStatus:

@@ -15,14 +15,16 @@ from fedmerge.rounds.records import Deletion
 
 async def delete_federation(call: Call) -> DeletionStatus:
     federation_id = call.parse_query(DeleteFederationQuery).id
-    return await _read_status(call, await call.run_transaction(deletion.delete_federation, federation_id))
+    return await _read_status(
+        call, await call.run_federation_command(deletion.delete_federation, federation_id)
+    )
 
 
 async def erase_member(call: Call) -> Erasure:
     repository, member = call.node.repository, call.request.match_info["member"]
     status = None
     if not (await call.read_document(EraseMember)).dry_run:
-        status = await _read_status(call, await call.run_transaction(deletion.erase_member, member))
+        status = await _read_status(call, await call.run_federation_command(deletion.erase_member, member))
     federation = await repository.read_federation(call.federation.name)
     stop_round = await deletion.find_erasure_bound(repository, federation, member)
     versions = await deletion.list_dependent_versions(repository, federation.name, member, stop_round)

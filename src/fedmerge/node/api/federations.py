@@ -2,6 +2,7 @@
 
 import asyncio
 import tempfile
+from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
 
@@ -35,7 +36,8 @@ from fedmerge.rounds.keys import get_staged_model_key
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.status import describe_federation
-from fedmerge.storage.catalog import build_commit
+from fedmerge.storage.catalog import UNCOMMITTED_PREFIX, build_commit
+from fedmerge.storage.collection import delete_uncommitted_object
 
 _CHUNK_CONCURRENCY = 4
 
@@ -65,77 +67,112 @@ async def get_status(call: Call) -> RoundStatus:
 async def stage_model(call: Call) -> StagedModel:
     node = call.node
 
-    async def store_model(transaction: Transaction) -> StagedModel:
-        model, digest = await asyncio.gather(
-            node.storage.store_file(path), asyncio.to_thread(compute_file_digest, path)
-        )
-        operations = build_commit(model)
-        transaction.include_operations(operations.guards, operations.writes)
-        record = StagedModelRecord(model_digest=digest, staged_at=transaction.now)
+    async def record_model(transaction: Transaction) -> str:
+        transaction.include_operations(*build_commit(model))
+        record = StagedModelRecord(model_digest=call.body_digest, staged_at=transaction.now)
         transaction.put_record(get_staged_model_key(model.object_id), record)
-        return StagedModel(model_id=model.object_id, model_digest=digest)
+        return model.object_id
 
     async with spool_tensor_file(call.request, node.spool_directory, limits.MAX_MODEL_BYTES) as path:
         await asyncio.to_thread(ModelArrays.load, path, "The initial model")
-        return await node.repository.run_transaction(store_model)
+        model, call.body_digest = await asyncio.gather(
+            node.storage.store_file(path), asyncio.to_thread(compute_file_digest, path)
+        )
+    try:
+        return StagedModel(model_id=await call.run_command(record_model), model_digest=call.body_digest)
+    finally:  # Another attempt may have recorded its own copy.
+        await delete_uncommitted_object(node.repository.store, UNCOMMITTED_PREFIX + model.object_id)
 
 
 async def create_federation(call: Call) -> FederationInfo:
     repository = call.node.repository
     request = await call.read_document(CreateFederation, limits.MAX_FEDERATION_REQUEST_BYTES)
-    check_merge_fits(call.node.membership, request.spec, request.settings.importance, len(request.members))
     model_id = request.initial_model_id
     # Without the record, the transaction either recognises a repeated request or reports the unknown id.
     if model_id is not None and await repository.read_record(get_staged_model_key(model_id)):
         await _validate_staged_model(call.node, model_id, request.spec)
-    return describe_federation(
-        await repository.run_transaction(partial(administration.create_federation, request=request))
-    )
+
+    async def write_federation(transaction: Transaction) -> str:
+        check_merge_fits(
+            call.node.membership, request.spec, request.settings.importance, len(request.members)
+        )
+        return (await administration.create_federation(transaction, request)).name
+
+    return describe_federation(await repository.read_federation(await call.run_command(write_federation)))
 
 
 async def change_federation(call: Call) -> FederationInfo:
     request = await call.read_document(ChangeLimits)
-    return describe_federation(await call.run_transaction(administration.change_federation, request))
+    return await _apply_change(call, partial(administration.change_federation, request=request))
 
 
 async def add_member(call: Call) -> FederationInfo:
     node, federation, member = call.node, call.federation, await call.read_document(NewMember)
-    if member.name not in federation.members:  # A repeated request must still succeed.
-        spec = await node.get_spec(federation.name, federation.spec_digest)
-        check_merge_fits(node.membership, spec, federation.settings.importance, len(federation.members) + 1)
-    return describe_federation(await call.run_transaction(administration.add_member, member))
+
+    async def write_member(transaction: Transaction, name: str) -> Federation:
+        if member.name not in federation.members:  # A repeated request must still succeed.
+            spec = await node.get_spec(name, federation.spec_digest)
+            check_merge_fits(
+                node.membership, spec, federation.settings.importance, len(federation.members) + 1
+            )
+        return await administration.add_member(transaction, name, member)
+
+    return await _apply_change(call, write_member)
 
 
 async def remove_member(call: Call) -> FederationInfo:
     member = call.request.match_info["member"]
-    return describe_federation(await call.run_transaction(administration.remove_member, member))
+    return await _apply_change(call, partial(administration.remove_member, member=member))
 
 
 async def replace_token(call: Call) -> None:
     request = await call.read_document(ReplaceToken)
-    await call.run_transaction(
+    await call.run_federation_command(
         administration.replace_token, call.request.match_info["member"], request.token_hash
     )
 
 
 async def change_round(call: Call) -> RoundStatus:
     request = await call.read_document(ChangeLimits)
-    await call.run_transaction(administration.change_round, call.get_integer("round"), request)
+    await call.run_federation_command(administration.change_round, call.get_integer("round"), request)
     return await _read_new_status(call)
 
 
 async def cancel_round(call: Call) -> RoundStatus:
     request = await call.read_document(CancelRound)
-    await call.run_transaction(administration.cancel_round, call.get_integer("round"), request.reason)
+    await call.run_federation_command(administration.cancel_round, call.get_integer("round"), request.reason)
     return await _read_new_status(call)
 
 
 async def reject_input(call: Call) -> RoundStatus:
     request = await call.read_document(RejectInput)
-    await call.run_transaction(
-        administration.reject_input, call.get_integer("round"), request.member, request.reason
-    )
+    number = call.get_integer("round")
+
+    async def reject_upload(transaction: Transaction, name: str) -> None:
+        await administration.reject_input(
+            transaction,
+            name,
+            number,
+            request.member,
+            request.reason,
+            max_upload_revision=call.request_id.revision,
+            may_be_repetition=not call.has_client_request_id,
+        )
+
+    await call.run_federation_command(reject_upload)
     return await _read_new_status(call)
+
+
+async def _apply_change(
+    call: Call, change: Callable[[Transaction, str], Awaitable[Federation]]
+) -> FederationInfo:
+    """Return the federation's present state. Its record is too large for the request log."""
+
+    async def write_change(transaction: Transaction, name: str) -> None:
+        await change(transaction, name)
+
+    await call.run_federation_command(write_change)
+    return describe_federation(await call.node.repository.read_federation(call.federation.name))
 
 
 async def _read_new_status(call: Call) -> RoundStatus:

@@ -26,11 +26,11 @@ async def list_webhooks(call: Call) -> WebhookList:
 async def add_webhook(call: Call) -> None:
     repository, name = call.node.repository, call.request.match_info["webhook"]
     webhook = await call.read_document(Webhook)
-    await repository.run_transaction(
+    await call.run_command(
         lambda transaction: webhooks.add_webhook(transaction, repository.store, name, webhook)
     )
 
 
 async def remove_webhook(call: Call) -> None:
     name = call.request.match_info["webhook"]
-    await call.node.repository.run_transaction(lambda transaction: webhooks.remove_webhook(transaction, name))
+    await call.run_command(lambda transaction: webhooks.remove_webhook(transaction, name))

@@ -65,7 +65,7 @@ async def add_node(call: Call) -> None:
         transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
         transaction.add_audit_entry("node_added", None, node=name, url=record.url, etcd_url=record.etcd_url)
 
-    await call.node.repository.run_transaction(prepare)
+    await call.run_command(prepare)
 
 
 async def change_node_state(call: Call) -> None:
@@ -94,7 +94,7 @@ async def change_node_state(call: Call) -> None:
         transaction.include_operations([], build_record_writes(record.model_copy(update={"state": state})))
         transaction.add_audit_entry("node_state_changed", None, node=name, state=state.value)
 
-    await call.node.repository.run_transaction(prepare)
+    await call.run_command(prepare)
 
 
 async def _read_guarded_records(node: NodeContext, transaction: StoreTransaction) -> list[NodeRecord]:

@@ -211,13 +211,19 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
                 f"The update omits tensors, but a node implements only algorithm_version {version}. "
                 "Send it again once the operator has upgraded every node.",
             )
-    status, is_new = await call.node.repository.run_transaction(
-        lambda transaction: uploads.start_upload(
-            transaction, federation.name, call.get_member(), descriptor, spec.digest
-        ),
-        is_groupable=True,
-    )
-    return status.raise_if_rejected(), is_new
+    call.body_digest = descriptor.digest
+    results: dict[str, tuple[UploadStatus, bool]] = {}
+
+    async def write_upload(transaction: Transaction, name: str) -> str:
+        status, is_new = await uploads.start_upload(
+            transaction, name, call.get_member(), descriptor, spec.digest
+        )
+        results[status.upload_id] = status.raise_if_rejected(), is_new
+        return status.upload_id
+
+    # A repeated request continues the upload of its first attempt, even if that was rejected since.
+    upload_id = await call.run_federation_command(write_upload)
+    return results.get(upload_id) or (await _advance_upload(call, upload_id), False)
 
 
 async def _advance_upload(call: Call, upload_id: str) -> UploadStatus:
@@ -244,9 +250,7 @@ async def _commit_upload(call: Call, upload_id: str, written: StoredObject | Non
         if transaction.attempt_index > 0:  # The failed guard may have been that of a node.
             written = None
             await node.membership.refresh()
-        # This read becomes a guard, so a token that is revoked meanwhile commits nothing.
-        if (await transaction.read_federation(name)).token_generation != call.federation.token_generation:
-            await call.authenticate_caller()
+        await call.guard_token(transaction)
         return await uploads.advance_upload(transaction, name, upload_id, call.get_member(), confirm_chunks)
 
     async with _explain_failure(call, upload_id):

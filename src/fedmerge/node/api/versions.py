@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 
 from aiohttp import web
+from pydantic import JsonValue
 
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.side_outputs import FileKind
@@ -91,18 +92,17 @@ async def download_refitted_classifier(call: Call) -> web.StreamResponse:
 
 
 async def report_evaluation(call: Call) -> None:
-    key = FederationKeys(call.federation.name).get_evaluation_key(
-        get_version_number(call), call.federation.get_member_id(call.get_member())
-    )
     report = await call.read_document(Evaluation)
     evaluation = StoredEvaluation(**dict(report), spec_digest=call.federation.spec_digest)
 
     async def write_evaluation(transaction: Transaction) -> None:
-        await transaction.read_federation(call.federation.name)  # No write may follow its deletion.
+        key = FederationKeys(call.federation.name).get_evaluation_key(
+            get_version_number(call), call.federation.get_member_id(call.get_member())
+        )
         if await transaction.read_record(key) != evaluation:
             transaction.put_record(key, evaluation)
 
-    await call.node.repository.run_transaction(write_evaluation)
+    await call.run_command(write_evaluation)
     await reviews.review_versions(call.node.repository, call.federation.name)
 
 
@@ -119,19 +119,25 @@ async def list_evaluations(call: Call) -> EvaluationList:
 
 async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
-    number = await call.run_transaction(administration.roll_back, request)
+    number = await call.run_federation_command(administration.roll_back, request)
     return await _describe_changed_version(call, number)
 
 
 async def change_version_status(call: Call) -> VersionInfo:
-    number, request = get_version_number(call), await call.read_document(ChangeVersionStatus)
-    await call.run_transaction(version_status.change_status, number, request)
-    return await _describe_changed_version(call, number)
+    request = await call.read_document(ChangeVersionStatus)
+
+    async def change_status(transaction: Transaction, name: str) -> None:
+        await version_status.change_status(transaction, name, get_version_number(call), request)
+
+    await call.run_federation_command(change_status)
+    return await _describe_changed_version(call, call.get_integer("version"))
 
 
 async def prune_inputs(call: Call) -> PruneResult:
     request = await call.read_document(Prune)
-    pruned_through_version = await call.run_transaction(administration.prune_inputs, request.through_version)
+    pruned_through_version = await call.run_federation_command(
+        administration.prune_inputs, request.through_version
+    )
     return PruneResult(pruned_through_version=pruned_through_version)
 
 
@@ -147,7 +153,11 @@ async def list_inputs(call: Call) -> VersionInputs:
 
 
 async def start_replay(call: Call) -> ReplayStatus:
-    return await call.run_transaction(replays.start_replay, call.get_integer("version"))
+    async def write_replay(transaction: Transaction, name: str) -> JsonValue:
+        replay = await replays.start_replay(transaction, name, call.get_integer("version"))
+        return replay.model_dump(mode="json")
+
+    return ReplayStatus.model_validate(await call.run_federation_command(write_replay))
 
 
 async def get_replay(call: Call) -> ReplayStatus:

@@ -1,0 +1,96 @@
+"""The files of new member tokens. The cluster stores only a hash, so a token is on disk before it is sent."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from fedmerge.errors import REFUSAL_TYPES, ConflictError, InvalidInputError
+from fedmerge.formats.credentials import Credentials
+from fedmerge.protocol.operator_messages import NewMember
+from fedmerge.protocol.request_ids import EXPIRED_CODE
+from fedmerge.protocol.tokens import generate_token, hash_token
+
+
+class NewCredentials:
+    """Tokens for ``members``, whose files go to ``directory``.
+
+    A call with an unknown outcome leaves its tokens in pending files. With ``reuses_pending_tokens``, the
+    next call sends the same ones, so that it succeeds whether or not the cluster has registered them.
+    """
+
+    def __init__(
+        self,
+        operator_credentials: Credentials,
+        federation: str,
+        members: Iterable[str],
+        directory: Path,
+        *,
+        reuses_pending_tokens: bool = True,
+    ) -> None:
+        self._template = operator_credentials.model_copy(update={"federation": federation})
+        self._directory = directory
+        self._tokens = {member: generate_token() for member in members}
+        self.describe_members()  # Validates the names before they become paths.
+        self.paths = {member: directory / f"{member}.toml" for member in self._tokens}
+        self._reused_members: set[str] = set()
+        for member in self._tokens if reuses_pending_tokens else ():
+            pending = self._load_own_file(self._get_pending_path(member), member)
+            if pending is not None and pending.ca_certificate == operator_credentials.ca_certificate:
+                self._tokens[member] = pending.token
+                self._reused_members.add(member)
+
+    def describe_members(self) -> list[NewMember]:
+        return [
+            NewMember.parse_document(
+                {"name": name, "token_hash": hash_token(token)},
+                "invalid_name",
+                f"The member name {name[:80]!r}",
+            )
+            for name, token in self._tokens.items()
+        ]
+
+    @contextmanager
+    def stage_files(self) -> Iterator[None]:
+        """Write the pending files, and delete the new ones if the request in the ``with`` block is refused.
+
+        So an unwritable directory registers no token, and a refused request replaces no working file.
+        """
+        for member, path in self.paths.items():
+            if path.exists() and self._load_own_file(path, member) is None:
+                raise ConflictError(
+                    "output_exists",
+                    f"{path} exists and does not belong to member {member!r} of federation "
+                    f"{self._template.federation!r}; choose another output directory.",
+                )
+        self._directory.mkdir(parents=True, exist_ok=True)
+        new_members = self._tokens.keys() - self._reused_members
+        for member in new_members:
+            self._save_file(self._get_pending_path(member), member, None)
+        try:
+            yield
+        except tuple(REFUSAL_TYPES.values()) as error:
+            for member in () if error.code == EXPIRED_CODE else new_members:
+                self._get_pending_path(member).unlink(missing_ok=True)
+            raise
+
+    def publish_files(self, federation_id: str | None) -> None:
+        """Write the files at ``paths``. The pending ones stay until all exist, so a crash loses no token."""
+        for member, path in self.paths.items():
+            self._save_file(path, member, federation_id)
+        for member in self.paths:
+            self._get_pending_path(member).unlink(missing_ok=True)
+
+    def _get_pending_path(self, member: str) -> Path:
+        return self._directory / f".{member}.pending"
+
+    def _save_file(self, path: Path, member: str, federation_id: str | None) -> None:
+        fields = {"federation_id": federation_id, "member": member, "token": self._tokens[member]}
+        self._template.model_copy(update=fields).save(path)
+
+    def _load_own_file(self, path: Path, member: str) -> Credentials | None:
+        try:
+            credentials = Credentials.load(path)
+        except (InvalidInputError, FileNotFoundError):
+            return None
+        is_own = (credentials.federation, credentials.member) == (self._template.federation, member)
+        return credentials if is_own else None
