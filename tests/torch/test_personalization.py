@@ -9,7 +9,7 @@ from torch import nn
 import fedmerge
 import fedmerge.torch
 from fedmerge.torch import recipe
-from fedmerge.torch.personalization import personalize_model
+from fedmerge.torch.personalization import fine_tuning, personalize_model
 
 
 def create_ring_samples(seed, count=256):
@@ -120,3 +120,16 @@ def test_retired_class_is_not_learned_again():
 def test_model_without_a_classifier_is_refused():
     with pytest.raises(fedmerge.InvalidInputError, match="personalize needs a linear layer"):
         personalize(nn.Sequential(nn.Linear(2, 3), nn.LayerNorm(3)), create_ring_samples(0))
+
+
+def test_final_fine_tuning_that_adds_held_out_errors_is_discarded(monkeypatch):
+    train_parameters = fine_tuning._train_parameters
+
+    def diverge_in_final_run(*arguments, is_trial):
+        parameters = train_parameters(*arguments, is_trial=is_trial)
+        return {name: value + 100 * (not is_trial) for name, value in parameters.items()}
+
+    monkeypatch.setattr(fine_tuning, "_train_parameters", diverge_in_final_run)
+    inputs, labels = create_ring_samples(1)
+    personalized, _ = personalize(create_model(), create_ring_samples(0), (inputs, labels))
+    assert (personalized(inputs).argmax(dim=1) == labels).float().mean() > 0.9

@@ -24,7 +24,7 @@ _MIN_ROOT_MEAN_SQUARE = 0.01
 def fine_tune_model(
     data: MemberData, log_prior: Tensor, classifier_names: Collection[str]
 ) -> dict[str, Tensor]:
-    """Return the changed parameters by name; none unless a short trial improves the held-out result."""
+    """Return the changed parameters by name; none unless they improve the held-out result."""
     originals = {
         name: parameter
         for name, parameter in data.root.named_parameters()
@@ -40,17 +40,19 @@ def fine_tune_model(
         )
 
     initial_result = evaluate_parameters({})
-    best_rate, last_loss = None, float("inf")
+    best_rate, best_trial, last_loss = None, {}, float("inf")
     for rate in _RELATIVE_RATES:
-        result = evaluate_parameters(_train_parameters(data, originals, log_prior, rate, is_trial=True))
+        trial = _train_parameters(data, originals, log_prior, rate, is_trial=True)
+        result = evaluate_parameters(trial)
         if not result.loss < last_loss:
             break
         if result.improves_on(initial_result):
-            best_rate = rate
+            best_rate, best_trial = rate, trial
         last_loss = result.loss
     if best_rate is None:
         return {}
-    return _train_parameters(data, originals, log_prior, best_rate, is_trial=False)
+    final = _train_parameters(data, originals, log_prior, best_rate, is_trial=False)
+    return final if evaluate_parameters(final).improves_on(initial_result) else best_trial
 
 
 @torch.enable_grad()
