@@ -1,3 +1,6 @@
+from dataclasses import make_dataclass
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
@@ -168,6 +171,66 @@ def test_units_that_a_training_only_branch_may_read_are_frozen():
     spec = derive_spec(create_two_layer_model(add_auxiliary_output, auxiliary=nn.Linear(8, 1)), IMAGES)
     assert spec.group_sizes == {"second": 6}
     assert "'auxiliary.weight'" in spec.frozen_groups[0].reason
+
+
+class Prediction:
+    def __init__(self, logits, other):
+        self.logits, self.other = logits, other
+
+
+def create_model_with_outputs(create_output, **members):
+    """Return ``create_output(model, logits, maps, hidden)``, with 5 maps of 2 x 2 and 7 hidden units."""
+
+    def forward(model, images):
+        maps = model.norm(model.convolution(images)).relu()
+        hidden = nn.functional.dropout(model.hidden(maps.flatten(1)).relu(), 0.5, model.training)
+        return create_output(model, model.head(hidden), maps, hidden)
+
+    layers = {"convolution": nn.Conv2d(3, 5, 4, 4), "norm": nn.BatchNorm2d(5), "hidden": nn.Linear(20, 7)}
+    return Composition(forward, **layers, head=nn.Linear(7, CLASS_COUNT), **members)
+
+
+@pytest.mark.parametrize(
+    "output_type",
+    [
+        lambda logits, other: (logits, other),
+        lambda logits, other: [logits, {"nested": [other]}],
+        lambda logits, other: (logits, other.max(dim=1).indices),
+        dict,
+        SimpleNamespace,
+        Prediction,
+        make_dataclass("Output", ["logits", "other"], slots=True),
+    ],
+)
+def test_units_of_a_second_output_keep_their_order(output_type):
+    def create_output(model, logits, _maps, hidden):
+        return output_type(logits=logits, other=model.other_head(hidden))
+
+    spec = derive_spec(create_model_with_outputs(create_output, other_head=nn.Linear(7, 9)), IMAGES)
+    assert spec.group_sizes == {"convolution": 5, "hidden": 7}
+    assert spec.classifier == "head"
+
+
+def test_units_that_are_an_output_only_in_training_mode_keep_their_order():
+    def create_output(model, logits, _maps, hidden):
+        return (logits, hidden) if model.training else logits
+
+    assert derive_spec(create_model_with_outputs(create_output), IMAGES[:1]).group_sizes == {"convolution": 5}
+
+
+def test_channels_that_a_training_only_head_flattens_keep_their_order():
+    def create_output(model, logits, maps, _hidden):
+        return logits + model.auxiliary(maps.mean(3).flatten(1)) if model.training else logits
+
+    model = create_model_with_outputs(create_output, auxiliary=nn.Linear(10, 1))
+    assert derive_spec(model, IMAGES).group_sizes == {"hidden": 7}
+
+
+def test_noise_in_training_mode_freezes_no_units():
+    def add_noise(model, hidden):
+        return hidden + torch.randn(hidden.shape) if model.training else hidden
+
+    assert derive_spec(create_two_layer_model(add_noise), IMAGES).group_sizes == {"first": 8, "second": 6}
 
 
 def test_slices_of_one_layer_form_separate_groups():

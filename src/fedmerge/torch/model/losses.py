@@ -5,12 +5,12 @@ split or regrouped.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import is_dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_leaves
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.importance import select_sample_indices
@@ -70,8 +70,27 @@ def collect_outputs(function: Callable[..., Any], model: nn.Module, /, *args: An
     outputs: list[Any] = []
     with model.register_forward_hook(lambda _module, _args, output: outputs.append(output)):
         outputs.append(function(model, *args, **kwargs))
-    tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor) and leaf.is_floating_point()]
-    return torch.cat([tensor.flatten() for tensor in tensors])
+    return torch.cat([tensor.flatten() for tensor in _find_tensors(outputs, {})])
+
+
+def _find_tensors(output: Any, visited: dict[int, Any]) -> Iterator[Tensor]:
+    """Yield each tensor in the containers and the attributes of ``output`` once."""
+    if id(output) in visited or callable(output):  # A module, a class or a function is no result.
+        return
+    visited[id(output)] = output
+    if isinstance(output, Tensor):
+        yield output
+        return
+    if isinstance(output, Mapping):
+        fields = list(output.values())
+    elif isinstance(output, tuple | list):
+        fields = list(output)
+    elif is_dataclass(output):
+        fields = [getattr(output, name, None) for name in output.__dataclass_fields__]
+    else:
+        fields = list(getattr(output, "__dict__", {}).values())
+    for field in fields:
+        yield from _find_tensors(field, visited)
 
 
 def _list_fields(value: Any) -> list[Any]:

@@ -1,5 +1,6 @@
 """Deriving a model's spec: trace it, find the permutation groups, and prove them."""
 
+import operator
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from functools import partial
@@ -20,7 +21,7 @@ from fedmerge.torch.model.losses import (
 from fedmerge.torch.model.state import get_state_tensors, isolate_model
 from fedmerge.torch.spec.layers import describe_layers
 from fedmerge.torch.spec.proof import find_invalid_groups
-from fedmerge.torch.spec.tracing import trace_model
+from fedmerge.torch.spec.tracing import Trace, trace_model, trace_training_pass
 from fedmerge.torch.spec.unit_rules import UnitFlow
 from fedmerge.torch.spec.units import Axes, UnitPartition
 
@@ -66,23 +67,40 @@ def _derive_architecture(
         except (TypeError, ValueError, RuntimeError) as error:
             error.add_note(_BATCH_NOTE if function else _INPUT_NOTE)
             raise
-        if sum(length > 1 for length in trace.logits.shape[1:]) > 1:  # No classifier, so all outputs count.
+        layer_trace = trace
+        if function is None:
             example_input = prepare_arguments(root, example_input)
-            function = partial(collect_outputs, nn.Module.__call__)
+            function = partial(collect_outputs, operator.call)
             trace = trace_model(root, tensors, example_input, function)
-        layout = describe_layers(root, tensors, trace)
+        has_logits = sum(length > 1 for length in layer_trace.logits.shape[1:]) <= 1
+        layout = describe_layers(root, tensors, layer_trace if has_logits else trace)
         flow = UnitFlow(trace)
-        axes = {name: flow.get_axes(value) for name, value in trace.state_values.items() if value.consumers}
+        axes = {name: flow.state_axes[name] for name in trace.reached_names}
         for tensor in layout.tensors:
             if tensor.has_importance and tensor.name not in axes:
                 # An auxiliary head or an expert reads hidden units in other passes. Its shape is the only
                 # evidence of which ones, and moving them without it would corrupt it.
                 reason = f"the example input does not reach {tensor.name!r}, which may share these units"
                 flow.freeze_lengths(tensor.shape, reason)
+        _add_training_pass(flow, trace, trace_training_pass(root, tensors, example_input, function))
         partition = flow.partition_units(axis for tensor_axes in axes.values() for axis in tensor_axes)
         spec = _add_groups(layout, axes, partition, {})
         invalid_groups = find_invalid_groups(root, spec, example_input, function)
         return _add_groups(layout, axes, partition, invalid_groups) if invalid_groups else spec
+
+
+def _add_training_pass(flow: UnitFlow, trace: Trace, training_trace: Trace | None) -> None:
+    """Freeze the units of the outputs and the tensors that exist only in training mode.
+
+    A pass with neither differs by a regulariser, whose noise would freeze units that it treats alike.
+    """
+    if training_trace is None:
+        return
+    names = sorted({*training_trace.reached_names} - {*trace.reached_names})
+    if names or training_trace.logits.shape != trace.logits.shape:
+        flow.add_trace(training_trace)
+    for name in names:
+        flow.freeze_axes(flow.state_axes[name], f"{name!r} reads these units only in training mode")
 
 
 def _name_groups(layout: ModelSpec, axes: dict[str, Axes], partition: UnitPartition) -> dict[int, str]:

@@ -11,8 +11,9 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import LOSS_FUNCTION_HINT
 from fedmerge.torch.model.gradient_graph import create_leaves, find_reached_leaves
-from fedmerge.torch.model.inference import ModelFunction, prepare_arguments, run_model
+from fedmerge.torch.model.inference import Arguments, ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model.operations import Call, OperationMode
+from fedmerge.torch.model.snapshots import preserve_attributes
 from fedmerge.torch.model.state import index_tensor_names
 
 _RESHAPING_CALLS = ("squeeze", "unsqueeze", "flatten", "view", "reshape")
@@ -54,6 +55,10 @@ class Trace:
     state_values: dict[str, Value]
     logits: Value
     untraced_names: set[str]
+
+    @property
+    def reached_names(self) -> list[str]:
+        return [name for name, value in self.state_values.items() if value.consumers]
 
 
 class _Recorder(OperationMode):
@@ -130,6 +135,22 @@ def trace_model(
     logits = recorder.get_value(output)
     _check_not_probabilities(logits)
     return Trace(recorder.operations, recorder.state_values, logits, find_reached_leaves(output, leaves))
+
+
+def trace_training_pass(
+    model: nn.Module, tensors: Mapping[str, Tensor], arguments: Arguments, function: ModelFunction
+) -> Trace | None:
+    """Trace ``function`` in training mode. Return None if that mode needs other arguments, such as targets.
+
+    Modules with running statistics stay in eval mode, in which they accept a batch of one sample.
+    """
+    with preserve_attributes(model):
+        for module in model.modules():
+            module.training = not hasattr(module, "running_mean")
+        try:
+            return trace_model(model, tensors, arguments, function)
+        except Exception:  # The model's own code can raise any type.
+            return None
 
 
 def find_producer(value: Value, skipped_calls: Collection[str] = ()) -> Operation | None:

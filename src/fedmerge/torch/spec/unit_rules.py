@@ -28,8 +28,16 @@ class UnitFlow(UnitGraph):
     def __init__(self, trace: Trace) -> None:
         super().__init__()
         self._value_axes: dict[Value, Axes] = {}
-        for value in trace.state_values.values():
-            self._set_axes(value, [self.create_axis(length) for length in value.shape])
+        self.state_axes = {
+            name: [self.create_axis(length) for length in value.shape]
+            for name, value in trace.state_values.items()
+        }
+        self.add_trace(trace)
+
+    def add_trace(self, trace: Trace) -> None:
+        """Add the constraints of a pass of the same model."""
+        for name, value in trace.state_values.items():
+            self._set_axes(value, self.state_axes[name])
         for operation in trace.operations:
             name = operation.call.name.removesuffix("_")
             rule = _RULES.get(name)
