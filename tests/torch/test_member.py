@@ -263,6 +263,28 @@ def test_federation_without_an_initial_model_starts_from_the_members_weights(cre
     assert member.start_round().number == 1
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_first_update_without_an_initial_model_is_merged_two_versions_late(create_federation, is_restarted):
+    torch.manual_seed(0)
+    model, batches = create_model(), create_batches(0)
+    spec = fedmerge.torch.derive_spec(model, CENTERS)
+    federation = create_federation(2, spec=spec, quorum=1, deadline_seconds=0.001)
+    late_path, other_path = federation.config_paths.values()
+    member = Member(late_path, model, batches)
+    member.start_round()
+    train_model(member, model, batches)
+    other_model = create_model()
+    other = Member(other_path, other_model, batches)
+    for _ in range(2):
+        other.start_round()
+        train_model(other, other_model, batches)
+        other.client.wait_for_version(other.finish_round(), DEFAULT_TIMEOUT_SECONDS)
+    if is_restarted:
+        member = Member(late_path, model, batches)
+        assert member.start_round() is None
+    assert member.client.wait_for_version(member.finish_round(), DEFAULT_TIMEOUT_SECONDS).number == 3
+
+
 def test_personalized_version_fits_the_members_data(alliance):
     def measure_accuracy(model):
         batches = create_batches(4, sample_count=400)

@@ -360,3 +360,18 @@ def test_frozen_parameter_without_a_closed_form_takes_few_single_sample_passes()
     actual = create_update(model, loader).arrays["fisher/table"].astype(float).sum()
     assert actual == pytest.approx(expected, rel=0.25)
     assert batch_sizes.count(1) < 80
+
+
+def test_published_model_is_not_loaded_as_a_legacy_checkpoint(tmp_path):
+    class VersionedLinear(nn.Linear):
+        _version = 2
+
+        def _load_from_state_dict(self, state, prefix, metadata, *arguments):
+            if metadata.get("version", 1) < 2:
+                state[f"{prefix}weight"] = state[f"{prefix}weight"].T
+            super()._load_from_state_dict(state, prefix, metadata, *arguments)
+
+    published, model = (nn.Sequential(VersionedLinear(3, 3)) for _ in range(2))
+    fedmerge.torch.save_model(published, tmp_path / "model")
+    fedmerge.torch.load_model(model, tmp_path / "model")
+    assert torch.equal(model[0].weight, published[0].weight)

@@ -1,6 +1,7 @@
 """A member on two ranks, each with its own classes in its shard of a stream."""
 
 import itertools
+import os
 import shutil
 from datetime import timedelta
 
@@ -12,6 +13,7 @@ from torch import nn
 import fedmerge
 import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
+from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member import base_monitor, ranks
 from tests.torch.stream_training import (
     BATCH_SIZE,
@@ -184,3 +186,40 @@ def test_update_depends_on_neither_restarts_nor_the_rank_count(federation, tmp_p
         np.testing.assert_allclose(actual_array, expected_array, rtol=2**-7, atol=1e-4)  # bfloat16 rounding.
     for name, array in expected.tensors.items():
         np.testing.assert_allclose(restarted.tensors[name], array, atol=1e-4)
+
+
+class SampleStream(torch.utils.data.IterableDataset):
+    def __init__(self, dataset):
+        self.samples = list(dataset)
+
+    def __iter__(self):
+        return iter(self.samples)
+
+
+def train_with_prepared_loaders(rank, directory, config):
+    from accelerate import Accelerator
+
+    os.environ.update(WORLD_SIZE="2", LOCAL_WORLD_SIZE="2", RANK=str(rank), LOCAL_RANK=str(rank))
+    accelerator, labels = Accelerator(cpu=True), torch.arange(128) // 8 % 4
+    assert accelerator.num_processes == 2
+    torch.manual_seed(0)
+    dataset = torch.utils.data.TensorDataset(CENTERS[labels] + torch.randn(128, CENTERS.shape[1]), labels)
+    for name, source, shuffle in [("indexed", dataset, True), ("stream", SampleStream(dataset), False)]:
+        loader = accelerator.prepare(torch.utils.data.DataLoader(source, 8, shuffle))
+        client, model = fedmerge.Client(config, state_directory=directory / name), create_model()
+        member = fedmerge.torch.Member(
+            client, model, loader, class_names=CLASS_NAMES, validation_loader=loader
+        )
+        member.start_round()
+        parallel_model = nn.parallel.DistributedDataParallel(model)
+        train_batches(member, parallel_model, torch.optim.SGD(model.parameters(), lr=0.01), loader)
+        create_unsent_update(member)
+        member.load_version(0, personalize=True)
+        if rank == 0:
+            update = fedmerge.Update.load(client.get_state_path("update.safetensors"))
+            assert (update.sample_count, update.arrays[KEYS.classes].tolist()) == (128, [0, 1, 2, 3])
+            assert sum(len(labels) for _, labels in unwrap_loader(loader, keeps_device=True)) >= 64
+
+
+def test_loaders_that_accelerate_prepared_block_no_rank(federation, tmp_path):
+    run_ranks(train_with_prepared_loaders, tmp_path, federation.paths[0])

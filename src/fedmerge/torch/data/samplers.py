@@ -1,5 +1,6 @@
 """The samples behind a ``DataLoader``. Sharding, oversampling and ``drop_last`` do not change that set."""
 
+import sys
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import Any, TypeGuard
@@ -55,6 +56,22 @@ def _draw_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Iter
 def is_sharded_by_rank(loader: Any) -> bool:
     sampler = _get_outer_sampler(loader)
     return _is_accelerate_shard(sampler) or _is_distributed(sampler)
+
+
+def unwrap_loader(loader: Any, keeps_device: bool) -> Any:
+    """Return an equivalent of a loader from ``accelerator.prepare`` that one rank can iterate alone.
+
+    The prepared loader broadcasts its random state, or each batch, and blocks until all ranks iterate it.
+    With ``keeps_device``, the batches are still moved to the accelerator's device.
+    """
+    accelerate = sys.modules.get("accelerate.data_loader")
+    if accelerate is None or (base := getattr(loader, "base_dataloader", None)) is None:
+        return loader
+    if not keeps_device or (device := getattr(loader, "state", loader).device) is None:
+        return base
+    return accelerate.prepare_data_loader(
+        base, device, num_processes=1, process_index=0, put_on_device=True, dispatch_batches=False
+    )
 
 
 def _is_accelerate_shard(sampler: Any) -> bool:

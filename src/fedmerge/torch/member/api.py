@@ -21,6 +21,7 @@ from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.label_alignment import align_validation_labels
+from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.ranks import RankGroup
@@ -85,6 +86,8 @@ class Member:
         if score_function is not None and loss_function is None:
             raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
         check_reiterable(validation_loader, "validation_loader")
+        loader = unwrap_loader(loader, keeps_device=loss_function is not None)
+        validation_loader = unwrap_loader(validation_loader, keeps_device=loss_function is not None)
         self._model, self._ranks = model, RankGroup()
         self._training = LocalTraining(
             model, loader, self._ranks, class_names, class_counts, unpack_batch, loss_function, check_inputs

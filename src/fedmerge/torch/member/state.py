@@ -120,8 +120,8 @@ class MemberState:
             return None
         with suppress(NotFoundError):  # A restore has lost the spec or the base.
             spec, versions = self._client.get_spec(started.spec_digest), self._client.list_versions()
-            if started.base_version is None:  # The cluster accepts an update without a base until version 2.
-                base, is_mergeable = None, all(item.version <= 1 for item in versions)
+            if started.base_version is None:
+                base, is_mergeable = None, not is_base_revoked(versions, 0)
             else:
                 base = self._client.get_version(started.base_version)
                 is_replaced = base.model_digest != started.base_digest

@@ -262,7 +262,8 @@ class RoundTrainer:
             row_names = current.mapping.row_names if current.mapping else None
             read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
             base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
-            version, model, weights = start.version, start.model, None
+            # The cluster takes an omitted base_version for a mistake once version 2 exists.
+            version, model, weights = 0 if start.version is None else start.version, start.model, None
             if base and newer is not None:
                 version, model = newer.version, newer.model
                 new_base = read_arrays(model, spec=start.spec)

@@ -290,7 +290,10 @@ def load_model(
         _check_architecture(source, arrays, tensors | resized_tensors)
         resize_classifier(model, root, resized_tensors)
         with use_training_mode(root):
-            root.load_state_dict({name: convert_to_tensor(array) for name, array in arrays.items()})
+            # Without the module versions in its _metadata, a state dictionary loads as a legacy checkpoint.
+            state = root.state_dict()
+            state.update((name, convert_to_tensor(array)) for name, array in arrays.items())
+            root.load_state_dict(state)
         record_classes(root, arrays)
     return arrays.class_names
 
