@@ -12,6 +12,7 @@ from fedmerge.client.reviews import Measurement
 from fedmerge.errors import ConflictError, UploadRejectedError
 from tests.api.federation import SPEC, create_tensors, create_update, get_error
 from tests.support.commands import assert_command_fails, run_command, run_json_command
+from tests.support.waiting import wait_until
 
 MEMBERS = "abcde"
 
@@ -349,3 +350,59 @@ def test_concurrent_reports_on_all_nodes_cause_one_rollback(create_federation):
     with ThreadPoolExecutor(12) as pool:
         assert set(pool.map(send_report, range(12), federation.members)) == {204}
     assert list_statuses(federation.operator) == ["approved", "withdrawn", "approved"]
+
+
+def add_members(federation, names):
+    for name in names:
+        federation.members[name] = Client(federation.operator.add_member(name, federation.directory))
+
+
+def test_members_without_a_score_of_the_reference_do_not_raise_the_required_count(create_federation):
+    federation = create_federation(members="abc", quorum=3)
+    assert publish_with_scores(federation, 0.8) == "approved"
+    add_members(federation, "de")
+    receipts = federation.upload("abc", 10, 1)
+    federation.members["a"].wait_for_version(receipts["a"])  # Nobody reports on it.
+    assert publish_with_scores(federation, 0.85) == "approved"
+    assert publish_with_scores(federation, 0.1) == "withdrawn"
+
+
+def test_new_members_download_a_reference_that_precedes_their_first_version(create_federation):
+    federation = create_federation(members="abc", quorum=3)
+    assert publish_with_scores(federation, 0.8) == "approved"
+    add_members(federation, "de")
+    receipts = federation.upload("abc", 10, 1)
+    federation.members["a"].wait_for_version(receipts["a"])
+    for name in "bc":
+        federation.operator.remove_member(name)
+        del federation.members[name]
+    version = federation.publish_round(20)
+    for client in federation.members.values():
+        client.review_version(version, lambda path: 0.1 if path.stem == version.model_digest else 0.8)
+    assert federation.operator.get_version(version).status == "withdrawn"
+
+
+@pytest.mark.parametrize(
+    ("score", "expected"), [(0.86, "approved"), (0.845, "unreviewed"), (0.8, "withdrawn")]
+)
+def test_decrease_that_the_operator_approved_leaves_no_tolerance(create_federation, score, expected):
+    federation = create_federation(members=MEMBERS, quorum=3)
+    assert publish_with_scores(federation, 0.9) == "approved"
+    assert publish_with_scores(federation, 0.86) == "unreviewed"
+    federation.operator.approve_version(2)
+    assert publish_with_scores(federation, score) == expected
+
+
+def test_rollback_to_a_rollback_withdraws_the_model_that_it_abandons(federation):
+    federation.publish_round(10)
+    for number in (1, 2, 3):
+        federation.operator.roll_back(number, round_number=federation.operator.get_status().round)
+    assert list_statuses(federation.operator) == ["approved", "withdrawn"] * 2 + ["approved"]
+
+
+def test_removal_of_the_only_member_without_a_report_completes_the_review(create_federation):
+    federation = create_federation(members="abcd", quorum=3)
+    assert publish_with_scores(federation, 0.9) == "approved"
+    assert publish_with_scores(federation, 0.1, 0.1, 0.1) == "unreviewed"
+    federation.operator.remove_member("d")
+    wait_until(lambda: federation.operator.get_version(2).status == "withdrawn", "the withdrawal")

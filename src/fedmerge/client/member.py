@@ -188,8 +188,8 @@ class Client(BaseClient):
         """Score ``version`` and the models that it competes with, report, and return it with its status.
 
         ``score_model`` scores a model file on the member's held-out data; NaN counts as the lowest score. An
-        earlier model is scored only if the state directory has it, so the call downloads no second model. A
-        callable ``sample_count`` is called after the scoring.
+        earlier model is scored only if the state directory has it, or if a new member needs it for an overdue
+        review. A callable ``sample_count`` is called after the scoring.
         """
         version, approved, scores = self.get_version(version), self.get_approved_version(), []
         for item in self._list_competitors(version, approved):  # The download of version can evict them.
@@ -209,16 +209,26 @@ class Client(BaseClient):
         return self.get_version(version)
 
     def _list_competitors(self, version: Version, approved: Version | None) -> list[Version]:
-        """Return the cached ones of ``approved``, the best version and the refitted base, in this order."""
+        """Return those available of ``approved``, the best version and the refitted base, in this order."""
         candidates = [approved, self.get_best_version()]
         if version.manifest.refitted_classifier_digest is not None:
             base = self.get_version(version.manifest.base_version)
             candidates.append(replace(base, is_refitted=True) if base.refitted_by == version.number else None)
         competitors: dict[tuple[str, bool], Version] = {}
         for item in candidates:
-            if item is not None and item.number < version.number and self.has_cached_model(item.model_digest):
+            if item is None or item.number >= version.number:
+                continue
+            if self.has_cached_model(item.model_digest) or (
+                item is approved and self._needs_reference(version, item)
+            ):
                 competitors.setdefault((item.model_digest, item.is_refitted), item)
         return list(competitors.values())
+
+    def _needs_reference(self, version: Version, reference: Version) -> bool:
+        """Whether a version since ``reference`` is undecided, and this member has no score of it."""
+        return (version.manifest.base_version or 0) > reference.number and not any(
+            item.version == reference.number and item.own for item in self.list_evaluations()
+        )
 
     def _send_report(
         self,

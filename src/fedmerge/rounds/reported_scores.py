@@ -37,6 +37,10 @@ class ReportedScores:
                 comparisons.append(Comparison(score, reference_score, report.sample_count, is_conclusive))
         return comparisons if len(comparisons) >= self.min_pair_count else []
 
+    def list_members_without_score(self, model: Model) -> set[str]:
+        """Return the ids of the members that reported on ``origin``, but never scored ``model``."""
+        return {key for key in self.reports[self.origin] if self._find_score(key, model) is None}
+
     def select_best_origin(self, best: Model | None, refitted: Model | None, is_approved: bool) -> int | None:
         """Choose among the ``best`` model so far, the ``refitted`` base and the reviewed version."""
         candidate = Model(self.origin) if is_approved else None

@@ -7,6 +7,7 @@ The initial model can be untrained, so it has no review of its own. It is the re
 approved, and is approved only if it wins that comparison.
 """
 
+from dataclasses import replace
 from functools import partial
 
 from fedmerge.protocol.messages import ErrorDetail
@@ -16,7 +17,12 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.reported_scores import Model, ReportedScores
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.rounds.score_comparison import compare_scores, get_required_report_count, is_refit_harmful
+from fedmerge.rounds.score_comparison import (
+    TOLERATED_DECREASE,
+    compare_scores,
+    get_required_report_count,
+    is_refit_harmful,
+)
 
 _REVIEWED_VERSION_COUNT = 4  # Reports on older versions are stored, but decide nothing.
 # If the repetition of a round fails too, the cause is systematic, and another one only costs an exchange.
@@ -48,12 +54,12 @@ async def _review_version(transaction: Transaction, repository: Repository, name
         return
     assert federation.latest_version is not None
     is_latest = origin == federation.get_origin(federation.latest_version.number)
-    active_count = len(set(federation.members) - set(federation.previously_missing_members))
-    required_count = get_required_report_count(
-        active_count, is_round_over=not is_latest or federation.round.seal_id is not None
+    is_round_over = not is_latest or federation.round.seal_id is not None
+    active_ids = set(
+        map(federation.get_member_id, set(federation.members) - set(federation.previously_missing_members))
     )
     reports = {origin: await _read_reports(repository, federation, origin)}
-    if len(reports[origin]) < required_count:
+    if len(reports[origin]) < get_required_report_count(len(active_ids), is_round_over):
         return
     base_number = (await administration.read_version(repository, name, origin)).manifest.base_version
     base, reference, best = (
@@ -63,13 +69,15 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     for earlier in {base, reference, best}:
         if earlier is not None:
             reports[earlier] = await _read_reports(repository, federation, earlier)
-    scores = ReportedScores(federation, origin, reports, get_required_report_count(active_count, True))
+    scores = ReportedScores(federation, origin, reports, 0)
+    if reference is not None:  # A member that joined after the reference can never compare with it.
+        active_ids -= scores.list_members_without_score(Model(reference))
+    required_count = get_required_report_count(len(active_ids), is_round_over)
+    scores = replace(scores, min_pair_count=get_required_report_count(len(active_ids), True))
     comparisons = [] if reference is None else scores.pair_scores(Model(origin), Model(reference))
     if reference is not None and len(comparisons) >= required_count:
         earlier_review = await transaction.read_record(keys.get_review_key(reference)) or Review(time=0)
-        result = compare_scores(
-            comparisons, earlier_review.total_change if earlier_review.verdict == "approved" else 0.0
-        )
+        result = compare_scores(comparisons, _get_reference_change(earlier_review))
         is_suspended = (
             result.status == "withdrawn"
             and await _count_withdrawals(repository, federation, reference, earlier_review.time)
@@ -95,6 +103,17 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     await _apply_review(
         transaction, federation, origin, review, is_latest, _select_best(scores, review, base)
     )
+
+
+def _get_reference_change(review: Review) -> float:
+    """Return the reference's change from the best approved version.
+
+    A decrease that the operator accepted exhausts the tolerance. Counted in full, it would withdraw every
+    successor that is as good as the reference.
+    """
+    if review.verdict == "approved":
+        return review.total_change
+    return max(review.total_change, -TOLERATED_DECREASE)
 
 
 async def _count_withdrawals(

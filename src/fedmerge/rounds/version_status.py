@@ -26,10 +26,13 @@ def assign_best_version(federation: Federation, number: int) -> Federation:
 
 
 def apply_rollback(federation: Federation, number: int, restored_number: int) -> Federation:
-    """Record that version ``number`` restores ``restored_number``, and withdraw the merges between them."""
-    origins = federation.rollback_origins | {number: federation.get_origin(restored_number)}
+    """Record that version ``number`` restores ``restored_number``, and withdraw the newer models between."""
+    origin = federation.get_origin(restored_number)
+    origins = federation.rollback_origins | {number: origin}
     undone = [
-        n for n in federation.list_version_numbers() if restored_number < n < number and n not in origins
+        n
+        for n in federation.list_version_numbers()
+        if restored_number < n < number and federation.get_origin(n) > origin
     ]
     return assign_status(federation.model_copy(update={"rollback_origins": origins}), undone, "withdrawn")
 

@@ -70,11 +70,10 @@ class RoundDriver:
         )
         if any(now < due_time <= now + 2 * IDLE_INTERVAL_SECONDS for due_time in filter(None, due_times)):
             self._node.activity.mark_active()
-        # A seal or a publication lowers the required report count. A withdrawal cancels the sealed round.
-        review_state = (federation.latest_version, current.seal_id)
-        if review_state != self._reviewed_state:
+        # A seal, a publication or a removal lowers the required report count. A withdrawal cancels the round.
+        if federation != self._reviewed_state:
             await reviews.review_versions(self._repository, self._name)
-            self._reviewed_state = review_state
+            self._reviewed_state = federation
         can_publish = now >= lifecycle.get_earliest_publication_time(federation)
         seal_ids = [current.seal_id] if current.seal_id and current.request_digest and can_publish else []
         self._publications.reconcile_tasks(seal_ids, partial(self._publish_round, federation))
