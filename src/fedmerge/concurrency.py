@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any, Self, TypeVar
 
 from fedmerge.errors import UnavailableError
@@ -24,6 +24,27 @@ async def run_computation(
     if byte_count < _MIN_THREADED_BYTES:
         return function()
     return await asyncio.get_running_loop().run_in_executor(pool, function)
+
+
+class BoundedThreadPool:
+    """A thread pool for calls that may never return, such as those on a stalled disk.
+
+    Callers queue on the event loop, because an executor's queue keeps the arguments of cancelled calls.
+    """
+
+    def __init__(self, thread_count: int, name: str) -> None:
+        self._executor = ThreadPoolExecutor(thread_count, name)
+        self._idle_threads = asyncio.Semaphore(thread_count)
+
+    async def run_function(self, function: Callable[[], _Item]) -> _Item:
+        await self._idle_threads.acquire()
+        future = asyncio.wrap_future(self._executor.submit(function))
+        future.add_done_callback(lambda _: self._idle_threads.release())
+        future.add_done_callback(lambda _: future.cancelled() or future.exception())  # Marks it retrieved.
+        return await asyncio.shield(future)
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:

@@ -1,6 +1,7 @@
 """Storage services in one event loop, with real TLS sockets, disks and a SQLite metadata store."""
 
 import asyncio
+import os
 import shutil
 import socket
 import uuid
@@ -20,10 +21,11 @@ from fedmerge.membership.records import NODE_PREFIX, NodeRecord, build_record_wr
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.storage.catalog import build_commit, build_deletion
+from fedmerge.storage.health import has_lost_chunk
 from fedmerge.storage.service import StorageService
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.upload_plan import plan_upload
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async
 
 SPEC = create_mlp_spec([850] * 5)  # One chunk of 4.3 MB per layer.
 
@@ -40,6 +42,26 @@ def create_stream(body):
     stream.feed_data(body)
     stream.feed_eof()
     return stream
+
+
+async def wait_for_replicas(cluster, upload, names, replica_count=2):
+    """Wait until the record and the disks agree that each chunk is on enough of the nodes ``names``."""
+    storage = cluster.get_storage(min(names))
+
+    async def is_replicated():
+        record = await storage.get_object(upload.object_id)
+        valid_names = {name for name in names if record.disk_ids.get(name) == cluster.get_disk_id(name)}
+        return all(
+            len(valid_names & set(recorded) & cluster.list_holders(upload.object_id, index)) >= replica_count
+            for index, recorded in enumerate(record.replicas)
+        )
+
+    await wait_until_async(is_replicated, f"{replica_count} replicas on {names}")
+
+
+async def is_object_lost(node, object_id):
+    await node.membership.refresh()
+    return has_lost_chunk(await node.storage.get_object(object_id), node.membership.get_nodes_by_name())
 
 
 class Upload:
@@ -80,7 +102,13 @@ class StorageCluster:
     def __init__(self, directory, hosts, settings):
         self._directory = directory
         self._hosts = {f"node{index}": host for index, host in enumerate(hosts)}
-        self._settings = {"maintenance_interval_seconds": 0.05, "reserved_disk_bytes": 0, **settings}
+        self._settings = {
+            "maintenance_interval_seconds": 0.05,
+            "reserved_disk_bytes": 0,
+            "disk_check_timeout_seconds": DEFAULT_TIMEOUT_SECONDS,
+            "surplus_release_disk_fraction": 1.0,
+            **settings,
+        }
         self._tls = CertificateAuthority.create().issue_certificate("node", "127.0.0.1", directory)
         create_database(directory / "metadata.sqlite")
         self._store = SqliteStore(directory / "metadata.sqlite")
@@ -151,9 +179,11 @@ class StorageCluster:
         shutil.rmtree(self.get_directory(name))
         await self.start_node(name)
 
-    async def set_state(self, name, state):
+    async def set_state(self, name, state, **changes):
         record = NodeRecord.model_validate_json((await self._store.get(NODE_PREFIX + name)).value)
-        await self._store.commit([], build_record_writes(record.model_copy(update={"state": state})))
+        await self._store.commit(
+            [], build_record_writes(record.model_copy(update={"state": state, **changes}))
+        )
 
     async def apply(self, part):
         return await self._store.commit(part.guards, part.writes) is not None
@@ -196,11 +226,12 @@ class StorageCluster:
     def list_object_ids(self):
         return {path.stem for path in self._directory.glob("node*/chunks/*")}
 
-    def corrupt_replica(self, name, object_id, index):
-        with (self.get_directory(name) / "chunks" / f"{object_id}.{index}").open("r+b") as file:
-            first_byte = file.read(1)[0]
-            file.seek(0)
-            file.write(bytes([first_byte ^ 1]))
+    def get_replica_path(self, name, object_id, index):
+        return self.get_directory(name) / "chunks" / f"{object_id}.{index}"
+
+    def corrupt_replica(self, name, object_id, index, offset=0):
+        with self.get_replica_path(name, object_id, index).open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
     async def _list_upload_ids(self):
         return self.upload_ids

@@ -1,4 +1,3 @@
-import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,7 +19,7 @@ def test_a_replica_is_read_back_read_only_after_a_restart(tmp_path, size):
     replica = create_replica(size, index=2)
     ChunkStore(tmp_path, 0).write_replica(replica)
     store = ChunkStore(tmp_path, 0)
-    opened = store.open_replica("upload", 2, 60)
+    opened = store.open_replica("upload", 2)
     assert opened == replica
     assert opened.payload.readonly
     assert store.list_durable_headers("upload", 3) == [replica.header]
@@ -36,7 +35,7 @@ def test_any_flipped_byte_or_truncation_is_detected(tmp_path):
         flipped = content[:offset] + bytes([content[offset] ^ 0x10]) + content[offset + 1 :]
         for damaged in (flipped, content[:offset]):
             path.write_bytes(damaged)
-            assert store.open_replica("upload", 0, 0) is None
+            assert store.open_replica("upload", 0) is None
             assert (tmp_path / "corrupt" / "upload.0").read_bytes() == damaged
     assert store.list_chunk_indices() == {}
 
@@ -45,12 +44,11 @@ def test_any_flipped_byte_or_truncation_is_detected(tmp_path):
 def test_a_verified_replica_is_hashed_again_when_its_file_changes(tmp_path, size):
     store = ChunkStore(tmp_path, 0)
     store.write_replica(create_replica(size))
-    assert store.open_replica("upload", 0, 3600)
+    assert store.open_replica("upload", 0)
     path = tmp_path / "chunks" / "upload.0"
     content = path.read_bytes()
     path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
-    os.utime(path, (0, 0))  # The clock of file times may not have advanced since the first write.
-    assert store.open_replica("upload", 0, 3600) is None
+    assert store.open_replica("upload", 0) is None
 
 
 def test_a_write_into_the_reserved_space_is_refused_and_leaves_no_file(tmp_path):

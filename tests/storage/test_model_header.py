@@ -3,7 +3,6 @@ import mmap
 import numpy as np
 import pytest
 
-from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import serialize_tensors
 from fedmerge.node.executor.inputs import read_model_offsets
 
@@ -21,9 +20,4 @@ async def test_silent_corruption_of_a_model_header_gives_no_wrong_offsets(start_
         content[offset] = ord("0")
         expected_offsets = await read_model_offsets(storage, model)
         content[offset] ^= 4
-        try:
-            offsets = await read_model_offsets(storage, model)
-        except UnavailableError as error:
-            assert error.code == "chunk_unavailable"
-        else:  # The page was written back meanwhile, so the time changed and the other replica was read.
-            assert offsets == expected_offsets
+        assert await read_model_offsets(storage, model) == expected_offsets

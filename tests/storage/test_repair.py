@@ -3,31 +3,10 @@ import shutil
 import pytest
 
 from fedmerge.membership.records import NodeState
-from fedmerge.storage.health import has_lost_chunk
-from tests.storage.storage_cluster import Upload, create_update
+from tests.storage.storage_cluster import Upload, create_update, is_object_lost, wait_for_replicas
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.anyio
-
-
-async def wait_for_replicas(cluster, upload, names, replica_count=2):
-    """Wait until the record and the disks agree that each chunk is on enough of the nodes ``names``."""
-    storage = cluster.get_storage(min(names))
-
-    async def is_replicated():
-        record = await storage.get_object(upload.object_id)
-        valid_names = {name for name in names if record.disk_ids.get(name) == cluster.get_disk_id(name)}
-        return all(
-            len(valid_names & set(recorded) & cluster.list_holders(upload.object_id, index)) >= replica_count
-            for index, recorded in enumerate(record.replicas)
-        )
-
-    await wait_until_async(is_replicated, f"{replica_count} replicas on {names}")
-
-
-async def is_object_lost(node, object_id):
-    await node.membership.refresh()
-    return has_lost_chunk(await node.storage.get_object(object_id), node.membership.get_nodes_by_name())
 
 
 async def test_an_upload_survives_the_loss_of_two_nodes_in_turn(start_cluster):

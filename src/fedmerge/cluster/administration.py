@@ -10,6 +10,7 @@ from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList, NodeStateName
 
 _POLL_INTERVAL_SECONDS = 0.5
+_UNAVAILABLE_TIMEOUT_SECONDS = 15.0  # A repair may find a replica that is quarantined or unrecorded.
 
 
 class NodeAdministration:
@@ -59,13 +60,25 @@ class NodeAdministration:
         return node
 
     def wait_until_healthy(self, on_progress: Callable[[int, int], None]) -> NodeList:
-        """Return once any one node may stop: all answer, all voters vote, and every chunk has two hosts."""
+        """Return once any one node may stop: all answer, all voters vote, and every chunk has two hosts.
+
+        Raise ``ConflictError`` if all else is healthy, and some chunk still has no replica.
+        """
+        deadline = time.monotonic() + _UNAVAILABLE_TIMEOUT_SECONDS
         while True:
             listing = self.list_nodes()
             members = list(filter(_is_member, listing.nodes))
             healthy_count = sum(node.is_live and node.is_voting == bool(node.etcd_url) for node in members)
-            if healthy_count == len(members) and not listing.under_replicated_chunk_count:
+            if healthy_count < len(members) or listing.under_replicated_chunk_count:
+                deadline = time.monotonic() + _UNAVAILABLE_TIMEOUT_SECONDS
+            elif not listing.unavailable_chunk_count:
                 return listing
+            elif time.monotonic() >= deadline:
+                raise ConflictError(
+                    "data_unavailable",
+                    f"All nodes answer, but {listing.unavailable_chunk_count} chunks have no replica. "
+                    "Put back any disk that was replaced.",
+                )
             on_progress(healthy_count, len(members))
             time.sleep(_POLL_INTERVAL_SECONDS)
 

@@ -27,6 +27,10 @@ class PeerUnreachableError(UnavailableError):
         super().__init__("peer_unreachable", f"Node {node_name} is unreachable: {str(cause) or 'timeout'}")
 
 
+class UnknownRouteError(UnavailableError):
+    """The peer runs a release without the requested route."""
+
+
 @web.middleware
 async def encode_peer_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     """The middleware of the internal application."""
@@ -104,5 +108,5 @@ async def _decode_error(node: NodeRecord, response: aiohttp.ClientResponse) -> F
     type_name = response.headers.get(_ERROR_TYPE_HEADER)
     if type_name is None:
         message = f"Node {node.name} answered {response.url.path} with HTTP status {response.status}."
-        return UnavailableError("peer_failed", message)
+        return (UnknownRouteError if response.status == 404 else UnavailableError)("peer_failed", message)
     return _ERROR_TYPES.get(type_name, FedmergeError)(**await response.json())

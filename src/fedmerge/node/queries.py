@@ -89,7 +89,9 @@ async def read_cluster_status(node: NodeContext) -> ClusterStatus:
 async def read_overview(node: NodeContext) -> Overview:
     """Return everything that the operator monitors."""
     names, cluster, health = await asyncio.gather(
-        node.repository.list_federation_names(), read_cluster_status(node), node.storage.get_health()
+        node.repository.list_federation_names(),
+        read_cluster_status(node),
+        node.storage.get_health(max_check_age_seconds=10),
     )
     overviews = await asyncio.gather(*(_find_federation_overview(node, name) for name in names))
     return Overview(

@@ -31,6 +31,11 @@ class SegmentChecksums:
         values = _compute_values(payload[start * SEGMENT_BYTES : stop * SEGMENT_BYTES])
         return values == self._values[start:stop]
 
+    def matches_segments(self, segments: memoryview, offset: int) -> bool:
+        """Compare a copy of the whole segments that start at byte ``offset`` of the payload."""
+        values, start = _compute_values(segments), offset // SEGMENT_BYTES
+        return values == self._values[start : start + len(values)]
+
 
 def _compute_values(payload: memoryview) -> "array[int]":
     data = np.frombuffer(payload, np.uint8)  # google-crc32c 1.7 refuses a memoryview.

@@ -21,12 +21,14 @@ from fedmerge.storage.catalog import (
 )
 from fedmerge.storage.chunk_store import ChunkStore, Replica
 from fedmerge.storage.collection import GarbageCollector
+from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.health import count_hosts, get_valid_holders
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.settings import StorageSettings
+from fedmerge.storage.surplus import SurplusReleaser
 from fedmerge.storage.writer import ChunkWriter
 
 logger = logging.getLogger(__name__)
@@ -48,6 +50,8 @@ class Maintenance:
         reader: ChunkReader,
         writer: ChunkWriter,
         repairer: Repairer,
+        disk_checker: DiskChecker,
+        releaser: SurplusReleaser,
         settings: StorageSettings,
     ) -> None:
         self._collector = collector
@@ -58,6 +62,8 @@ class Maintenance:
         self._reader = reader
         self._writer = writer
         self._repairer = repairer
+        self._disk_checker = disk_checker
+        self._releaser = releaser
         self._settings = settings
         self._last_live_times: dict[str, float] = {}
         self._retry_times: dict[tuple[str, int], float] = {}
@@ -70,6 +76,8 @@ class Maintenance:
             (self._repair_objects, settings.maintenance_interval_seconds),
             (self._fetch_displaced_chunks, settings.maintenance_interval_seconds),
             (self._add_third_replicas, settings.third_replica_idle_seconds / 2),
+            (self._releaser.release_replicas, settings.maintenance_interval_seconds / 4),
+            (self._restore_replicas, settings.maintenance_interval_seconds),
             (self._scrub_replicas, settings.min_scrub_interval_seconds),
         )
         self._tasks = [asyncio.create_task(_run_periodically(*loop)) for loop in loops]
@@ -78,23 +86,17 @@ class Maintenance:
         await cancel_tasks(self._tasks)
 
     async def _repair_objects(self) -> None:
-        await self._mirror.refresh()
-        entries = list(self._mirror.entries.values())
-        # Listed after the records were read, so each recorded replica must be in the listing.
-        local_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
+        missing_replicas = await self._disk_checker.check_local_disk()
         now = time.monotonic()
+        entries = list(self._mirror.entries.values())
         nodes = self._membership.get_nodes_by_name()
         for name in nodes:
             if self._membership.is_live(name) or name not in self._last_live_times:
                 self._last_live_times[name] = now
-        local_name = self._membership.local_node.name
         damaged = []
         for entry in entries:
             record = entry.stored_object
-            indices = local_indices.get(record.object_id, set())
-            lacks_replica = record.disk_ids.get(local_name) == self._membership.local_node.disk_id and any(
-                local_name in names and index not in indices for index, names in enumerate(record.replicas)
-            )
+            lacks_replica = record.object_id in missing_replicas
             if lacks_replica or (self._needs_repair(record, nodes, now) and self._is_responsible(record)):
                 damaged.append(entry)
             await asyncio.sleep(0)
@@ -147,9 +149,7 @@ class Maintenance:
         if not indices or node.host not in self._writer.get_available_hosts():
             return
         try:
-            headers = await self._access.list_headers(
-                node, record.object_id, len(record.chunks), verify=False
-            )
+            headers = await self._access.list_headers(node, record.object_id, len(record.chunks), "header")
             for index in set(indices) - {header.index for header in headers}:
                 header = ChunkHeader(object_id=record.object_id, index=index, chunk=record.chunks[index])
                 payload = await self._reader.fetch_remote_chunk(record, index)
@@ -177,19 +177,37 @@ class Maintenance:
                 if any(target_hosts - hosts for hosts in incomplete):
                     await self._repairer.repair_object(entry, _FULL_REPLICA_COUNT)
 
+    async def _restore_replicas(self) -> None:
+        """Hash the quarantined files again, because a read error or a wrong read can be transient."""
+        failed_seconds = 0.0
+        for object_id, index in await self._access.run_disk_read(self._chunk_store.list_quarantined_replicas):
+            entry, start_time = self._mirror.entries.get(object_id), time.monotonic()
+            if entry is None or index >= len(entry.stored_object.chunks):
+                continue
+            header = ChunkHeader(object_id=object_id, index=index, chunk=entry.stored_object.chunks[index])
+            try:
+                if await self._access.run_disk_read(self._chunk_store.restore_replica, header):
+                    self._retry_times.pop((object_id, entry.revision), None)
+                    continue
+            except UnavailableError as error:
+                logger.warning("Restoring chunk %d of %s failed: %s", index, object_id, error)
+            failed_seconds += time.monotonic() - start_time
+        await self._throttle_scrub(failed_seconds)
+
     async def _scrub_replicas(self) -> None:
         """Hash every replica. A corrupt one is quarantined, and the repair loop then finds it missing."""
-        indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
+        indices = await self._access.run_disk_read(self._chunk_store.list_chunk_indices)
         replicas = [(object_id, index) for object_id in indices for index in indices[object_id]]
         random.shuffle(replicas)  # Restarts then starve no replica, with no stored cursor.
         for object_id, index in replicas:
-            seconds = await asyncio.to_thread(self._scrub_replica, object_id, index)
-            await asyncio.sleep(seconds / self._settings.scrub_time_fraction - seconds)
+            start_time = time.monotonic()
+            await self._access.run_disk_read(self._chunk_store.scrub_replica, object_id, index)
+            await self._throttle_scrub(time.monotonic() - start_time)
 
-    def _scrub_replica(self, object_id: str, index: int) -> float:
-        start_time = time.monotonic()
-        self._chunk_store.open_replica(object_id, index, max_verification_age=0.0)
-        return time.monotonic() - start_time
+    async def _throttle_scrub(self, read_seconds: float) -> None:
+        """The delay has a limit, because ``read_seconds`` can include a stall or a pause of the process."""
+        delay = read_seconds / self._settings.scrub_time_fraction - read_seconds
+        await asyncio.sleep(min(delay, self._settings.min_scrub_interval_seconds))
 
 
 async def _run_periodically(function: Callable[[], Awaitable[None]], interval_seconds: float) -> None:

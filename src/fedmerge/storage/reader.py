@@ -3,12 +3,13 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 from fedmerge.concurrency import cancel_tasks
-from fedmerge.errors import FedmergeError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
 from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
@@ -27,6 +28,8 @@ _CACHE_LIFETIME_SECONDS = 120.0
 _MIN_MERGE_BYTES_PER_SECOND = 4e6
 _ASSEMBLY_CONCURRENCY = 4  # Each holds a few chunks in memory.
 
+_Source = TypeVar("_Source", ChunkFile, memoryview)
+
 
 class ChunkReader:
     def __init__(self, access: ReplicaAccess, membership: Membership, settings: StorageSettings) -> None:
@@ -37,6 +40,7 @@ class ChunkReader:
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
         self._batches = BatchFetcher(access)
         self._hedge_delay = HedgeDelay(settings.min_read_hedge_seconds)
+        self._local_hedge_seconds = settings.local_read_hedge_seconds
         self._assembly_slots = asyncio.Semaphore(_ASSEMBLY_CONCURRENCY)
 
     async def close(self) -> None:
@@ -57,10 +61,9 @@ class ChunkReader:
         chunk = stored_object.chunks[index]
         if chunk.size < MIN_MAPPED_BYTES:
             return await self._read_small_chunk(stored_object, index)
-        file = await self._access.open_local_file(stored_object.object_id, index, chunk.digest, must_verify)
-        return file or await self.fetch_remote_chunk(
-            stored_object, index, chunk.size / _MIN_MERGE_BYTES_PER_SECOND
-        )
+        local_read = self._access.open_local_file(stored_object.object_id, index, chunk.digest, must_verify)
+        min_hedge_seconds = chunk.size / _MIN_MERGE_BYTES_PER_SECOND
+        return (await self._hedge_local_read(local_read, stored_object, index, min_hedge_seconds))[0]
 
     async def iterate_range(
         self, stored_object: StoredObject, start: int, stop: int
@@ -68,15 +71,35 @@ class ChunkReader:
         offset = 0
         for index, chunk in enumerate(stored_object.chunks):
             position, end = max(start - offset, 0), min(stop - offset, chunk.size)
+            is_local = not stored_object.sources
             while position < end:
-                payload = (await self.open_chunk(stored_object, index))[position:end]
-                if (stored_object.object_id, index) in self._cache:
-                    # A copy of one piece, or each slow downloader would keep an evicted chunk in memory.
-                    payload = memoryview(payload[:PIECE_BYTES].tobytes())
+                part, payload = slice(position, min(position + MIN_MAPPED_BYTES, end)), None
+                self._access.record_activity()
+                if is_local and (stored_object.object_id, index) not in self._cache:
+                    with suppress(FedmergeError, TimeoutError):
+                        async with asyncio.timeout(self._local_hedge_seconds):
+                            payload = await self._read_local_part(stored_object, index, part)
+                    is_local = payload is not None
+                payload = payload or await self._copy_cached_part(stored_object, index, part)
                 position += len(payload)
                 async for piece in self._streams.iterate_pieces(payload):
                     yield piece
             offset += chunk.size
+
+    async def _copy_cached_part(self, stored_object: StoredObject, index: int, part: slice) -> memoryview:
+        """A copy, or each slow downloader would keep an evicted chunk in memory."""
+
+        async def load_chunk() -> tuple[memoryview, bool]:
+            return (await self._load_chunk(stored_object, index))[0], True
+
+        payload = await self._cache.get_or_load((stored_object.object_id, index), load_chunk)
+        return memoryview(payload[part][:PIECE_BYTES].tobytes())
+
+    async def _read_local_part(
+        self, stored_object: StoredObject, index: int, part: slice
+    ) -> memoryview | None:
+        replica = await self._access.open_local_replica(stored_object.object_id, index, part)
+        return replica.payload if replica.header.chunk.digest == stored_object.chunks[index].digest else None
 
     async def _read_small_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         names = filter(self._membership.is_live, stored_object.replicas[index])
@@ -93,12 +116,37 @@ class ChunkReader:
         """Return the chunk and whether to cache it. The page cache already holds a local one."""
         if stored_object.sources:
             return await self._assemble_chunk(stored_object, index), True
-        chunk = stored_object.chunks[index]
-        with suppress(NotFoundError):
-            replica = await self._access.open_local_replica(stored_object.object_id, index)
-            if replica.header.chunk.digest == chunk.digest:
-                return replica.payload, False
-        return await self.fetch_remote_chunk(stored_object, index), True
+        local_read = self._read_local_part(stored_object, index, slice(None))
+        return await self._hedge_local_read(local_read, stored_object, index)
+
+    async def _hedge_local_read(
+        self,
+        local_read: Coroutine[None, None, _Source | None],
+        stored_object: StoredObject,
+        index: int,
+        min_hedge_seconds: float = 0.0,
+    ) -> tuple[_Source | memoryview, bool]:
+        """Return the chunk and whether it was fetched, which starts once ``local_read`` fails or is slow."""
+        local = asyncio.create_task(local_read)
+        tasks: list[asyncio.Task[object]] = [local]
+
+        async def get_local_result() -> _Source | None:
+            with suppress(FedmergeError):
+                return await local
+            return None
+
+        try:
+            await asyncio.wait(tasks, timeout=max(min_hedge_seconds, self._local_hedge_seconds))
+            if local.done() and (source := await get_local_result()) is not None:
+                return source, False
+            fetch = asyncio.create_task(self.fetch_remote_chunk(stored_object, index, min_hedge_seconds))
+            tasks.append(fetch)
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if (not fetch.done() or fetch.exception()) and (source := await get_local_result()) is not None:
+                return source, False
+            return await fetch, True
+        finally:
+            await cancel_tasks(tasks)
 
     async def _assemble_chunk(self, composed: StoredObject, index: int) -> memoryview:
         parts = list_chunk_parts(composed, index)
@@ -106,8 +154,7 @@ class ChunkReader:
 
         def join_payloads(payloads: dict[tuple[int, int], memoryview]) -> memoryview:
             pieces = [payloads[source_index, chunk_index][part] for source_index, chunk_index, part in parts]
-            # The empty piece forces a copy: a memory map could change after its verification.
-            payload = join_parts([*pieces, memoryview(b"")]).toreadonly()
+            payload = join_parts(pieces).toreadonly()
             try:
                 verify_payload(payload, composed.chunks[index], f"Chunk {index} of {composed.object_id}")
             except InvalidInputError as error:

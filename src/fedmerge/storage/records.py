@@ -46,7 +46,8 @@ class StoredObject(StoredRecord):
     ``replicas[i]`` names the nodes that hold ``chunks[i]``, and ``disk_ids`` gives the disk that each of
     those nodes had when it confirmed its replicas. ``missing_indices`` lists the chunks that the last
     repair found nowhere, although all their recorded nodes answered. ``displaced_chunks`` pairs the index
-    of a chunk with its primary node, if that does not hold it yet.
+    of a chunk with its primary node, if that does not hold it yet. ``generations`` has the nodes' nonzero
+    ``NodeRecord.generation``, which tells a retired node from a later one with its name.
 
     An object with ``sources`` and ``extents`` is *composed* from a ``FileLayout``. It has neither a record
     nor replicas of its own, and a read assembles its chunks from those of the sources.
@@ -58,6 +59,7 @@ class StoredObject(StoredRecord):
     disk_ids: dict[str, str]
     missing_indices: tuple[int, ...] = ()
     displaced_chunks: tuple[tuple[int, str], ...] = Field(default=(), exclude_if=operator.not_)
+    generations: dict[str, int] = Field(default={}, exclude_if=operator.not_)
     sources: tuple["StoredObject", ...] = Field(default=(), exclude_if=operator.not_)
     extents: tuple[FileExtent, ...] = Field(default=(), exclude_if=operator.not_)
 

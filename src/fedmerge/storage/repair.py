@@ -14,7 +14,7 @@ from fedmerge.membership.records import NodeRecord, NodeState, require_active_no
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
 from fedmerge.storage.catalog import OBJECT_PREFIX, CatalogEntry, build_object_writes
-from fedmerge.storage.health import get_valid_holders
+from fedmerge.storage.health import get_valid_holders, is_holder_retired
 from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
 from fedmerge.storage.replication import Locations, Replicator
 from fedmerge.storage.writer import ChunkWriter
@@ -34,17 +34,18 @@ def build_repaired_record(
     """
     valid = get_valid_holders(recorded, nodes)
     deficient_indices = set(locations.list_deficient_indices())
-    disk_ids = dict(recorded.disk_ids)
+    confirmed = locations.create_record()
+    disk_ids, generations = (
+        recorded.disk_ids | confirmed.disk_ids,
+        recorded.generations | confirmed.generations,
+    )
     replicas = []
     for index, recorded_names in enumerate(recorded.replicas):
         confirmed_names = {node.name for node in locations.holders[index]}
-        names = set()
-        for node in locations.list_active_holders(index):
-            names.add(node.name)
-            disk_ids[node.name] = node.disk_id
+        names = set(confirmed.replicas[index])
         for name in recorded_names:
             if not confirmed_names:
-                is_kept = name not in nodes or nodes[name].is_member
+                is_kept = not is_holder_retired(recorded, name, nodes)
             elif name not in valid or (name in locations.answered_names and name not in confirmed_names):
                 is_kept = False
             else:
@@ -52,11 +53,13 @@ def build_repaired_record(
             if is_kept:
                 names.add(name)
         replicas.append(tuple(sorted(names)))
+    kept_names = sorted({name for names in replicas for name in names})
     return StoredObject(
         object_id=recorded.object_id,
         chunks=recorded.chunks,
         replicas=tuple(replicas),
-        disk_ids={name: disk_ids[name] for name in sorted({name for names in replicas for name in names})},
+        disk_ids={name: disk_ids[name] for name in kept_names},
+        generations={name: generations[name] for name in kept_names if name in generations},
         missing_indices=tuple(
             index
             for index in locations.list_missing_indices()
@@ -85,7 +88,9 @@ class Repairer:
         nodes = self._membership.get_nodes_by_name()
         # A drain gives up a replica, so the remaining ones must be intact and not merely present.
         verify = any(node.state is NodeState.DRAINING for node in get_valid_holders(recorded, nodes).values())
-        locations = await self._replicator.locate_chunks(recorded.object_id, recorded.chunks, verify=verify)
+        locations = await self._replicator.locate_chunks(
+            recorded.object_id, recorded.chunks, verification="digest" if verify else "header"
+        )
         ring = self._writer.build_ring()
 
         async def copy_chunk(index: int) -> None:

@@ -12,15 +12,15 @@ from typing import Any, TypeVar
 
 from aiohttp import web
 
-from fedmerge.concurrency import cancel_tasks, run_computation
-from fedmerge.errors import NotFoundError, UnavailableError
+from fedmerge.concurrency import BoundedThreadPool, cancel_tasks, run_computation
+from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import ChunkFile, ChunkStore, Replica, verify_payload
+from fedmerge.storage.chunk_store import ChunkFile, ChunkStore, Replica, Verification, verify_payload
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
@@ -33,9 +33,14 @@ _BATCH_PATH = "/internal/storage/read_batch"
 _LIST_PATH = "/internal/storage/list"
 # For a node whose disk hangs while it still answers heartbeats, when no other node can take its part.
 _TRANSFER_TIMEOUT_SECONDS = 120.0
+_READ_TIMEOUT_SECONDS = 30.0
 _BATCH_TIMEOUT_SECONDS = 3.0  # Its chunks are then fetched one by one, with hedging.
 _REQUESTS_PER_PEER = 12  # Of each kind. Every concurrent request needs its own TLS connection.
 _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls share a journal commit.
+_READ_THREAD_COUNT = 12
+VERIFY_TIMEOUT_SECONDS = 600.0
+# Earlier releases refuse an unknown query parameter, and ignore an unknown header.
+_CHECKSUMS_HEADER = "Fedmerge-Verify-Checksums"
 
 
 class _ReadRequest(Schema):
@@ -73,7 +78,8 @@ class ReplicaAccess:
         )
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
         # Separate pools, so that a slow fsync delays neither hashing nor reads.
-        self._write_pool = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "storage-write")
+        self._write_pool = BoundedThreadPool(_WRITE_THREAD_COUNT, "storage-write")
+        self._read_pool = BoundedThreadPool(_READ_THREAD_COUNT, "storage-read")
         self._compute_pool = ThreadPoolExecutor(min(8, (os.cpu_count() or 1) + 1), "storage-compute")
         self._request_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_REQUESTS_PER_PEER)
@@ -92,8 +98,24 @@ class ReplicaAccess:
 
     async def close(self) -> None:
         await cancel_tasks(self._list_requests)
-        for pool in (self._write_pool, self._compute_pool):
-            pool.shutdown(wait=False, cancel_futures=True)
+        self._write_pool.close()
+        self._read_pool.close()
+        self._compute_pool.shutdown(wait=False, cancel_futures=True)
+
+    async def run_disk_read(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Raise ``UnavailableError`` if the disk fails or stalls."""
+        return await self._run_on_disk(self._read_pool, partial(function, *arguments), _READ_TIMEOUT_SECONDS)
+
+    async def _run_on_disk(
+        self, pool: BoundedThreadPool, function: Callable[[], _Result], timeout_seconds: float
+    ) -> _Result:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await pool.run_function(function)
+        except OSError as error:
+            cause = error.strerror or f"no result within {timeout_seconds:g} s"
+            message = f"The disk of node {self._membership.local_node.name} failed: {cause}."
+            raise UnavailableError("disk_error", message) from error
 
     async def run_in_thread(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_pool, function, *arguments)
@@ -116,13 +138,11 @@ class ReplicaAccess:
     def is_local(self, node: NodeRecord) -> bool:
         return node.name == self._membership.local_node.name
 
-    async def open_local_replica(self, object_id: str, index: int) -> Replica:
-        return await self.run_in_thread(self._open_local_replica, object_id, index)
+    async def open_local_replica(self, object_id: str, index: int, part: slice = slice(None)) -> Replica:
+        return await self.run_disk_read(self._open_local_replica, object_id, index, part)
 
-    def _open_local_replica(self, object_id: str, index: int) -> Replica:
-        replica = self._chunk_store.open_replica(
-            object_id, index, self._settings.max_verification_age_seconds
-        )
+    def _open_local_replica(self, object_id: str, index: int, part: slice = slice(None)) -> Replica:
+        replica = self._chunk_store.open_replica(object_id, index, part)
         if replica is None:
             name = self._membership.local_node.name
             raise NotFoundError("replica_not_found", f"Node {name} lacks chunk {index} of {object_id}.")
@@ -131,7 +151,7 @@ class ReplicaAccess:
     async def open_local_file(
         self, object_id: str, index: int, digest: str, must_verify: bool
     ) -> ChunkFile | None:
-        return await self.run_in_thread(
+        return await self.run_disk_read(
             self._chunk_store.open_chunk_file, object_id, index, digest, must_verify
         )
 
@@ -201,13 +221,19 @@ class ReplicaAccess:
         return payloads
 
     async def list_headers(
-        self, node: NodeRecord, object_id: str, chunk_count: int, verify: bool
+        self, node: NodeRecord, object_id: str, chunk_count: int, verification: Verification
     ) -> tuple[ChunkHeader, ...]:
-        """Return the headers of the object's durable replicas on ``node``; ``verify`` hashes them too."""
+        """Return the headers of the object's durable replicas on ``node``."""
         if self.is_local(node):
-            query = _ListRequest(object_id=object_id, chunk_count=chunk_count, verify=verify)
-            return await self.run_in_thread(self._list_local_headers, query)
-        parameters = {"object_id": object_id, "chunk_count": chunk_count, "verify": int(verify)}
+            return await self._list_local_headers(object_id, chunk_count, verification)
+        options = {
+            "params": {
+                "object_id": object_id,
+                "chunk_count": chunk_count,
+                "verify": int(verification == "digest"),
+            },
+            "headers": {_CHECKSUMS_HEADER: "1"} if verification == "checksums" else {},
+        }
         slots = self._request_slots[node.name, _LIST_PATH]
         await slots.acquire()
         if not self._membership.is_live(node.name):
@@ -215,7 +241,7 @@ class ReplicaAccess:
             raise UnavailableError("peer_unreachable", f"Node {node.name} is unreachable.")
         # Callers stop waiting once other nodes have answered. Cancelling the request would close its
         # connection, and under load the TLS handshakes of new ones would cause more such cancellations.
-        request = asyncio.create_task(self._peers.request_bytes(node, "GET", _LIST_PATH, params=parameters))
+        request = asyncio.create_task(self._peers.request_bytes(node, "GET", _LIST_PATH, **options))
         self._list_requests.add(request)
         request.add_done_callback(partial(self._finish_list_request, slots))
         response = _ListResponse.model_validate_json(await asyncio.shield(request))
@@ -228,17 +254,16 @@ class ReplicaAccess:
         if not request.cancelled():
             request.exception()  # Marks it as retrieved, for a request whose caller is gone.
 
-    def _list_local_headers(self, request: _ListRequest) -> tuple[ChunkHeader, ...]:
-        return tuple(
-            header
-            for header in self._chunk_store.list_durable_headers(request.object_id, request.chunk_count)
-            if not request.verify or self._chunk_store.open_replica(header.object_id, header.index, 0.0)
-        )
+    async def _list_local_headers(
+        self, object_id: str, chunk_count: int, verification: Verification
+    ) -> tuple[ChunkHeader, ...]:
+        list_headers = partial(self._chunk_store.list_durable_headers, object_id, chunk_count, verification)
+        return tuple(await self._run_on_disk(self._read_pool, list_headers, VERIFY_TIMEOUT_SECONDS))
 
     async def _write_local_replica(self, replica: Replica) -> None:
         await self.tombstones_loaded.wait()
-        loop = asyncio.get_running_loop()
-        await loop.run_in_executor(self._write_pool, self._chunk_store.write_replica, replica)
+        write = partial(self._chunk_store.write_replica, replica)
+        await self._run_on_disk(self._write_pool, write, _TRANSFER_TIMEOUT_SECONDS)
 
     async def _handle_write(self, request: web.Request) -> web.Response:
         _require_disk(self._membership.local_node, request.query["disk_id"])
@@ -259,16 +284,27 @@ class ReplicaAccess:
             await self._write_local_replica(replica)
         return web.Response(status=204)
 
-    async def _handle_read(self, request: web.Request) -> web.Response:
+    async def _handle_read(self, request: web.Request) -> web.StreamResponse:
         self.record_activity()
         query = _ReadRequest.model_validate(dict(request.query))
-        return self._create_response((await self.open_local_replica(query.object_id, query.index)).payload)
+        read_part = partial(self.open_local_replica, query.object_id, query.index)
+        header, piece, _ = await read_part(slice(PIECE_BYTES))
+        response = web.StreamResponse(headers={"Content-Length": str(header.chunk.size)})
+        await response.prepare(request)
+        try:
+            await response.write(piece)
+            for offset in range(PIECE_BYTES, header.chunk.size, PIECE_BYTES):
+                await response.write((await read_part(slice(offset, offset + PIECE_BYTES))).payload)
+        except FedmergeError:
+            if request.transport is not None:  # The status is sent. A short body makes the peer ask another.
+                request.transport.abort()
+        return response
 
     async def _handle_batch(self, request: web.Request) -> web.Response:
         self.record_activity()
         query = _BatchRequest.model_validate_json(await request.read())
         payloads = (self._open_local_replica(*chunk).payload for chunk in query.chunks)
-        return self._create_response(memoryview(await self.run_in_thread(b"".join, payloads)))
+        return self._create_response(memoryview(await self.run_disk_read(b"".join, payloads)))
 
     def _create_response(self, payload: memoryview) -> web.Response:
         return web.Response(
@@ -277,7 +313,10 @@ class ReplicaAccess:
 
     async def _handle_list(self, request: web.Request) -> web.Response:
         query = _ListRequest.model_validate(dict(request.query))
-        headers = await self.run_in_thread(self._list_local_headers, query)
+        verification: Verification = "checksums" if _CHECKSUMS_HEADER in request.headers else "header"
+        headers = await self._list_local_headers(
+            query.object_id, query.chunk_count, "digest" if query.verify else verification
+        )
         response = _ListResponse(disk_id=self._membership.local_node.disk_id, headers=headers)
         return web.json_response(text=response.model_dump_json())
 

@@ -10,20 +10,22 @@ from pydantic import TypeAdapter
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.view import Membership
+from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.chunk_store import Verification
 from fedmerge.storage.hedging import HedgeDelay
 from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkDescriptor, ChunkHeader, ObjectId, StoredObject
-from fedmerge.storage.replica_access import ReplicaAccess
+from fedmerge.storage.replica_access import VERIFY_TIMEOUT_SECONDS, ReplicaAccess
 from fedmerge.storage.writer import ChunkWriter
 
 _COPY_PATH = "/internal/storage/copy"
 _MIN_WIDEN_SEARCH_SECONDS = 0.5
 # For a node whose disk hangs while it still answers heartbeats.
 _LIST_TIMEOUT_SECONDS = 15.0
-_VERIFY_TIMEOUT_SECONDS = 600.0
 _COPY_TIMEOUT_SECONDS = 120.0
 _NODE_LIST = TypeAdapter(list[NodeRecord])
 
@@ -62,18 +64,32 @@ class Locations:
 
     def create_record(self) -> StoredObject:
         holders = [self.list_active_holders(index) for index in range(len(self.chunks))]
+        disk_ids = {node.name: node.disk_id for nodes in holders for node in nodes}
+        if any(disk_ids[node.name] != node.disk_id for nodes in holders for node in nodes):
+            raise UnavailableError(
+                "disk_replaced", f"A disk was replaced while {self.object_id} was written."
+            )
         return StoredObject(
             object_id=self.object_id,
             chunks=self.chunks,
             replicas=tuple(tuple(sorted(node.name for node in nodes)) for nodes in holders),
-            disk_ids={node.name: node.disk_id for nodes in holders for node in nodes},
+            disk_ids=disk_ids,
+            generations={
+                node.name: node.generation for nodes in holders for node in nodes if node.generation
+            },
         )
 
 
 class Replicator:
     def __init__(
-        self, access: ReplicaAccess, writer: ChunkWriter, membership: Membership, peers: PeerClient
+        self,
+        access: ReplicaAccess,
+        writer: ChunkWriter,
+        membership: Membership,
+        peers: PeerClient,
+        budget: MemoryBudget,
     ) -> None:
+        self._budget = budget
         self._access = access
         self._writer = writer
         self._membership = membership
@@ -89,7 +105,7 @@ class Replicator:
         chunks: Sequence[ChunkDescriptor],
         *,
         likely_names: Collection[str] | None = None,
-        verify: bool = False,
+        verification: Verification = "header",
     ) -> Locations:
         """Ask the live nodes for their durable replicas. A node that fails to answer counts as having none.
 
@@ -98,15 +114,16 @@ class Replicator:
         not need.
         """
         locations = Locations(object_id, tuple(chunks), [[] for _ in chunks])
+        timeout_seconds = VERIFY_TIMEOUT_SECONDS if verification == "digest" else _LIST_TIMEOUT_SECONDS
 
         async def ask_node(node: NodeRecord) -> None:
             start_time = time.monotonic()
             try:
-                async with asyncio.timeout(_VERIFY_TIMEOUT_SECONDS if verify else _LIST_TIMEOUT_SECONDS):
-                    headers = await self._access.list_headers(node, object_id, len(chunks), verify)
+                async with asyncio.timeout(timeout_seconds):
+                    headers = await self._access.list_headers(node, object_id, len(chunks), verification)
             except (FedmergeError, OSError):
                 return
-            if not verify:
+            if verification != "digest":
                 self._widen_delay.record_duration(time.monotonic() - start_time)
             locations.answered_names.add(node.name)
             for header in headers:
@@ -173,10 +190,11 @@ class Replicator:
     async def _copy_chunk(self, request: _CopyRequest) -> list[NodeRecord]:
         if len(request.held_hosts) >= MIN_REPLICA_COUNT:
             self._access.require_idle()
-        replica = await self._access.open_local_replica(request.object_id, request.index)
-        return await self._writer.write_chunk(
-            replica, request.position, request.held_hosts, request.replica_count
-        )
+        async with self._budget.reserve_bytes(request.object_id, MAX_CHUNK_BYTES):
+            replica = await self._access.open_local_replica(request.object_id, request.index)
+            return await self._writer.write_chunk(
+                replica, request.position, request.held_hosts, request.replica_count
+            )
 
     async def _handle_copy(self, request: web.Request) -> web.Response:
         written = await self._copy_chunk(_CopyRequest.model_validate_json(await request.read()))

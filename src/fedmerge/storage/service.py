@@ -1,6 +1,7 @@
 """The storage service of one node: the only entry point for the API, the coordinator and the executor."""
 
 import asyncio
+import hashlib
 import logging
 import random
 import uuid
@@ -12,7 +13,7 @@ from pathlib import Path
 import numpy as np
 from aiohttp import web
 
-from fedmerge.concurrency import run_for_each
+from fedmerge.concurrency import BoundedThreadPool, run_for_each
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.byte_ranges import join_parts, read_range
 from fedmerge.formats.dtypes import Array
@@ -33,6 +34,7 @@ from fedmerge.storage.chunk_store import (
 )
 from fedmerge.storage.collection import GarbageCollector, ListUploadIds
 from fedmerge.storage.composition import compose_object, list_source_chunks
+from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.placement import find_primary_node
@@ -43,13 +45,16 @@ from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Locations, Replicator
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import ByteStream, StreamScheduler
+from fedmerge.storage.surplus import SurplusReleaser
 from fedmerge.storage.upload_plan import UploadPlan
 from fedmerge.storage.writer import ChunkWriter
 
 logger = logging.getLogger(__name__)
 
 _CHUNK_CONCURRENCY = 8
+_SPILL_THREAD_COUNT = 8
 _DELEGATED_CHUNK_CONCURRENCY = 32
+_MAX_CONFIRMATION_ATTEMPT_COUNT = 4
 
 ChunkDelegate = Callable[[ChunkHeader, float], Awaitable[list[NodeRecord]]]
 """Runs ``store_chunk`` for a header and a position on another node. Returns no holders to decline."""
@@ -77,13 +82,22 @@ class StorageService:
         self._membership = membership
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
         self._budget = MemoryBudget(settings.upload_buffer_bytes, settings.queue_timeout_seconds)
-        self._chunk_store = ChunkStore(directory, settings.reserved_disk_bytes)
+        self._chunk_store = ChunkStore(directory, settings.reserved_disk_bytes, settings.read_stall_seconds)
         self._access = ReplicaAccess(self._chunk_store, membership, peers, settings)
         self._reader = ChunkReader(self._access, membership, settings)
         self._writer = ChunkWriter(self._access, membership, settings)
-        self._replicator = Replicator(self._access, self._writer, membership, peers)
+        self._replicator = Replicator(self._access, self._writer, membership, peers, self._budget)
         self._repairer = Repairer(metadata, membership, self._writer, self._replicator)
         self._mirror = CatalogMirror(metadata)
+        self._disk_checker = DiskChecker(
+            self._chunk_store,
+            self._access,
+            self._mirror,
+            membership,
+            peers,
+            settings.disk_check_timeout_seconds,
+        )
+        self.spill_pool = BoundedThreadPool(_SPILL_THREAD_COUNT, "storage-spill")
         self._cached_health: tuple[object, StorageHealth] | None = None
         self._collector = GarbageCollector(
             metadata,
@@ -102,12 +116,24 @@ class StorageService:
             self._reader,
             self._writer,
             self._repairer,
+            self._disk_checker,
+            SurplusReleaser(
+                metadata,
+                membership,
+                self._mirror,
+                self._chunk_store,
+                self._access,
+                self._writer,
+                self._replicator,
+                settings,
+            ),
             settings,
         )
 
     def add_routes(self, internal_app: web.Application) -> None:
         self._access.add_routes(internal_app)
         self._replicator.add_routes(internal_app)
+        self._disk_checker.add_routes(internal_app)
 
     async def start(self) -> None:
         while not self._access.tombstones_loaded.is_set():
@@ -117,12 +143,16 @@ class StorageService:
             except UnavailableError as error:
                 logger.warning("Waiting for the metadata store: %s", error)
                 await asyncio.sleep(error.retry_after_seconds)
+            except OSError as error:  # The tombstones are applied to writes, and the collector tries again.
+                logger.error("Deleting a replica failed: %s", error)
+                self._access.tombstones_loaded.set()
         self._maintenance.start()
 
     async def close(self) -> None:
         await self._maintenance.close()
         await self._reader.close()
         await self._access.close()
+        self.spill_pool.close()
 
     def get_target_nodes(self, plan: UploadPlan) -> list[str]:
         """Return the node to which the member should send each chunk. Any other node forwards it."""
@@ -147,7 +177,7 @@ class StorageService:
 
         self._chunk_store.write_observers.add(observe_write)
         try:
-            indices = await self._access.run_in_thread(self._chunk_store.list_chunk_indices)
+            indices = await self._access.run_disk_read(self._chunk_store.list_chunk_indices)
             yield [(object_id, index) for object_id in object_ids for index in indices.get(object_id, ())]
             while True:
                 header = await headers.get()
@@ -161,7 +191,11 @@ class StorageService:
 
     async def find_stored_chunks(self, plan: UploadPlan) -> set[int]:
         """Return the indices of the chunks that the member need not send again."""
-        return set((await self._locate_upload(plan)).headers)
+        likely_names = self._get_likely_names(plan)
+        locations = await self._replicator.locate_chunks(
+            plan.object_id, plan.chunks, likely_names=likely_names
+        )
+        return set(locations.headers)
 
     async def receive_chunk(self, plan: UploadPlan, index: int, stream: ByteStream, *, owner: str) -> None:
         """Read chunk ``index`` from ``stream``, validate it, and return once two hosts have it durably.
@@ -200,26 +234,59 @@ class StorageService:
                     replica, positions[index], span=plan.spans[index]
                 )
 
+        process_ids = self._get_process_ids()
         await run_for_each(store_chunk, range(len(plan.chunks)), _CHUNK_CONCURRENCY)
-        return self._add_displaced_chunks(
-            plan, _create_written_record(Locations(plan.object_id, plan.chunks, holders))
-        )
+        locations = Locations(plan.object_id, plan.chunks, holders)
+        return self._add_displaced_chunks(plan, await self._confirm_writes(locations, positions, process_ids))
 
     async def confirm_replicas(self, plan: UploadPlan) -> StoredObject:
-        """Confirm two durable replicas of every chunk on active nodes, copying where only one is left."""
-        locations = await self._locate_upload(plan)
-        if missing := locations.list_missing_indices():
-            raise ConflictError(
-                "chunks_missing",
-                f"{len(missing)} of {len(plan.chunks)} chunks are not stored, the first is {missing[0]}.",
-            )
+        """Confirm two intact, durable replicas of every chunk on active nodes, copying where one is left."""
+        record = await self._confirm_object(
+            plan.object_id, plan.chunks, plan.positions, self._get_likely_names(plan)
+        )
+        return self._add_displaced_chunks(plan, record)
+
+    async def _confirm_object(
+        self,
+        object_id: str,
+        chunks: Sequence[ChunkDescriptor],
+        positions: Sequence[float],
+        likely_names: Set[str],
+    ) -> StoredObject:
+        """Return the answers of one search that needed no copy, and during which no holder stopped."""
 
         async def copy_chunk(index: int) -> None:
-            await self._replicator.add_replicas(locations, index, plan.positions[index], MIN_REPLICA_COUNT)
+            await self._replicator.add_replicas(locations, index, positions[index], MIN_REPLICA_COUNT)
 
-        if deficient := locations.list_deficient_indices():
-            await run_for_each(copy_chunk, deficient, _CHUNK_CONCURRENCY)
-        return self._add_displaced_chunks(plan, locations.create_record())
+        for _ in range(_MAX_CONFIRMATION_ATTEMPT_COUNT):
+            process_ids = self._get_process_ids()
+            locations = await self._replicator.locate_chunks(
+                object_id, chunks, likely_names=likely_names, verification="checksums"
+            )
+            if missing := locations.list_missing_indices():
+                raise ConflictError(
+                    "chunks_missing",
+                    f"{len(missing)} of {len(chunks)} chunks are not stored, the first is {missing[0]}.",
+                )
+            if deficient := locations.list_deficient_indices():
+                await run_for_each(copy_chunk, deficient, _CHUNK_CONCURRENCY)
+            elif not self._has_stopped_holder(locations, process_ids):
+                return locations.create_record()
+            likely_names = {node.name for nodes in locations.holders for node in nodes}
+        raise UnavailableError("insufficient_replicas", f"The replicas of {object_id} fail after each copy.")
+
+    def _get_process_ids(self) -> dict[str, str]:
+        names = self._membership.get_nodes_by_name()
+        return {
+            name: heartbeat.process_id
+            for name in names
+            if (heartbeat := self._membership.get_heartbeat(name))
+        }
+
+    def _has_stopped_holder(self, locations: Locations, earlier_process_ids: Mapping[str, str]) -> bool:
+        """Such a node may have started with an older copy of its disk, which has the same disk id."""
+        running_names = {name for name, _ in self._get_process_ids().items() & earlier_process_ids.items()}
+        return any(node.name not in running_names for nodes in locations.holders for node in nodes)
 
     def _add_displaced_chunks(self, plan: UploadPlan, record: StoredObject) -> StoredObject:
         ring = self._writer.build_ring()
@@ -231,32 +298,22 @@ class StorageService:
         return record.model_copy(update={"displaced_chunks": displaced_chunks})
 
     async def store_file(self, path: Path) -> StoredObject:
-        """Like ``store_bytes``, for a file that is not empty."""
-        return await self.store_bytes(np.memmap(path, np.uint8, "r").data)
+        """Like ``store_bytes``, for a file that is not empty. A retry continues the same object."""
+        return await self.store_parts([np.memmap(path, np.uint8, "r").data], retry_key="file")
 
     async def store_bytes(self, data: bytes | memoryview) -> StoredObject:
         """Store ``data`` as a new object, spread over the nodes. It is deleted unless it is committed."""
         return await self.store_parts([memoryview(data)])
 
     async def store_parts(
-        self, parts: Sequence[memoryview], delegate: ChunkDelegate | None = None
+        self, parts: Sequence[memoryview], delegate: ChunkDelegate | None = None, retry_key: str | None = None
     ) -> StoredObject:
-        """Like ``store_bytes``, for a concatenation. This node writes the chunks that ``delegate`` omits."""
-        object_id = uuid.uuid4().hex
-        deletion_key = owner_deletion_key.get()
-        guards = [KeyUnchanged(deletion_key, 0)] if deletion_key else []
-        marker = Put(UNCOMMITTED_PREFIX + object_id, (deletion_key or "1").encode())
-        if await self._metadata.commit(guards, [marker]) is None:
-            raise NotFoundError("object_deleted", f"The owner of object {object_id} was deleted.")
+        """Like ``store_bytes``, for a concatenation. This node writes the chunks that ``delegate`` omits.
+
+        An uncommitted object with the same ``retry_key``, owner and bytes is completed, so that retries
+        need no more disk space. The objects of one transaction need different keys.
+        """
         offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
-        # Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once.
-        rotation = random.random()
-        positions = [(rotation + index / len(offsets)) % 1 for index in range(len(offsets))]
-        random.shuffle(positions)
-        chunks: dict[int, ChunkDescriptor] = {}
-        holders: list[list[NodeRecord]] = [[] for _ in offsets]
-        delegated_indices: list[int] = []
-        local_slots = asyncio.Semaphore(_CHUNK_CONCURRENCY)
 
         def read_payload(index: int) -> memoryview:
             return read_range(parts, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
@@ -265,30 +322,75 @@ class StorageService:
             payload = read_payload(index)
             return describe_chunk(payload, (len(payload),))
 
+        descriptions = (self._access.run_in_thread(describe_payload, index) for index in range(len(offsets)))
+        chunks = tuple(await asyncio.gather(*descriptions))
+        process_ids = self._get_process_ids()
+        locations = await self._open_object(chunks, retry_key or uuid.uuid4().hex)
+        object_id, generator = locations.object_id, random.Random(locations.object_id)
+        # Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once.
+        rotation = generator.random()
+        positions = [(rotation + index / len(offsets)) % 1 for index in range(len(offsets))]
+        generator.shuffle(positions)
+        delegated_indices: list[int] = []
+        local_slots = asyncio.Semaphore(_CHUNK_CONCURRENCY)
+
         async def store_chunk(index: int) -> None:
             self._access.record_activity()
-            chunks[index] = await self._access.run_in_thread(describe_payload, index)
-            header = ChunkHeader(object_id=object_id, index=index, chunk=chunks[index])
+            header, written = ChunkHeader(object_id=object_id, index=index, chunk=chunks[index]), []
             try:
-                holders[index] = await delegate(header, positions[index]) if delegate else []
+                written = await delegate(header, positions[index]) if delegate else []
             except FedmergeError as error:
                 logger.info("Another node did not store chunk %d of %s: %s", index, object_id, error)
-            if holders[index]:
+            if written:
                 delegated_indices.append(index)
+                locations.holders[index] = written
             else:
                 async with local_slots:
                     replica = Replica(header, await self._access.run_in_thread(read_payload, index))
-                    holders[index] = await self._writer.write_chunk(replica, positions[index])
+                    held_hosts = locations.get_active_hosts(index)
+                    locations.holders[index] += await self._writer.write_chunk(
+                        replica, positions[index], held_hosts
+                    )
 
-        await run_for_each(store_chunk, range(len(offsets)), _DELEGATED_CHUNK_CONCURRENCY)
+        await run_for_each(store_chunk, locations.list_deficient_indices(), _DELEGATED_CHUNK_CONCURRENCY)
         logger.info(
             "Stored %s in %d chunks, %d of them by delegation",
             object_id,
             len(offsets),
             len(delegated_indices),
         )
-        locations = Locations(object_id, tuple(chunks[index] for index in range(len(offsets))), holders)
-        return _create_written_record(locations)
+        return await self._confirm_writes(locations, positions, process_ids)
+
+    async def _confirm_writes(
+        self, locations: Locations, positions: Sequence[float], process_ids: Mapping[str, str]
+    ) -> StoredObject:
+        """Return the record of chunks that were written since the nodes had ``process_ids``."""
+        record = locations.create_record()
+        if not self._has_stopped_holder(locations, process_ids):
+            return record
+        try:
+            return await self._confirm_object(
+                record.object_id, record.chunks, positions, set(record.disk_ids)
+            )
+        except ConflictError as error:
+            raise UnavailableError(error.code, error.message) from error
+
+    async def _open_object(self, chunks: tuple[ChunkDescriptor, ...], retry_key: str) -> Locations:
+        """Return the replicas of an earlier attempt, or else write the marker of a new object."""
+        deletion_key = owner_deletion_key.get()
+        identity = repr((deletion_key, retry_key, [chunk.digest for chunk in chunks]))
+        id_prefix = hashlib.sha256(identity.encode()).hexdigest()[:20]
+        for entry in (await self._metadata.list_prefix(UNCOMMITTED_PREFIX + id_prefix)).entries[:1]:
+            object_id = entry.key.removeprefix(UNCOMMITTED_PREFIX)
+            return await self._replicator.locate_chunks(
+                object_id, chunks, likely_names=(), verification="checksums"
+            )
+        object_id = id_prefix + uuid.uuid4().hex[:12]
+        guards = [KeyUnchanged(deletion_key, 0)] if deletion_key else []
+        marker = Put(UNCOMMITTED_PREFIX + object_id, (deletion_key or "1").encode())
+        if await self._metadata.commit(guards, [marker]) is None:
+            raise NotFoundError("object_deleted", f"The owner of object {object_id} was deleted.")
+        return Locations(object_id, chunks, [[] for _ in chunks])
 
     async def store_chunk(
         self, header: ChunkHeader, parts: Sequence[memoryview], position: float
@@ -333,13 +435,14 @@ class StorageService:
             and heartbeat.disk_id == stored_object.disk_ids[name]
         ]
 
-    async def get_health(self) -> StorageHealth:
-        """Summarise the current records. A drain is complete when its node has no replica."""
-        await self._mirror.refresh()
+    async def get_health(self, max_check_age_seconds: float = 0.0) -> StorageHealth:
+        """Compare the current records with the disks. A drain is complete when its node has no replica."""
+        missing_replicas = await self._disk_checker.check_live_disks(max_check_age_seconds)
+        await self._mirror.refresh()  # Later, because no node reports a replica that a repair has unrecorded.
         stored_objects = [entry.stored_object for entry in self._mirror.entries.values()]
         live_names = {node.name for node in self._membership.list_live_nodes()}
         # Monitoring polls this. Unchanged records are the same objects, so the comparison is cheap.
-        inputs = (stored_objects, self._membership.get_nodes_by_name(), live_names)
+        inputs = (stored_objects, self._membership.get_nodes_by_name(), live_names, missing_replicas)
         if self._cached_health is None or self._cached_health[0] != inputs:
             self._cached_health = inputs, await self._access.run_in_thread(compute_health, *inputs)
         return self._cached_health[1]
@@ -363,14 +466,5 @@ class StorageService:
         }
         return [names[placement] for placement in placements]
 
-    async def _locate_upload(self, plan: UploadPlan) -> Locations:
-        likely_names = {name for names in self._list_likely_holders(plan) for name in names}
-        return await self._replicator.locate_chunks(plan.object_id, plan.chunks, likely_names=likely_names)
-
-
-def _create_written_record(locations: Locations) -> StoredObject:
-    """Return the record of chunks that were written one after another."""
-    record = locations.create_record()
-    if any(record.disk_ids[node.name] != node.disk_id for nodes in locations.holders for node in nodes):
-        raise UnavailableError("disk_replaced", f"A disk was replaced while {record.object_id} was written.")
-    return record
+    def _get_likely_names(self, plan: UploadPlan) -> set[str]:
+        return {name for names in self._list_likely_holders(plan) for name in names}

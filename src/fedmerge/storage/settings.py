@@ -19,7 +19,9 @@ class StorageSettings:
     stall_timeout_seconds: float = 30.0
     min_write_hedge_seconds: float = 4.0
     min_read_hedge_seconds: float = 0.5
-    max_verification_age_seconds: float = 60.0
+    disk_check_timeout_seconds: float = 5.0
+    local_read_hedge_seconds: float = 2.0
+    read_stall_seconds: float = 10.0  # A replica counts as absent while one read of it takes longer.
 
     maintenance_interval_seconds: float = 2.0
     # A restart takes less, and so causes no copying.
@@ -28,4 +30,5 @@ class StorageSettings:
     scrub_time_fraction: float = 0.02
     third_replica_idle_seconds: float = 60.0
     third_replica_max_disk_fraction: float = 0.7
+    surplus_release_disk_fraction: float = 0.85
     uncommitted_lifetime_seconds: float = 3600.0

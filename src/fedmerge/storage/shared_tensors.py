@@ -56,7 +56,7 @@ async def store_changed_tensors(
         logger.warning("The model is stored whole, because its base is unreadable: %s", error)
         return None
     stored = await storage.store_parts(
-        [header, *(tensors[key] for key in tensors if key not in base_offsets)]
+        [header, *(tensors[key] for key in tensors if key not in base_offsets)], retry_key="model"
     )
     ranges, offset = [ObjectRange(stored.object_id, 0, len(header))], len(header)
     for name, payload in tensors.items():

@@ -61,12 +61,15 @@ class ChunkWriter:
 
     def list_low_priority_targets(self, position: float) -> list[NodeRecord]:
         max_used_fraction = self._settings.third_replica_max_disk_fraction
-        return [
-            node
-            for node in self.list_candidates(position)
-            if (heartbeat := self._membership.get_heartbeat(node.name))
-            and 1 - heartbeat.free_bytes / heartbeat.total_bytes < max_used_fraction
-        ]
+        nodes = self.list_candidates(position)
+        return [node for node in nodes if self.get_used_disk_fraction(node.name) < max_used_fraction]
+
+    def get_used_disk_fraction(self, name: str) -> float:
+        """The reserved bytes count as used. Return 1 for a node that is not live."""
+        heartbeat = self._membership.get_heartbeat(name)
+        if heartbeat is None:
+            return 1.0
+        return 1 - max(heartbeat.free_bytes - self._settings.reserved_disk_bytes, 0) / heartbeat.total_bytes
 
     async def write_chunk(
         self,
@@ -93,14 +96,16 @@ class ChunkWriter:
         errors: list[str] = []
         try:
             while len(hosts) < replica_count:
-                busy_hosts = hosts | {node.host for node, _ in attempts.values()}
-                timely_count = sum(
-                    not self._check_overdue(*attempt, primary) for attempt in attempts.values()
-                )
+                # An overdue attempt does not occupy its host, which may have a node with a working disk.
+                busy_hosts = hosts | {
+                    attempt[0].host
+                    for attempt in attempts.values()
+                    if not self._check_overdue(*attempt, primary)
+                }
                 node = self._choose_target(
                     [item for item in candidates if item.host not in busy_hosts], primary
                 )
-                if node is not None and len(hosts) + timely_count < replica_count:
+                if node is not None and len(busy_hosts) < replica_count:
                     candidates.remove(node)
                     attempts[self._start_write(node, replica, is_low_priority)] = (node, time.monotonic())
                     continue

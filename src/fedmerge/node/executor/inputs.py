@@ -7,21 +7,23 @@ import threading
 from collections import OrderedDict
 from collections.abc import Iterable
 from concurrent.futures import Future
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 
-from fedmerge.errors import InvalidInputError, UnavailableError
+from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import parse_tensor_offsets
 from fedmerge.merge.graph import Task
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile, verify_payload
+from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.service import StorageService
 
 _MAX_COPIED_BYTES = 2 * 2**30
 _MIN_FREE_DISK_BYTES = 2**30
+_SPILL_TIMEOUT_SECONDS = 2.0
 _MAX_OPEN_CHUNK_COUNT = 8192  # Each large chunk holds a file descriptor.
 _PREFETCH_BYTES = 256 * 2**20
 _PREFETCH_CHUNK_COUNT = 1024
@@ -37,17 +39,7 @@ def list_task_chunks(
 
 
 async def read_model_offsets(storage: StorageService, model: StoredObject) -> dict[str, int]:
-    """Parse the header from a verified copy: a memory map may have changed since its last verification."""
-
-    def parse_verified_copy(payload: memoryview) -> dict[str, int]:
-        copy = memoryview(payload.tobytes())
-        try:
-            verify_payload(copy, model.chunks[0], f"Chunk 0 of {model.object_id}")
-        except InvalidInputError as error:
-            raise UnavailableError("chunk_unavailable", error.message) from None
-        return parse_tensor_offsets(copy)
-
-    return await asyncio.to_thread(parse_verified_copy, await storage.open_chunk(model, 0))
+    return await asyncio.to_thread(parse_tensor_offsets, await storage.open_chunk(model, 0))
 
 
 class OpenChunks:
@@ -116,7 +108,11 @@ class OpenChunks:
                 self._copied_byte_count += len(source)
         if len(source) < MIN_MAPPED_BYTES:
             return source
-        return await asyncio.to_thread(self._spill_chunk, source)
+        try:
+            async with asyncio.timeout(_SPILL_TIMEOUT_SECONDS):
+                return await self._storage.spill_pool.run_function(partial(self._spill_chunk, source))
+        except OSError:  # The disk has failed or stalled.
+            return source
 
     def _spill_chunk(self, payload: memoryview) -> ChunkFile | memoryview:
         if shutil.disk_usage(self._spill_directory).free < _MIN_FREE_DISK_BYTES:

@@ -28,14 +28,16 @@ async def store_files(
     storage: StorageService, files: Mapping[FileKind, Arrays], delegates: Mapping[FileKind, ChunkDelegate]
 ) -> dict[FileKind, StoredFile]:
     """This node sends the replicas of each file that has no delegate."""
-    writes = (_store_file(storage, arrays, delegates.get(kind)) for kind, arrays in files.items())
+    writes = (_store_file(storage, kind, arrays, delegates.get(kind)) for kind, arrays in files.items())
     return dict(zip(files, await asyncio.gather(*writes), strict=True))
 
 
-async def _store_file(storage: StorageService, arrays: Arrays, delegate: ChunkDelegate | None) -> StoredFile:
+async def _store_file(
+    storage: StorageService, kind: FileKind, arrays: Arrays, delegate: ChunkDelegate | None
+) -> StoredFile:
     parts = await asyncio.to_thread(list, serialize_tensors(arrays))
     stored_object, digest = await asyncio.gather(
-        storage.store_parts(parts, delegate), asyncio.to_thread(compute_model_digest, arrays)
+        storage.store_parts(parts, delegate, retry_key=kind), asyncio.to_thread(compute_model_digest, arrays)
     )
     return StoredFile(stored_object, digest)
 
