@@ -76,11 +76,13 @@ def start_and_wait_for_refusal(cluster, names, missing_name):
 @pytest.mark.parametrize("disk", ["empty", "old"])
 async def test_etcd_without_admission_forgets_acknowledged_writes(cluster, disk, tmp_path):
     """The reason for admission. It also shows that the scenario of the next test is harmful."""
+    token_flags = [flag for flag in cluster.find_etcd_process(A).cmdline() if "cluster-token" in flag]
     await lose_writes_on_all_but_a(cluster, disk, tmp_path)
     async with AsyncExitStack() as members:
         for name in (B, C):
             config = cluster.nodes[name].config
-            await members.enter_async_context(run_member(build_command(config, config.metadata.voters, True)))
+            command = build_command(config, config.metadata.voters, True) + token_flags
+            await members.enter_async_context(run_member(command))
             # etcd itself refuses an empty member only if it can reach another one when it starts.
             wait_until(partial(read_log_position, get_member_directory(config)))
         assert await read_keys(cluster, B) == []

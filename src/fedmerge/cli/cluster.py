@@ -42,6 +42,7 @@ def run_node(
     as_json: JsonOption = False,
 ) -> None:
     """Run one node, with its etcd member if it is a voter, until SIGINT or SIGTERM."""
+    from fedmerge.cluster.etcd.known_voters import KnownVoters
     from fedmerge.cluster.node_process import exit_with_supervisor, run_node_process
     from fedmerge.node.config import NodeConfig
 
@@ -52,7 +53,7 @@ def run_node(
         config = config.model_copy(update={"thread_count": thread_count})
     lost_urls = split_names(assume_lost)
     for url in lost_urls:
-        voters = config.load_voter_list().voters if config.etcd_url else ()
+        voters = KnownVoters(config).list_urls() if config.etcd_url else []
         if url not in voters:
             message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."
             raise InvalidInputError("unknown_voter", message)

@@ -9,12 +9,13 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 import uvloop
 
 from fedmerge.cluster.backup import RESTORE_MARKER_KEY
+from fedmerge.cluster.etcd import forced_start
 from fedmerge.cluster.etcd.supervisor import supervise_etcd
 from fedmerge.cluster.etcd.voter_api import is_certificate_revoked
 from fedmerge.cluster.locking import lock_directory
@@ -43,6 +44,7 @@ def run_node_process(
     load_disk_id(config.data_directory)
     with lock_directory(config.data_directory):
         check_directory_format(config.data_directory)
+        forced_start.check_finished(config)
         try:
             uvloop.run(_run_services(config, lost_urls, metadata_only))
         except NodeRetiredError as error:
@@ -77,14 +79,33 @@ async def _run_services(config: NodeConfig, lost_urls: Collection[str], metadata
     if metadata_only:
         tasks.append(asyncio.create_task(serve_record(config)))
     else:
-        tasks += [asyncio.create_task(_watch_retirement(config)), asyncio.create_task(_run_server(config))]
-    finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    # In reverse, so that the server's last requests still have their etcd member.
-    for task in reversed(tasks):
-        task.cancel()
-        await asyncio.wait([task])
+        tasks.append(asyncio.create_task(_serve_until_retired(config)))
+    await _wait_for_first_task(tasks)
+
+
+async def _wait_for_first_task(tasks: Sequence[asyncio.Task[object]]) -> None:
+    """Cancel the other ``tasks`` once one has ended, and raise its exception."""
+    try:
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        # In reverse, so that the server's last requests still have their etcd member.
+        for task in reversed(tasks):
+            task.cancel()
+            await asyncio.wait([task])
     for task in finished:
         task.result()
+
+
+async def _serve_until_retired(config: NodeConfig) -> None:
+    try:
+        await _wait_for_first_task(
+            [asyncio.create_task(_watch_retirement(config)), asyncio.create_task(_run_server(config))]
+        )
+    except NodeRetiredError:
+        # The quorum can need this vote to remove the member. The certificate is revoked after that.
+        while config.etcd_url is not None and not await is_certificate_revoked(config):
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        raise
 
 
 async def _run_server(config: NodeConfig) -> None:

@@ -2,16 +2,21 @@
 
 Raft assumes that a voter never loses what it acknowledged. A voter cannot tell whether its own disk is an
 older copy, and an old log can form a majority with a lagging one and erase committed writes. So without a
-quorum, a voter starts only after *all* voters have reported, and only as many start as a quorum needs,
-those with the most recent logs first. The most recent log is then among the running voters, every election
-needs its vote, and the winner has every committed write. The others start once that quorum works.
+quorum, a voter starts only after *all* nodes that may be voters have reported, and only as many start as a
+quorum needs, those with the most recent logs first. No older log can win an election among them, so the
+winner has every committed write. The others start once that quorum works.
+
+Each member counts votes by the voters in its own log, so quorums are computed from the logs.
 """
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Collection, Mapping
 from enum import Enum, auto
 
 from pydantic import ConfigDict, Field
 
+from fedmerge.cluster.etcd.known_voters import merge_change_counts, select_member_urls
+from fedmerge.cluster.etcd.log_membership import LogMembership, VoterSet
 from fedmerge.cluster.etcd.wal import LogPosition
 from fedmerge.formats.schema import Schema
 from fedmerge.node.config import VoterList
@@ -22,6 +27,9 @@ class VoterReport(Schema):
 
     ``bootstrap_run_ids`` are the runs that were all empty when this run created the cluster. The aliases are
     the JSON keys that voters of all releases exchange.
+
+    Earlier releases neither send nor accept the fields after it. ``known_voters`` is the result of
+    ``KnownVoters.get_change_counts``. A voter with ``has_quorum`` does not read its log.
     """
 
     model_config = ConfigDict(validate_by_name=True, serialize_by_alias=True)
@@ -33,6 +41,9 @@ class VoterReport(Schema):
     bootstrap_run_ids: frozenset[str] = Field(
         default=frozenset(), validation_alias="founder_run_ids", serialization_alias="founder_run_ids"
     )
+    membership: LogMembership | None = Field(default=None, exclude_if=lambda value: value is None)
+    known_voters: dict[str, int] = Field(default_factory=dict, exclude_if=lambda value: not value)
+    has_quorum: bool = Field(default=False, exclude_if=lambda value: not value)
 
     @property
     def is_empty(self) -> bool:
@@ -52,23 +63,115 @@ def select_voters(reports: Mapping[str, VoterReport]) -> tuple[str, ...]:
     ).voters
 
 
+def list_required_urls(reports: Mapping[str, VoterReport]) -> set[str]:
+    """Return every node that, according to ``reports``, may hold the only copy of a write."""
+    change_counts = merge_change_counts(
+        dict.fromkeys(select_voters(reports), 0), *(report.known_voters for report in reports.values())
+    )
+    latest_voter_sets = _get_latest_voter_sets(_select_logs(reports), select_voters(reports))
+    return select_member_urls(change_counts).union(*latest_voter_sets)
+
+
 def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decision:
     """``reports`` holds the voters that answered, by client URL, and ``own_url`` itself."""
     own_report, voters = reports[own_url], select_voters(reports)
     if any(own_report.run_id in report.bootstrap_run_ids for report in reports.values()):
         return Decision.BOOTSTRAP
-    if own_url not in voters or not reports.keys() >= set(voters):
+    if any(report.has_quorum for report in reports.values()) or list_required_urls(reports) - reports.keys():
         return Decision.WAIT
-    if all(reports[url].is_empty and reports[url].voter_list.raft_index == 0 for url in voters):
-        return Decision.BOOTSTRAP
-    missing_vote_count = len(voters) // 2 + 1 - sum(reports[url].is_running for url in voters)
-    candidates = sorted(
-        (
-            (position, url)
-            for url in voters
-            if (position := reports[url].position) and not reports[url].is_running
-        ),
-        reverse=True,
-    )
-    is_chosen = own_url in [url for _, url in candidates[: max(missing_vote_count, 0)]]
-    return Decision.RESUME if is_chosen else Decision.WAIT
+    if all(report.is_empty and report.voter_list.raft_index == 0 for report in reports.values()):
+        agreeing_urls = {url for url, report in reports.items() if {*report.voter_list.voters} == {*voters}}
+        return Decision.BOOTSTRAP if own_url in voters and agreeing_urls >= {*voters} else Decision.WAIT
+    is_selected = own_url in _select_quorum(_select_logs(reports), voters)
+    return Decision.RESUME if is_selected and not own_report.is_running else Decision.WAIT
+
+
+def can_resume(membership: LogMembership, voters: VoterSet) -> bool:
+    """Return whether a log may start after a barrier write through the others of the current ``voters``.
+
+    It must belong to one of them, and those of its own voters that can lack the barrier must be no quorum.
+    """
+    log_voters = membership.voter_sets[0]
+    lagging_count = min(len(voters) - _get_quorum_size(voters), len(log_voters.items() & voters.items()))
+    former_count = len(log_voters.keys() - voters.keys())
+    is_voter = membership.member_id in voters.values()
+    return is_voter and lagging_count + former_count < _get_quorum_size(log_voters)
+
+
+def _get_quorum_size(voters: Collection[str]) -> int:
+    return len(voters) // 2 + 1
+
+
+def _get_position(report: VoterReport) -> LogPosition:
+    return report.position or (0, 0)
+
+
+def _select_logs(reports: Mapping[str, VoterReport]) -> dict[str, VoterReport]:
+    """Return the reports whose positions are comparable, most recent first.
+
+    A restore creates another cluster, and a forced quorum removes the members whose logs diverge.
+    """
+    memberships = [report.membership for report in reports.values() if report.membership]
+    removed_ids = {member_id for membership in memberships for member_id in membership.removed_ids}
+    log_counts = Counter(membership.cluster_id for membership in memberships)
+
+    def is_comparable(membership: LogMembership | None) -> bool:
+        return membership is None or (
+            membership.member_id not in removed_ids
+            and 2 * log_counts[membership.cluster_id] > len(memberships)
+        )
+
+    urls = [
+        url for url, report in reports.items() if not report.is_empty and is_comparable(report.membership)
+    ]
+    urls.sort(key=lambda url: (_get_position(reports[url]), url), reverse=True)
+    return {url: reports[url] for url in urls}
+
+
+def _find_latest_log(logs: Mapping[str, VoterReport]) -> VoterReport | None:
+    """A learner's log cannot win an election, and has counted for no commit."""
+    return next((log for log in logs.values() if log.membership is None or log.membership.is_voter), None)
+
+
+def _get_voter_sets(report: VoterReport, listed_voters: Collection[str]) -> tuple[VoterSet, ...]:
+    """The report of an earlier release has only the stored list, without member ids."""
+    return report.membership.voter_sets if report.membership else (dict.fromkeys(listed_voters, 0),)
+
+
+def _get_latest_voter_sets(
+    logs: Mapping[str, VoterReport], listed_voters: Collection[str]
+) -> tuple[VoterSet, ...]:
+    return _get_voter_sets(latest, listed_voters) if (latest := _find_latest_log(logs)) else ()
+
+
+def _select_quorum(logs: Mapping[str, VoterReport], listed_voters: Collection[str]) -> set[str]:
+    """Extend the running members until the latest log has a quorum, without giving one to an older log."""
+    if (latest := _find_latest_log(logs)) is None:
+        return set()
+
+    def list_votes(candidate: VoterReport, voters: VoterSet) -> list[str]:
+        return [
+            url
+            for url, log in logs.items()
+            if url in voters
+            and (log.membership is None or voters[url] in (0, log.membership.member_id))
+            and _get_position(log) <= _get_position(candidate)
+        ]
+
+    def can_win(candidate: VoterReport, voters: VoterSet, urls: set[str]) -> bool:
+        return len(urls.intersection(list_votes(candidate, voters))) >= _get_quorum_size(voters)
+
+    def can_older_log_win(urls: set[str]) -> bool:
+        older_logs = (logs[url] for url in urls if _get_position(logs[url]) < _get_position(latest))
+        return any(
+            can_win(log, _get_voter_sets(log, listed_voters)[0], urls)
+            for log in older_logs
+            if log.membership is None or log.membership.is_voter
+        )
+
+    selected_urls = {url for url, log in logs.items() if log.is_running}
+    for voters in _get_voter_sets(latest, listed_voters):
+        for url in list_votes(latest, voters):
+            if not can_win(latest, voters, selected_urls) and not can_older_log_win(selected_urls | {url}):
+                selected_urls.add(url)
+    return selected_urls

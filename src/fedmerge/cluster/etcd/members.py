@@ -7,9 +7,11 @@ from dataclasses import dataclass
 
 from fedmerge.cluster.etcd.process import derive_client_url, derive_peer_url
 from fedmerge.concurrency import cancel_tasks
+from fedmerge.errors import FedmergeError
 from fedmerge.metadata.etcd import INTERNAL_PREFIX
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 
+_POLL_INTERVAL_SECONDS = 0.1
 _BARRIER_KEY = base64.b64encode(f"{INTERNAL_PREFIX}barrier".encode()).decode()
 
 
@@ -37,6 +39,17 @@ class MemberClient:
         """Return the member's id and the index of the last entry that it applied."""
         status = await self.gateway.call_member(url, "/v3/maintenance/status", {})
         return status["header"]["member_id"], int(status.get("raftAppliedIndex", 0))
+
+    async def get_cluster_id(self, url: str) -> int:
+        status = await self.gateway.call_member(url, "/v3/maintenance/status", {})
+        return int(status["header"]["cluster_id"])
+
+    async def wait_for_quorum(self, url: str, process: asyncio.subprocess.Process) -> None:
+        """Raise ``etcd_failed`` if ``process``, the member at ``url``, exits before it commits a write."""
+        while not await self.find_quorum([url]):
+            if process.returncode is not None:
+                raise FedmergeError("etcd_failed", f"etcd exited with status {process.returncode}.")
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def list_members(self, url: str) -> list[EtcdMember]:
         """etcd 3.4 answers from local state, so the list is current only after a barrier or a read."""

@@ -6,7 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import cache
 from pathlib import Path
@@ -114,12 +114,35 @@ def build_resume_command(config: NodeConfig) -> list[str]:
     return build_command(config, (config.etcd_url,), is_new_cluster=False)
 
 
-def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: bool) -> list[str]:
+def build_private_command(config: NodeConfig, directory: Path) -> tuple[list[str], str]:
+    """Return the command and the client URL of a member in ``directory`` that no node or member uses.
+
+    Its client and peer ports are swapped, so it answers their requests with status 404.
+    """
+    assert config.etcd_url is not None
+    overrides = {
+        "data-dir": directory,
+        "listen-client-urls": derive_peer_url(_get_listen_url(config)),
+        "listen-peer-urls": _get_listen_url(config),
+    }
+    return build_command(config, (config.etcd_url,), True, overrides), derive_peer_url(config.etcd_url)
+
+
+def _get_listen_url(config: NodeConfig) -> str:
+    return format_url(config.bind_address, URL(str(config.etcd_url)).port or 0)
+
+
+def build_command(
+    config: NodeConfig,
+    voters: Sequence[str],
+    is_new_cluster: bool,
+    flag_overrides: Mapping[str, object] | None = None,
+) -> list[str]:
     """etcd reads ``voters`` and ``is_new_cluster`` only if the member's directory is empty."""
     assert config.etcd_url is not None
     executable = find_etcd()
-    listen_url = format_url(config.bind_address, URL(config.etcd_url).port or 0)
-    flags = {
+    listen_url = _get_listen_url(config)
+    flags: dict[str, object] = {
         "name": derive_member_name(config.etcd_url),
         "data-dir": get_member_directory(config),
         "listen-client-urls": listen_url,
@@ -151,5 +174,6 @@ def build_command(config: NodeConfig, voters: Sequence[str], is_new_cluster: boo
             f"{prefix}trusted-ca-file": config.tls.ca_file,
             f"{prefix}client-cert-auth": "true",
         }
+    flags.update(flag_overrides or {})
     launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
     return [*launcher, executable, *(f"--{name}={value}" for name, value in flags.items())]

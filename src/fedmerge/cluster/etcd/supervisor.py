@@ -45,7 +45,8 @@ async def _run_components(config: NodeConfig, lost_urls: Collection[str]) -> Non
         else:
             voter = Voter(config, client, store, voter_list_updater, lost_urls)
             reclaimer = SpaceReclaimer(config, gateway)
-            async with serve_routes(config, [voter.create_route(), reclaimer.create_route()]):
+            async with serve_routes(config, [*voter.create_routes(), reclaimer.create_route()]):
+                tasks.append(asyncio.create_task(voter.announce_periodically()))
                 tasks.append(
                     asyncio.create_task(repeat_step(reclaimer.reclaim_space, CHECK_INTERVAL_SECONDS))
                 )

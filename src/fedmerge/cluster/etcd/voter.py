@@ -1,14 +1,14 @@
 """Runs a voter's etcd member, which starts only when its vote cannot erase an acknowledged write.
 
 * If the other voters have a quorum, a barrier write through them makes this disk's content irrelevant. The
-  member resumes; or, if its disk is empty or etcd refuses it, is removed and rejoins as an empty learner.
+  member resumes; or, if its log is absent or unusable, is removed and rejoins as an empty learner.
 * Otherwise ``admission.decide_admission`` compares the logs of all voters. A voter that cannot read its log
   gives no report, so none starts: that log may hold the only copy of a write.
 """
 
 import asyncio
 import logging
-import shutil
+import time
 import uuid
 from collections.abc import Collection
 from contextlib import suppress
@@ -16,9 +16,18 @@ from typing import NoReturn
 
 import aiohttp
 from aiohttp import web
-from yarl import URL
 
-from fedmerge.cluster.etcd.admission import Decision, VoterReport, decide_admission, select_voters
+from fedmerge.cluster.etcd import forced_start
+from fedmerge.cluster.etcd.admission import (
+    Decision,
+    VoterReport,
+    can_resume,
+    decide_admission,
+    list_required_urls,
+)
+from fedmerge.cluster.etcd.joining import Joiner
+from fedmerge.cluster.etcd.known_voters import select_member_urls
+from fedmerge.cluster.etcd.log_membership import LogReader
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import (
     build_command,
@@ -27,20 +36,34 @@ from fedmerge.cluster.etcd.process import (
     get_member_directory,
     run_member,
 )
-from fedmerge.cluster.etcd.voter_api import REQUEST_TIMEOUT_SECONDS, create_session
+from fedmerge.cluster.etcd.voter_api import create_session
 from fedmerge.cluster.etcd.voter_list import VoterListUpdater
-from fedmerge.cluster.etcd.wal import read_log_position
-from fedmerge.errors import FedmergeError, IntegrityError
-from fedmerge.formats.files import sync_directory, write_file_durably
+from fedmerge.errors import ConflictError, FedmergeError, IntegrityError
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
-from fedmerge.node.config import NodeConfig
+from fedmerge.node.config import EtcdConfig, NodeConfig
 
 logger = logging.getLogger(__name__)
 
 _REPORT_PATH = "/report"
+_ANNOUNCEMENT_PATH = "/announcement"
+_ANNOUNCEMENT_INTERVAL_SECONDS = 1.0
+# Within this time, the running voters of an existing cluster announce themselves to an empty one.
+_BOOTSTRAP_DELAY_SECONDS = 1.5
+_QUORUM_CHECK_TIMEOUT_SECONDS = 1.0
 _RETRY_DELAY_SECONDS = 0.2
 _RESTART_DELAY_SECONDS = 0.5
+_BOOTSTRAP_TERM = 1  # The term of the entries that list the first voters. Every write has a higher one.
+
+
+class ForeignClusterError(ConflictError):
+    def __init__(self, config: NodeConfig, quorum_url: str) -> None:
+        super().__init__(
+            "etcd_cluster_differs",
+            f"The voter {quorum_url} belongs to another etcd cluster than {get_member_directory(config)}, "
+            "which may hold the only copy of the metadata. To keep it, stop all nodes and run "
+            "`fedmerge cluster force-quorum` here. To join the other cluster, move that directory away.",
+        )
 
 
 class Voter:
@@ -54,188 +77,249 @@ class Voter:
         voter_list_updater: VoterListUpdater,
         lost_urls: Collection[str],
     ) -> None:
-        assert config.etcd_url is not None
+        assert config.etcd_url is not None and isinstance(config.metadata, EtcdConfig)
         self._config = config
         self._url = config.etcd_url
+        self._bundle_urls = config.metadata.voters
         self._client = client
         self._store = store
         self._voter_list_updater = voter_list_updater
+        self._known_voters = voter_list_updater.known_voters
         self._lost_urls = lost_urls
-        self._directory = get_member_directory(config)
-        # Exists from before a rejoin deletes the log until the promotion. That log cannot win an election.
-        self._joining_marker = config.data_directory / "etcd-joining"
+        self._joiner = Joiner(config, client)
+        self._log_reader = LogReader(get_member_directory(config))
         self._report = VoterReport(
             run_id="", is_running=False, position=None, voter_list=config.load_voter_list()
         )
+        self._start_time = time.monotonic()
         self._is_reporting = False
-        self._is_log_refused = False
+        self._was_current = False  # The running member has served a linearizable read.
+        self._is_known_to_voters = self._joiner.is_joining
+        self._has_start_failed = False
+        self._has_passed_trial = False  # Between two failed starts, etcd ran with an empty directory.
         self._last_wait_reason = ""
 
-    def create_route(self) -> web.RouteDef:
-        return web.get(_REPORT_PATH, self._handle_report)
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(_REPORT_PATH, self._handle_report),
+            web.post(_ANNOUNCEMENT_PATH, self._handle_announcement),
+        ]
 
     async def supervise_member(self) -> NoReturn:
         while True:
             await self._run_member(await self._wait_for_admission())
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
-    async def _handle_report(self, request: web.Request) -> web.Response:
-        if not self._is_reporting:
-            raise web.HTTPServiceUnavailable
-        return web.json_response(text=self._get_report().model_dump_json())
+    async def announce_periodically(self) -> None:
+        """A voter with an empty disk knows only the voters of its bundle, which may all have left."""
 
-    def _get_report(self) -> VoterReport:
-        is_running = self._report.is_running and not self._joining_marker.exists()
+        async def send_announcement(url: str) -> None:
+            with suppress(aiohttp.ClientError, OSError):
+                endpoint = derive_admission_url(url) + _ANNOUNCEMENT_PATH
+                (await session.post(endpoint, params={"url": self._url})).release()
+
+        async with create_session(self._config) as session, asyncio.TaskGroup() as requests:
+            while True:
+                for url in set(self._known_voters.list_urls()) - {self._url}:
+                    requests.create_task(send_announcement(url))
+                await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_SECONDS)
+
+    async def _handle_announcement(self, request: web.Request) -> web.Response:
+        with suppress(OSError):
+            self._known_voters.add_urls([request.query["url"]])
+        return web.Response(status=204)
+
+    async def _handle_report(self, request: web.Request) -> web.Response:
+        """The parameter ``url`` names the caller. An earlier release sends none."""
+        if "url" in request.query:
+            await self._handle_announcement(request)
+        report = await self._describe_running_member() if self._report.is_running else self._get_report()
+        if not self._is_reporting or report.run_id != self._report.run_id:
+            raise web.HTTPServiceUnavailable
+        excluded_fields = None if "url" in request.query else {"membership", "known_voters", "has_quorum"}
+        return web.json_response(text=report.model_dump_json(exclude=excluded_fields))
+
+    async def _describe_running_member(self) -> VoterReport:
+        if self._was_current:
+            with suppress(FedmergeError, TimeoutError):
+                async with asyncio.timeout(_QUORUM_CHECK_TIMEOUT_SECONDS):
+                    await self._client.gateway.confirm_current(self._url)
+                return self._get_report(has_quorum=True)
+        position, membership = await self._log_reader.read_state() or (None, None)
+        is_running = position is not None or not self._joiner.is_joining
+        return self._get_report(position=position, membership=membership, is_running=is_running)
+
+    def _get_report(self, **changes: object) -> VoterReport:
+        voter_list, known_voters = self._config.load_voter_list(), self._known_voters.get_change_counts()
         return self._report.model_copy(
-            update={"voter_list": self._config.load_voter_list(), "is_running": is_running}
+            update={"voter_list": voter_list, "known_voters": known_voters, **changes}
         )
 
     async def _wait_for_admission(self) -> list[str]:
         """Return the command that starts the member, once that is safe."""
         try:
-            position = None if self._joining_marker.exists() else read_log_position(self._directory)
+            position, membership = await self._log_reader.read_state(uses_cache=False) or (None, None)
             self._is_reporting = True
         except IntegrityError as error:
             logger.error("%s This voter waits for a quorum of the others. [%s]", error, error.code)
-            position = None
-        self._report = self._report.model_copy(
-            update={"run_id": uuid.uuid4().hex, "is_running": False, "position": position}
+            position, membership = None, None
+        self._report = self._get_report(
+            run_id=uuid.uuid4().hex, is_running=False, position=position, membership=membership
         )
         async with create_session(self._config) as session:
             while True:
                 try:
                     if command := await self._try_admission(await self._collect_reports(session)):
                         return command
-                except NodeRetiredError:
+                except (NodeRetiredError, ForeignClusterError):
                     raise
                 except (FedmergeError, OSError) as error:
                     self._log_wait(str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     async def _collect_reports(self, session: aiohttp.ClientSession) -> dict[str, VoterReport]:
-        reports = {self._url: self._get_report()}
+        own_report = self._get_report()
+        reports = {self._url: own_report}
 
         async def fetch_report(url: str) -> None:
             try:
                 async with session.get(
-                    derive_admission_url(url) + _REPORT_PATH, raise_for_status=True
+                    derive_admission_url(url) + _REPORT_PATH, params={"url": self._url}, raise_for_status=True
                 ) as answer:
-                    reports[url] = VoterReport.model_validate_json(await answer.read())
+                    reports[url] = VoterReport.decode_stored(await answer.read())
             except (aiohttp.ClientError, OSError):
-                if url in self._lost_urls:
-                    voter_list = reports[self._url].voter_list
+                if self._is_assumed_lost(url):
                     reports[url] = VoterReport(
-                        run_id="", is_running=False, position=None, voter_list=voter_list
+                        run_id="", is_running=False, position=None, voter_list=own_report.voter_list
                     )
 
         asked_urls = {self._url}
-        while new_urls := set(select_voters(reports)) - asked_urls:
+        while new_urls := list_required_urls(reports) - asked_urls:
             asked_urls |= new_urls
             await asyncio.gather(*map(fetch_report, new_urls))
         return reports
 
+    def _is_assumed_lost(self, url: str) -> bool:
+        membership = self._report.membership
+        is_only_voter = membership is not None and membership.voter_sets[-1].keys() == {self._url}
+        return url in self._lost_urls or (is_only_voter and forced_start.may_start_alone(self._config))
+
     async def _try_admission(self, reports: dict[str, VoterReport]) -> list[str] | None:
-        voters = select_voters(reports)
         decision = decide_admission(self._url, reports) if self._is_reporting else Decision.WAIT
         if decision is Decision.BOOTSTRAP:
-            logger.info("All %d voters are empty; creating the etcd cluster", len(voters))
-            # Only a run that saw every voter empty lists the runs: one that is empty later may have voted.
-            if all(report.is_empty for report in reports.values()):
-                run_ids = frozenset(report.run_id for report in reports.values())
-                self._report = self._report.model_copy(update={"bootstrap_run_ids": run_ids})
-            self._clear_member_directory()
-            self._unmark_joining()
-            return build_command(self._config, voters, is_new_cluster=True)
+            return self._bootstrap_cluster(reports)
         if decision is Decision.RESUME:
-            logger.info("Resuming the etcd member after comparing the logs of all %d voters", len(voters))
+            logger.info("Resuming the etcd member after comparing the logs of all %d voters", len(reports))
+            self._has_passed_trial = False
             return build_resume_command(self._config)
         running_urls = [url for url, report in reports.items() if report.is_running]
         if quorum_url := await self._client.find_quorum(running_urls):
-            return await self._join_quorum(quorum_url)
-        missing_urls = ", ".join(sorted(set(voters) - reports.keys()))
-        self._log_wait(f"no quorum, and no report from {missing_urls}" if missing_urls else "no quorum yet")
+            return await self._join_quorum(quorum_url, reports)
+        missing_urls = list_required_urls(reports) - reports.keys()
+        missing_text = ", ".join(sorted(missing_urls))
+        self._log_wait(f"no quorum, and no report from {missing_text}" if missing_urls else "no quorum yet")
+        with suppress(OSError):  # --assume-lost accepts only known voters.
+            self._known_voters.add_urls(missing_urls.difference(self._config.load_voter_list().voters))
         return None
 
-    async def _join_quorum(self, quorum_url: str) -> list[str]:
+    def _bootstrap_cluster(self, reports: dict[str, VoterReport]) -> list[str] | None:
+        announced_ids = (report.bootstrap_run_ids for report in reports.values())
+        run_ids = next((ids for ids in announced_ids if self._report.run_id in ids), None)
+        if run_ids is None:
+            if time.monotonic() < self._start_time + _BOOTSTRAP_DELAY_SECONDS:
+                return None
+            # Only a run that saw every voter empty lists the runs: one that is empty later may have voted.
+            run_ids = frozenset(reports[url].run_id for url in self._bundle_urls)
+            self._report = self._get_report(bootstrap_run_ids=run_ids)
+        logger.info("All %d voters are empty; creating the etcd cluster", len(self._bundle_urls))
+        self._joiner.reset_member_directory(keeps_copy=True)
+        self._joiner.unmark_joining()
+        # etcd derives the cluster id from the token, so no two clusters at these addresses share one.
+        overrides = {"initial-cluster-token": "".join(sorted(run_ids))}
+        return build_command(self._config, self._bundle_urls, True, overrides)
+
+    async def _join_quorum(self, quorum_url: str, reports: dict[str, VoterReport]) -> list[str] | None:
         members = await self._voter_list_updater.refresh(quorum_url)
         await check_not_retired(self._store, self._config.name, self._config.tls.read_serial())
-        own_member = next((member for member in members if member.url == self._url), None)
-        if own_member and not own_member.is_learner and self._report.position and not self._is_log_refused:
+        voters = {member.url: int(member.member_id) for member in members if not member.is_learner}
+        membership = self._report.membership
+        if membership and can_resume(membership, voters) and not await self._is_log_refused():
             logger.info("Resuming the etcd member after a barrier write through the other voters")
             return build_resume_command(self._config)
+        if self._url in voters:
+            self._is_known_to_voters = True
+        else:
+            await self._check_same_cluster(quorum_url)
+        # A voter that has not stored this URL could later form a quorum of old logs without asking here.
+        informed_urls = {url for url in reports if self._url in select_member_urls(reports[url].known_voters)}
+        if not self._is_known_to_voters and (missing_urls := voters.keys() - informed_urls):
+            missing_text = ", ".join(sorted(missing_urls))
+            self._log_wait(f"every voter must record a new one, and no confirmation came from {missing_text}")
+            return None
+        self._has_passed_trial = False  # If the next trial fails, the last failed start proves nothing.
+        await self._joiner.run_trial_member()
         logger.warning("The etcd log is absent, unreadable or outdated; rejoining as a new member")
-        # The removal commits first, so a quorum of the others holds everything that is deleted.
-        if own_member:
-            await self._client.remove_member(quorum_url, own_member.member_id)
-        self._report = self._report.model_copy(update={"position": None})
-        write_file_durably(self._joining_marker, b"")
-        self._clear_member_directory()
-        await self._remove_abandoned_learners(quorum_url)
-        await self._client.add_learner(quorum_url, self._url)
-        urls = tuple(member.url for member in await self._client.list_members(quorum_url))
-        return build_command(self._config, urls, is_new_cluster=False)
-
-    async def _remove_abandoned_learners(self, quorum_url: str) -> None:
-        """etcd allows one learner at a time, so one whose node died while joining would block all others."""
-        for member in await self._client.list_members(quorum_url):
-            if member.is_learner and not await _is_listening(derive_admission_url(member.url)):
+        # The removal commits first, so a quorum of the others holds every write.
+        for member in members:
+            if member.url == self._url:
                 await self._client.remove_member(quorum_url, member.member_id)
+        self._joiner.mark_joining()
+        self._joiner.reset_member_directory(keeps_copy=membership is None or membership.is_voter)
+        self._report = self._get_report(position=None, membership=None)
+        self._has_start_failed = False
+        return await self._joiner.add_learner(quorum_url)
+
+    async def _check_same_cluster(self, quorum_url: str) -> None:
+        position, membership = self._report.position, self._report.membership
+        has_writes = position is not None and position[0] > _BOOTSTRAP_TERM
+        if (
+            has_writes
+            and membership
+            and membership.cluster_id != await self._client.get_cluster_id(quorum_url)
+        ):
+            raise ForeignClusterError(self._config, quorum_url)
+
+    async def _is_log_refused(self) -> bool:
+        """Return whether etcd failed with this log both before and after it ran with an empty directory.
+
+        etcd panics if the leader knows of entries that the log lacks, or if its database is damaged. But it
+        also exits for a busy port or a full disk, and the trial then fails too.
+        """
+        if not self._has_start_failed or self._has_passed_trial:
+            return self._has_start_failed
+        with suppress(FedmergeError, OSError):
+            await self._joiner.run_trial_member()
+            self._has_passed_trial = True
+        return False
 
     async def _run_member(self, command: list[str]) -> None:
-        self._report = self._report.model_copy(update={"is_running": True})
+        self._report = self._get_report(is_running=True)
         self._is_reporting = True
         self._last_wait_reason = ""
         async with run_member(command) as process:
             startup_task = asyncio.create_task(self._wait_until_current())
             try:
                 exit_code = await process.wait()
-                # etcd panics if the leader knows of entries that the log lacks, and exits if it was removed.
-                self._is_log_refused = not startup_task.done() and exit_code >= 0
+                self._has_start_failed = not self._was_current and exit_code >= 0
+                self._has_passed_trial &= self._has_start_failed
                 logger.warning("The etcd member exited with status %d", exit_code)
             finally:
-                self._is_reporting = False
+                self._is_reporting = self._was_current = False
                 startup_task.cancel()
 
     async def _wait_until_current(self) -> None:
         while True:
             with suppress(FedmergeError, OSError):
-                if self._joining_marker.exists():
-                    await self._request_promotion()
+                if self._joiner.is_joining:
+                    await self._joiner.request_promotion()
                 await self._voter_list_updater.refresh(self._url)
-                self._unmark_joining()
+                self._joiner.unmark_joining()
+                self._was_current = True
                 logger.info("The etcd member is a current voter")
                 return
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
-
-    async def _request_promotion(self) -> None:
-        member_id, _ = await self._client.get_status(self._url)
-        other_urls = [url for url in self._config.load_voter_list().voters if url != self._url]
-        if quorum_url := await self._client.find_quorum(other_urls):
-            # The leader refuses while the learner lags, and after an earlier attempt has succeeded.
-            with suppress(FedmergeError):
-                await self._client.promote_learner(quorum_url, member_id)
-
-    def _clear_member_directory(self) -> None:
-        if self._directory.exists():
-            shutil.rmtree(self._directory)
-        self._directory.mkdir(mode=0o700)
-        sync_directory(self._directory.parent)
-
-    def _unmark_joining(self) -> None:
-        self._joining_marker.unlink(missing_ok=True)
-        sync_directory(self._joining_marker.parent)
 
     def _log_wait(self, reason: str) -> None:
         if reason != self._last_wait_reason:
             logger.warning("The etcd member is not admitted yet: %s", reason)
             self._last_wait_reason = reason
-
-
-async def _is_listening(url: str) -> bool:
-    try:
-        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
-            _, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
-    except OSError:
-        return False
-    writer.close()
-    return True

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from fedmerge.cluster.etcd import crl
+from fedmerge.cluster.etcd.known_voters import KnownVoters
 from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.files import write_file_durably
@@ -23,15 +24,17 @@ class VoterListUpdater:
         self._config = config
         self._client = client
         self._store = store
+        self.known_voters = KnownVoters(config)
 
     async def update_periodically(self) -> NoReturn:
         source_index = 0
         while True:
-            voters = self._config.load_voter_list().voters
+            voters = self.known_voters.list_urls()
             url = voters[source_index % len(voters)]
             try:
                 members = await self.refresh(url)
                 nodes = await read_node_records(self._store)
+                self.known_voters.store_current([member.url for member in members], nodes)
                 await self._remove_retired_member(url, members, nodes)
                 if self._config.etcd_url is not None:
                     self._revoke_certificates(members, nodes)
@@ -46,7 +49,8 @@ class VoterListUpdater:
         members = await self._client.list_members(url)
         voters = tuple(sorted(member.url for member in members if not member.is_learner))
         stored = self._config.load_voter_list()
-        if raft_index > stored.raft_index and (voters != stored.voters or stored.raft_index == 0):
+        # The stored index can be higher, if it is from before a restore or a forced quorum.
+        if voters != stored.voters or stored.raft_index == 0:
             voter_list = VoterList(voters=voters, raft_index=raft_index)
             write_file_durably(self._config.voter_list_path, voter_list.model_dump_json().encode())
         return members

@@ -1,6 +1,6 @@
-"""The position of the last entry in a stopped member's write-ahead log, and the log's commit index.
+"""A member's write-ahead log: the position of its last entry, its commit index and its member changes.
 
-etcd reports both only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
+etcd reports them only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
 little-endian word with the record's length in its low 56 bits and the padding in the next three, then a
 protobuf ``Record``, whose ``crc`` is the CRC-32C of all ``data`` so far. The unused end of a file is zeros.
 
@@ -10,7 +10,8 @@ ignored, one that etcd discards too (``isTornEntry`` in its ``wal/decoder.go``).
 
 import re
 from collections.abc import Iterator, Mapping
-from itertools import islice, pairwise
+from dataclasses import dataclass, field
+from itertools import islice, pairwise, zip_longest
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,6 +24,7 @@ from fedmerge.metadata.store import MAX_TRANSACTION_BYTES
 LogPosition = tuple[int, int]  # (term, index), which orders logs as Raft's election rule does.
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
+_MEMBER_CHANGE_ENTRY = 1
 _WORD_BYTES = 8
 _SECTOR_BYTES = 512
 _MAX_RECORD_BYTES = 4 * MAX_TRANSACTION_BYTES  # Twice etcd's max-request-bytes.
@@ -30,6 +32,7 @@ _VARINT, _LENGTH_DELIMITED = 0, 2
 
 # The default value of each field by its number. An encoder may omit a field that has its default value.
 _RECORD_FIELDS = {1: 0, 2: 0, 3: b""}  # type, crc, data
+_METADATA_FIELDS = {1: 0, 2: 0}  # member id, cluster id
 _ENTRY_FIELDS = {1: 0, 2: 0, 3: 0, 4: b""}  # type, term, index, data
 _SNAPSHOT_FIELDS = {1: 0, 2: 0, 3: b""}  # index, term, conf_state
 _STATE_FIELDS = {1: 0, 2: 0, 3: 0}  # term, vote, commit
@@ -44,19 +47,45 @@ class _Record(NamedTuple):
     stop: int  # The offset of the next frame.
 
 
-def read_log_position(directory: Path) -> LogPosition | None:
-    """Return ``None`` if the member in ``directory`` has no log. Raise if it has one that is unreadable."""
-    position = (0, 0)
-    for file_index, path in enumerate(reversed(_list_log_files(directory))):
+@dataclass
+class LogSummary:
+    """``member_changes`` holds the index and the protobuf ``ConfChange`` of each such entry, in order."""
+
+    cluster_id: int = 0
+    member_id: int = 0
+    commit_index: int = 0
+    entry_position: LogPosition = (0, 0)
+    snapshot_position: LogPosition = (0, 0)
+    member_changes: list[tuple[int, bytes]] = field(default_factory=list)
+
+    @property
+    def position(self) -> LogPosition:
+        return max(self.entry_position, self.snapshot_position)
+
+
+class UnreadableLogError(IntegrityError):
+    def __init__(self, path: Path, cause: object) -> None:
+        message = f"The etcd log {path} is damaged or has an unknown format: {cause}."
+        super().__init__("etcd_log_unreadable", message)
+
+
+def read_log(directory: Path, snapshot_index: int = 0) -> LogSummary | None:
+    """Return ``None`` if the member in ``directory`` has no log. Raise if it has one that is unreadable.
+
+    Like etcd, skip the files that end before ``snapshot_index``. A file's name ends with its first index.
+    """
+    summary, paths = LogSummary(), _list_log_files(directory)
+    for path, next_path in zip_longest(paths, paths[1:]):
         try:
-            entry_position, snapshot_position = _read_positions(path.read_bytes(), file_index == 0)
+            if next_path is None or int(next_path.stem.partition("-")[2], 16) >= snapshot_index:
+                _summarize_file(summary, path.read_bytes(), is_last_file=next_path is None)
         except ValueError as error:
-            message = f"The etcd log {path} is damaged or has an unknown format: {error}."
-            raise IntegrityError("etcd_log_unreadable", message) from None
-        position = max(position, snapshot_position)
-        if entry_position is not None:
-            return max(position, entry_position)
-    return position if position > (0, 0) else None
+            raise UnreadableLogError(path, error) from None
+    return summary if summary.position > (0, 0) else None
+
+
+def read_log_position(directory: Path) -> LogPosition | None:
+    return summary.position if (summary := read_log(directory)) else None
 
 
 def write_commit_index(directory: Path, commit_index: int) -> None:
@@ -65,7 +94,7 @@ def write_commit_index(directory: Path, commit_index: int) -> None:
     content = path.read_bytes()
     records = list(_read_records(content, is_last_file=True))
     state = next(record for record in reversed(records) if record.record_type == _STATE_RECORD)
-    term, vote, _ = _parse_message(state.data, _STATE_FIELDS)
+    term, vote, _ = parse_message(state.data, _STATE_FIELDS)
     data = b"\x08%b\x10%b\x18%b" % tuple(map(_encode_varint, (term, vote, commit_index)))
     header_values = (_STATE_RECORD, google_crc32c.extend(records[-1].checksum, data), len(data))
     message = b"\x08%b\x10%b\x1a%b" % tuple(map(_encode_varint, header_values)) + data
@@ -79,27 +108,31 @@ def _list_log_files(directory: Path) -> list[Path]:
     return sorted((directory / "member" / "wal").glob("*.wal"))
 
 
-def _read_positions(content: bytes, is_last_file: bool) -> tuple[LogPosition | None, LogPosition]:
-    """Return the positions of the file's last entry and of its latest snapshot."""
-    entry_position, snapshot_position = None, (0, 0)
+def _summarize_file(summary: LogSummary, content: bytes, is_last_file: bool) -> None:
+    """Update ``summary``, which describes the earlier files."""
     records = _read_records(content, is_last_file)
-    if [record.record_type for record in islice(records, 2)] != [_CRC_RECORD, _METADATA_RECORD]:
+    header = list(islice(records, 2))
+    if [record.record_type for record in header] != [_CRC_RECORD, _METADATA_RECORD]:
         raise ValueError("the file does not start with a checksum record and a metadata record")
+    summary.member_id, summary.cluster_id = parse_message(header[1].data, _METADATA_FIELDS)
     for record_type, data, _, _ in records:
         if record_type == _ENTRY_RECORD:
-            _, term, index, _ = _parse_message(data, _ENTRY_FIELDS)
+            entry_type, term, index, payload = parse_message(data, _ENTRY_FIELDS)
             if term == 0 or index == 0:
                 raise ValueError(f"an entry has term {term} and index {index}")
             # A later entry replaces any with the same or a higher index, so the last one counts.
-            entry_position = (term, index)
+            summary.entry_position = (term, index)
+            while summary.member_changes and summary.member_changes[-1][0] >= index:
+                summary.member_changes.pop()
+            if entry_type == _MEMBER_CHANGE_ENTRY:
+                summary.member_changes.append((index, payload))
         elif record_type == _SNAPSHOT_RECORD:
-            index, term, _ = _parse_message(data, _SNAPSHOT_FIELDS)
-            snapshot_position = max(snapshot_position, (term, index))
+            index, term, _ = parse_message(data, _SNAPSHOT_FIELDS)
+            summary.snapshot_position = max(summary.snapshot_position, (term, index))
         elif record_type == _STATE_RECORD:
-            _parse_message(data, _STATE_FIELDS)  # The checksum does not cover a record's type.
+            _, _, summary.commit_index = parse_message(data, _STATE_FIELDS)
         else:
             raise ValueError(f"a record has the unexpected type {record_type}")
-    return entry_position, snapshot_position
 
 
 def _read_records(content: bytes, is_last_file: bool) -> Iterator[_Record]:
@@ -114,7 +147,7 @@ def _read_records(content: bytes, is_last_file: bool) -> Iterator[_Record]:
         try:
             if stop > len(content):
                 raise ValueError("the file ends inside it")
-            record_type, stored_checksum, data = _parse_message(
+            record_type, stored_checksum, data = parse_message(
                 content[start : start + length], _RECORD_FIELDS
             )
             # A file's first record repeats the last checksum of the previous file.
@@ -144,7 +177,7 @@ def _is_torn(content: bytes, start: int, length: int, stop: int) -> bool:
     return False
 
 
-def _parse_message(message: bytes, defaults: Mapping[int, object]) -> list[Any]:
+def parse_message(message: bytes, defaults: Mapping[int, object]) -> list[Any]:
     """Return the values of the fields in ``defaults``, in its order. Any other field is an error."""
     values, offset = dict(defaults), 0
     while offset < len(message):

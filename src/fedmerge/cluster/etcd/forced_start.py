@@ -1,0 +1,44 @@
+"""The marker that ``force-quorum`` leaves on the survivor: empty until it has finished, then a fingerprint.
+
+The survivor starts without the reports of the former voters, whose machines may be gone. A copy of its disk
+must not, because they may have rejoined and acknowledged writes since. The fingerprint no longer matches
+after a reboot, in a copy of the files, and once another voter has joined.
+"""
+
+from pathlib import Path
+
+from fedmerge.errors import ConflictError
+from fedmerge.formats.files import write_file_durably
+from fedmerge.node.config import NodeConfig
+
+_MARKER_NAME = "etcd-forced"
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+def mark_unfinished(config: NodeConfig) -> None:
+    write_file_durably(config.data_directory / _MARKER_NAME, b"")
+
+
+def mark_finished(config: NodeConfig) -> None:
+    write_file_durably(config.data_directory / _MARKER_NAME, _compute_fingerprint(config))
+
+
+def check_finished(config: NodeConfig) -> None:
+    """Before the federations are recovered, the survivor would publish lost version numbers again."""
+    path = config.data_directory / _MARKER_NAME
+    if path.exists() and not path.read_bytes():
+        raise ConflictError(
+            "force_quorum_unfinished",
+            f"`fedmerge cluster force-quorum` did not finish on node {config.name}. Run it again.",
+        )
+
+
+def may_start_alone(config: NodeConfig) -> bool:
+    try:
+        return (config.data_directory / _MARKER_NAME).read_bytes() == _compute_fingerprint(config)
+    except FileNotFoundError:
+        return False
+
+
+def _compute_fingerprint(config: NodeConfig) -> bytes:
+    return b"%d %b" % (config.voter_list_path.stat().st_ctime_ns, _BOOT_ID_PATH.read_bytes())
