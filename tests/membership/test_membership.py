@@ -20,7 +20,7 @@ from fedmerge.membership.records import (
     require_active_node,
 )
 from fedmerge.membership.transitions import check_transition
-from fedmerge.membership.view import Membership
+from fedmerge.membership.view import Heartbeat, Membership
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import OutcomeUnknownError
 from tests.support.waiting import wait_until_async
@@ -83,6 +83,15 @@ async def test_silent_node_is_detected_and_its_pending_requests_fail(start_node)
         await first.peers.request_bytes(second.record, "GET", "/fail")
     assert first.membership.list_live_nodes() == [first.record]
     second.is_answering.set()
+    await wait_until_async(lambda: first.membership.is_live("second"))
+
+
+async def test_invalid_heartbeat_does_not_end_the_monitoring_of_its_node(start_node, monkeypatch):
+    second, first = await start_node("second"), await start_node("first")
+    await wait_until_async(lambda: first.membership.is_live("second"))
+    with monkeypatch.context() as patch:
+        patch.setattr(Heartbeat, "model_dump_json", lambda _: "{}")
+        await wait_until_async(lambda: not first.membership.is_live(second.record.name))
     await wait_until_async(lambda: first.membership.is_live("second"))
 
 

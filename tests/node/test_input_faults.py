@@ -1,16 +1,23 @@
 """A task gets its input's verified bytes, whatever the node's disk does."""
 
 import asyncio
+import os
+import socket
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 
 from fedmerge.node.executor.inputs import OpenChunks
 from fedmerge.node.executor.job import ChunkReference
+from fedmerge.node.executor.process_connection import ChunkRequest, TaskOutcome, receive_object, send_object
+from fedmerge.node.executor.process_pool import _serve_requests
+from fedmerge.storage.checksums import SegmentChecksums
+from fedmerge.storage.chunk_store import ChunkFile
 from tests.storage.conftest import start_cluster  # noqa: F401 (a fixture)
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
 @pytest.mark.anyio
@@ -41,3 +48,25 @@ async def test_fetched_chunk_stays_in_memory_if_it_cannot_be_spilled(
             assert await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, 0))) == content
     finally:
         is_released.set()
+
+
+def test_result_is_discarded_if_a_write_to_its_input_was_undone_during_the_task():
+    node_end, task_end = socket.socketpair()
+    with ThreadPoolExecutor(1) as pool, node_end, task_end, tempfile.TemporaryFile() as file:
+        os.pwrite(file.fileno(), b"chunk", 0)
+        source = ChunkFile(file.fileno(), SegmentChecksums(memoryview(b"chunk")))
+        outcome = pool.submit(_serve_requests, node_end, "task", lambda chunk: {chunk: source}, None)
+        receive_object(task_end)
+        send_object(task_end, ChunkRequest(ChunkReference(0, 0)))
+        _, [descriptor] = receive_object(task_end)
+        change_time = os.fstat(descriptor).st_ctime_ns
+
+        def write_and_undo():
+            os.pwrite(descriptor, b"CHUNK", 0)
+            os.pwrite(descriptor, b"chunk", 0)
+            return os.fstat(descriptor).st_ctime_ns != change_time
+
+        wait_until(write_and_undo, "the clock of file times to advance")
+        os.close(descriptor)
+        send_object(task_end, TaskOutcome({}))
+        assert outcome.result().code == "chunk_unavailable"

@@ -10,15 +10,14 @@ import os
 import shutil
 import uuid
 from collections.abc import Mapping
-from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from pydantic import BaseModel
+from pydantic import BaseModel, ValidationError
 
-from fedmerge.concurrency import cancel_tasks
+from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import (
@@ -172,19 +171,21 @@ class Membership:
         return await self._store.commit([guard], build_record_writes(record)) is not None
 
     async def _refresh_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
-            with suppress(UnavailableError):
-                await self.refresh()
+        await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
+        await repeat_step(self.refresh, _REFRESH_INTERVAL_SECONDS)
 
     async def _monitor_node(self, name: str) -> None:
         failure_count = 0
-        while True:
+
+        async def update_liveness() -> None:
+            nonlocal failure_count
             node = self._nodes[name]
             failure_count = 0 if node.is_member and await self._probe_node(node) else failure_count + 1
             if failure_count >= _ABORT_AFTER_FAILURE_COUNT:
                 self._peers.abort_requests(name)
             await asyncio.sleep(0 if failure_count == 1 else _HEARTBEAT_INTERVAL_SECONDS)
+
+        await repeat_step(update_liveness, 0)
 
     async def _probe_node(self, node: NodeRecord) -> bool:
         heartbeat = await self._fetch_heartbeat(node)
@@ -202,7 +203,7 @@ class Membership:
             if node.name == self._local_node.name:
                 return self._create_heartbeat()
             return Heartbeat.model_validate_json(await self._request_heartbeat(node))
-        except (FedmergeError, OSError):
+        except (FedmergeError, OSError, ValidationError):
             return None
 
     async def _request_heartbeat(self, node: NodeRecord) -> bytes:

@@ -29,6 +29,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
 from fedmerge.rounds.repository import Repository
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.service import StorageService
 from fedmerge.storage.upload_plan import UploadPlan, plan_upload
@@ -36,6 +37,8 @@ from fedmerge.storage.upload_plan import UploadPlan, plan_upload
 # Recorded locations change only by repair, and readers fall back to other replicas.
 _LOCATION_TTL_SECONDS = 2
 _MAX_CONCURRENT_VERIFICATION_COUNT = 16  # Each one needs its own connections to the peers.
+_PLAN_CACHE_BYTES = 128 * 2**20
+_PLAN_LIFETIME_SECONDS = 600
 _SPOOL_BYTES = 2 * 2**30
 _SPOOL_TIMEOUT_SECONDS = 30
 
@@ -80,7 +83,20 @@ class NodeContext:
         self.get_version = alru_cache(32)(self._read_version)
         self.get_version_overview = alru_cache(None)(self._read_version_overview)
         self.get_file_object = alru_cache(96, ttl=_LOCATION_TTL_SECONDS)(self._read_file_object)
-        self.get_upload_plan = alru_cache(1024)(self._read_upload_plan)
+        self._plan_cache = SizeBoundedCache[tuple[str, str], UploadPlan](
+            _PLAN_CACHE_BYTES, _PLAN_LIFETIME_SECONDS, UploadPlan.estimate_memory_bytes
+        )
+        self._plans_in_use = WeakValueDictionary[tuple[str, str], UploadPlan]()
+
+    async def get_upload_plan(self, federation_name: str, upload_id: str) -> UploadPlan:
+        key = (federation_name, upload_id)
+
+        async def load_plan() -> tuple[UploadPlan, bool]:
+            """Concurrent requests share a plan that the cache has evicted."""
+            plan = self._plans_in_use[key] = self._plans_in_use.get(key) or await self._read_upload_plan(*key)
+            return plan, True
+
+        return await self._plan_cache.get_or_load(key, load_plan)
 
     async def read_descriptor(self, federation_name: str, upload_id: str) -> UpdateDescriptor:
         descriptor = await self.repository.read_record(

@@ -69,6 +69,12 @@ class ChunkFile:
         self.checksums = checksums
         weakref.finalize(self, os.close, self.descriptor)
 
+    def read_change_time(self) -> int | None:
+        """Return the file's ctime in nanoseconds, or None after a disk error."""
+        with suppress(OSError):
+            return os.fstat(self.descriptor).st_ctime_ns
+        return None
+
 
 def describe_chunk(payload: memoryview, block_sizes: tuple[int, ...]) -> ChunkDescriptor:
     offsets = pairwise(accumulate(block_sizes, initial=0))

@@ -14,7 +14,7 @@ from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.batch_fetcher import BatchFetcher
-from fedmerge.storage.cache import ChunkCache
+from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile, verify_payload
 from fedmerge.storage.composition import list_chunk_parts
 from fedmerge.storage.hedging import HedgeDelay
@@ -35,7 +35,9 @@ class ChunkReader:
     def __init__(self, access: ReplicaAccess, membership: Membership, settings: StorageSettings) -> None:
         self._access = access
         self._membership = membership
-        self._cache = ChunkCache(settings.cache_bytes, _CACHE_LIFETIME_SECONDS)
+        self._cache = SizeBoundedCache[tuple[str, int], memoryview](
+            settings.cache_bytes, _CACHE_LIFETIME_SECONDS, len
+        )
         self._budget = MemoryBudget(settings.fetch_buffer_bytes, None, shared_fraction=1.0)
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
         self._batches = BatchFetcher(access)

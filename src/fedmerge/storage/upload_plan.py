@@ -26,6 +26,7 @@ _STOCKED_CLASS_KEYS = (
     FEATURE_MAP_KEYS.residual_scales,
 )
 _NOMINAL_STOCKED_FRACTION = 0.5
+_PLAN_BYTES_PER_BLOCK = 1600  # Measured, with one block per tensor.
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,10 @@ class UploadPlan:
     chunks: tuple[ChunkDescriptor, ...]
     positions: tuple[float, ...]
     spans: tuple[LayerSpan, ...]
+
+    def estimate_memory_bytes(self) -> int:
+        """The spec is shared, and does not count."""
+        return _PLAN_BYTES_PER_BLOCK * sum(1 + len(layout.blocks) for layout in self.layouts)
 
     def validate_chunk(self, index: int, payload: memoryview) -> Replica:
         """Check the digests, then the values; raise ``InvalidInputError`` that names the tensor."""

@@ -12,11 +12,15 @@ from aiohttp import web
 from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
 from fedmerge.formats.tensor_file import parse_header_size
+from fedmerge.storage.chunk_store import require_free_space
+from fedmerge.storage.settings import StorageSettings
 
 STALL_TIMEOUT_SECONDS = 30.0
 _HEADER_PREFIX_BYTES = 9
 _WRITE_BYTES = 2**20
 _MAX_PIECE_COUNT = 1024  # Bounds the memory of a body that arrives in tiny pieces.
+# A node whose replicas have reached the reserve still forwards smaller updates.
+_RESERVED_DISK_BYTES = StorageSettings.reserved_disk_bytes // 2
 
 IterateRange = Callable[[int, int], AsyncIterator[memoryview]]
 
@@ -45,6 +49,11 @@ async def iterate_body(request: web.Request, max_bytes: int) -> AsyncIterator[by
 @asynccontextmanager
 async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: int) -> AsyncIterator[Path]:
     """Write a safetensors body to a temporary file. Any other body is refused after its first bytes."""
+
+    def write_pieces(pieces: list[bytes]) -> None:
+        require_free_space(directory, sum(map(len, pieces)), _RESERVED_DISK_BYTES)
+        file.writelines(pieces)
+
     with ExitStack() as resources:
         try:
             temporary_directory = resources.enter_context(tempfile.TemporaryDirectory(dir=directory))
@@ -59,9 +68,9 @@ async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: in
                     pieces.append(piece)
                     buffered_bytes += len(piece)
                     if buffered_bytes >= _WRITE_BYTES or len(pieces) >= _MAX_PIECE_COUNT:
-                        await asyncio.to_thread(file.writelines, pieces)
+                        await asyncio.to_thread(write_pieces, pieces)
                         pieces, buffered_bytes = [], 0
-                await run_computation(partial(file.writelines, pieces), buffered_bytes)
+                await run_computation(partial(write_pieces, pieces), buffered_bytes)
         except OSError as error:
             raise UnavailableError(
                 "disk_full", f"Writing the request body failed: {error.strerror}.", 5
