@@ -1,5 +1,7 @@
 # One bounded solver step, and damping by layer
 
+The single step has since been replaced by a [converged and shrunk solution](k23-approximate-minimum.md).
+
 **Problem.** On `pretrained-vit`, the merged backbone scored 6 to 14 points below the plain mean of its inputs. At three times
 the learning rate, the first backbone of `catalog-small` was 8 below it.
 

@@ -29,6 +29,11 @@ class UniformDamping(ExtrapolatedLayer):
         return self._folded.compute_norm_ratio() ** 2
 
 
+class NoShrinkage(ExtrapolatedLayer):
+    def _shrink_solution(self, plain):
+        return plain.copy()
+
+
 class DoubleExtrapolation(ExtrapolatedLayer):
     def _compute_extrapolation(self, plain):
         return np.float32(2) * super()._compute_extrapolation(plain)
@@ -36,8 +41,8 @@ class DoubleExtrapolation(ExtrapolatedLayer):
 
 VARIANTS = {
     "default": ExtrapolatedLayer,
-    "converged": override_parameters(max_solver_step_count=12, reject_long_steps=False),
-    "unbounded-step": override_parameters(reject_long_steps=False),
+    "no-shrinkage": NoShrinkage,
+    "one-step": override_parameters(max_solver_step_count=1),
     "no-input-factor": override_parameters(input_damping=1e6),
     "no-gradient-factor": override_parameters(output_damping=1e6),
     "extrapolated-mean": override_parameters(max_solver_step_count=0),

@@ -59,6 +59,9 @@ CASES["realigned"] = cases.Case(
     seed=1,
 )
 CASES["dominant-factors"] = cases.Case(create_mlp_spec((32, 32, 32, 4)), cases.create_inputs(3))
+CASES["common-permutation"] = cases.Case(
+    create_mlp_spec((40, 36, 4)), cases.create_inputs(3), importance="diagonal"
+)
 CASES["rare-classes"] = replace(CASES["catalog-diagonal"], inputs=(cases.Input(class_fraction=0.3),) * 4)
 CASES |= {f"repeated-{name}": CASES[name] for name in ("catalog-diagonal", "late-permuted", "row-blocks")}
 
@@ -83,7 +86,7 @@ def create_update_with_feature_map(spec, base, base_version, item, importance, g
 
 
 def create_update_with_dominant_factors(spec, base, *arguments):
-    """All factors and weight changes are close to one direction, so the solver rejects its step."""
+    """All factors and weight changes are close to one direction, so the solution is shrunk."""
     update = create_update_with_feature_map(spec, base, *arguments)
     arrays = dict(update.arrays)
     for key in filter(lambda key: key.startswith("kronecker/"), arrays):
@@ -94,10 +97,21 @@ def create_update_with_dominant_factors(spec, base, *arguments):
     return Update(arrays, update.sample_count, update.base_version)
 
 
+def create_reordered_update(spec, base, *arguments):
+    """The hidden bias is frozen, and every input reverses the hidden units."""
+    update, bias = create_update(spec, base, *arguments), spec.layers[0].bias
+    arrays, size = update.arrays | {f"weight/{bias}": base[bias]}, len(base[bias])
+    arrays |= {key: np.flip(a, a.shape.index(size)).copy() for key, a in arrays.items() if size in a.shape}
+    return Update(arrays, update.sample_count, update.base_version)
+
+
 def summarize_case(name, thread_count=1):
     merge = partial(merge_updates, noise_variance=2.0 * name.startswith("repeated-"))
-    is_dominated = name == "dominant-factors"
-    create = create_update_with_dominant_factors if is_dominated else create_update_with_feature_map
+    factories = {
+        "dominant-factors": create_update_with_dominant_factors,
+        "common-permutation": create_reordered_update,
+    }
+    create = factories.get(name, create_update_with_feature_map)
     with patch.multiple(cases, create_update=create, merge_updates=merge):
         result, _ = cases.merge_case(CASES[name], 3, thread_count)
     side_digests = [item and item.digest[:12] for item in (result.mean_step, result.refitted_classifier)]

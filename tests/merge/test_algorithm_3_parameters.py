@@ -19,10 +19,10 @@ PARAMETERS = {
     for group, values in asdict(ALGORITHM.rules).items()
     for name, value in values.items()
 }
-del PARAMETERS["parameters", "reject_long_steps"]  # adapt_to_shared_base overrides it.
 CASE_NAMES = sorted(CASES, key=lambda name: sum(tensor.element_count for tensor in CASES[name].spec.tensors))
 FIRST_CASES = {
     "quantize_products": ["int16-solver"],
+    "align_reordered_tensors": ["common-permutation"],
     "min_noise_rank": ["rare-classes"],
     "rare_class_variance": ["rare-classes"],
     "rare_row_variance": ["untrained-majority"],

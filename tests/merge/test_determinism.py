@@ -10,6 +10,12 @@ import pytest
 
 from fedmerge import create_mlp_spec, merge_updates
 from tests.merge.alignment_support import create_general_spec, create_model, create_update, run_alignment
+from tests.merge.averaging.support import (
+    create_linear_spec,
+    create_members,
+    create_tensor_spec,
+    merge_members,
+)
 from tests.support.cpu_targets import run_on_other_target
 
 SPECS = {"general": create_general_spec(), "wide": create_mlp_spec([700, 530, 6])}
@@ -58,6 +64,24 @@ def test_thread_count_and_argument_order_do_not_change_the_result(case):
 
 def test_other_cpu_target_gives_the_same_result():
     assert run_on_other_target(compute_merge_summary, CASES) == list(map(compute_merge_summary, CASES))
+
+
+def summarize_signed_zero_buffer(dtype):
+    """Return the model's digest, and how many zeros of its buffer are negative."""
+    spec = create_linear_spec(extra_tensors=[create_tensor_spec("levels", (64, 64), "buffer", dtype)])
+    members = create_members(spec, "diagonal", member_count=5)
+    for member in members:
+        member["weight/levels"] = np.rint(member["weight/levels"])
+    result = merge_members(spec, members, [100] * 5, algorithm_version=3)
+    levels = result.tensors["levels"]
+    return [result.model_digest, int(np.signbit(levels[levels == 0]).sum())]
+
+
+def test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target():
+    dtypes = ["F16", "BF16", "F32", "F64"]
+    summaries = list(map(summarize_signed_zero_buffer, dtypes))
+    assert run_on_other_target(summarize_signed_zero_buffer, dtypes) == summaries
+    assert [count for _, count in summaries] == [0] * len(dtypes)
 
 
 def test_no_kernel_is_left_to_compile_after_compile_kernels():

@@ -113,10 +113,8 @@ def find_omitted_names(keys: Iterable[str]) -> frozenset[str]:
     return frozenset(key.removeprefix(OMITTED_PREFIX) for key in keys if key.startswith(OMITTED_PREFIX))
 
 
-def list_weighted_names(spec: ModelSpec, layer: LayerSpec, importance: ImportanceKind) -> list[str]:
+def list_weighted_names(spec: ModelSpec, layer: LayerSpec) -> list[str]:
     """Return the parameters of which one must change for the merge to need the importance of ``layer``."""
-    if importance == "kronecker" and layer.supports_kronecker:
-        return [str(layer.weight)]
     return [name for name in layer.tensor_names if spec.tensors_by_name[name].has_importance]
 
 
@@ -124,11 +122,11 @@ def list_omitted_keys(spec: ModelSpec, omitted_names: Collection[str]) -> frozen
     """Return the keys of the weights ``omitted_names``, and of both kinds of their layers' importance."""
     keys = {WEIGHT_PREFIX + name for name in omitted_names}
     for layer in spec.layers if omitted_names else ():
-        if layer.supports_kronecker and layer.weight in omitted_names:
-            keys.update([*get_kronecker_keys(layer.name), get_base_gradient_key(layer.name)])
-        names = list_weighted_names(spec, layer, "diagonal")
+        names = list_weighted_names(spec, layer)
         if all(name in omitted_names for name in names):
             keys.update(FISHER_PREFIX + name for name in names)
+            if layer.supports_kronecker:
+                keys.update([*get_kronecker_keys(layer.name), get_base_gradient_key(layer.name)])
     return frozenset(keys)
 
 

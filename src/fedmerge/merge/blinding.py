@@ -17,6 +17,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.factors import take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_dtype
 from fedmerge.merge.graph import (
     BASE_INDEX,
@@ -61,6 +62,8 @@ def blind_changes(
     """Return ``inputs``, which must be rebased, with the noise in every later read of their weights."""
     noises: dict[TensorReference, _Noise] = {}
     for name in _list_tensor_names(inputs.plan, component):
+        if inputs.plan.noise_variance and inputs.is_frozen(name):  # Every input's member knows this tensor.
+            continue
         rows, is_changed = _find_exposed_rows(inputs, name)
         indices = np.flatnonzero(is_changed.any(axis=1)).tolist()
         create_noise = partial(_create_noise, inputs, parameters, name, rows, is_changed)
@@ -144,11 +147,15 @@ def _create_noise(
     )
     rank = max(math.ceil(min(change.shape) / np.median(other_counts)), parameters.min_noise_rank)
     deviations = np.sqrt(variances * dot_rows(change, change) / (rank * change.shape[1])).astype(np.float32)
-    seed = _compute_seed(plan, index, _read_rows(inputs, index, name, np.sort(stored_rows)))
+    # The seed and the noise are in the aligned order, so that neither depends on the input's unit order.
+    columns = compute_column_index(tensor, inputs.permutations[index])
+    seed = _compute_seed(plan, index, take_columns(_read_rows(inputs, index, name, stored_rows), columns))
     row_indices = np.full(math.prod(tensor.shape[:1]), -1)
     row_indices[stored_rows] = np.arange(rows.size)
     left = deviations[:, None] * _draw_uniform(seed + b"left", (rows.size, rank))
-    return _Noise(row_indices, left, _draw_uniform(seed + b"right", (rank, change.shape[1])))
+    right = _draw_uniform(seed + b"right", (rank, change.shape[1]))
+    inverse = None if columns is None else np.argsort(columns, kind="stable")
+    return _Noise(row_indices, left, take_columns(right, inverse))
 
 
 def _compute_seed(plan: MergePlan, index: int, values: Array) -> bytes:

@@ -3,8 +3,7 @@
     align/*  ->  outliers  --+->  aligned/<component>  --+->  guard  ->  choice  ->  publish/<component>
                              +-> unaligned/<component> --+                         mean_step/<component>
 
-Unless the outlier tasks wait for alignment, the unaligned tasks use the cores that it leaves idle. A layer
-that every input omits has no candidates: its publish task copies the base.
+A layer that every input omits has no candidates: its publish task copies the base.
 """
 
 import math
@@ -72,25 +71,31 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         element_cost = KRONECKER_COST if is_kronecker else DIAGONAL_COST
         mean_step_reads = rules.list_mean_step_reads(plan, component)
         prepare = partial(_prepare_inputs, plan, rules, outlier_keys, component)
+        dependencies = alignment.get_dependencies(get_tensor_groups(tensors)) if alignment else ()
+        common_alignment = alignment if rules.unaligned_needs_alignment else None
         unaligned = Task(
             f"unaligned/{component.name}",
             lambda context: {},  # ``_build_candidate`` sets it.
             tuple(dict.fromkeys([*rules.list_reads(plan, component), *mean_step_reads])),
-            shared_keys,
+            (*dependencies, *shared_keys) if common_alignment else shared_keys,
             element_cost * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
             memory_bytes=estimate_component_bytes(
                 plan.spec, plan.settings.importance, len(plan.inputs), component, rules.kronecker_bytes
             ),
         )
-        candidates = [_build_candidate(plan, rules, component, partial(prepare, None), unaligned)]
-        if alignment and (dependencies := alignment.get_dependencies(get_tensor_groups(tensors))):
+        candidates = [
+            _build_candidate(plan, rules, component, partial(prepare, common_alignment, False), unaligned)
+        ]
+        if dependencies:
             aligned = replace(
                 unaligned,
                 key=f"aligned/{component.name}",
                 dependencies=(*dependencies, *shared_keys, *condition_keys),
                 condition_key=MOVED_KEY if condition_keys else None,
             )
-            candidates.append(_build_candidate(plan, rules, component, partial(prepare, alignment), aligned))
+            candidates.append(
+                _build_candidate(plan, rules, component, partial(prepare, alignment, True), aligned)
+            )
         keys = tuple(tasks[-1].key for tasks in candidates)
         # The guard reads objectives through small results, so that candidates stay on their nodes.
         objectives = Task(f"objectives/{component.name}", partial(_read_objectives, keys), dependencies=keys)
@@ -172,9 +177,10 @@ def _prepare_inputs(
     outlier_keys: Sequence[str],
     component: Component,
     alignment: Alignment | None,
+    is_aligned: bool,
     context: TaskContext,
 ) -> AlignedInputs | None:
-    """Return a candidate's inputs, or None if ``alignment`` moved no unit."""
+    """Return a candidate's inputs, or None for the aligned one if ``alignment`` moved no unit."""
     all_factors = _read_outliers(context, plan, outlier_keys)["weight_factors"]
     indices = np.flatnonzero(all_factors).tolist()
     factors = all_factors[indices].tolist()
@@ -182,13 +188,14 @@ def _prepare_inputs(
     permutations = [
         alignment.read_permutations(context, index, groups) if alignment else {} for index in indices
     ]
-    if alignment and all(is_identity(p) for by_group in permutations for p in by_group.values()):
+    if is_aligned and all(is_identity(p) for by_group in permutations for p in by_group.values()):
         return None
     parameters, plan = rules.read_parameters(plan, context), select_inputs(plan, indices)
     weights = rules.compute_size_weights(plan)
     shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
     inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations)
-    return rules.prepare_inputs(inputs, component, factors)
+    prepare = rules.prepare_inputs if is_aligned else rules.prepare_unaligned_inputs
+    return prepare(inputs, component, factors)
 
 
 def _merge_candidate(

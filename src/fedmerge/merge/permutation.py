@@ -4,7 +4,8 @@ A permutation of a group of size n is an int32 array of shape (n,): unit ``j`` o
 ``permutation[j]`` of the input. A group that is absent from a ``Permutations`` mapping keeps its order.
 """
 
-from collections.abc import Iterable, Mapping
+import math
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -26,6 +27,25 @@ def create_identity(size: int) -> Array:
 
 def is_identity(permutation: Array) -> bool:
     return bool((permutation[1:] > permutation[:-1]).all())
+
+
+def find_common_permutations(permutations: Sequence[Permutations]) -> Permutations:
+    """Return, for each group, the moves that more than half of the inputs share.
+
+    Every other unit stays, unless it must take the index that a chain of those moves leaves vacant.
+    """
+    common = {}
+    for group, size in {group: order.size for item in permutations for group, order in item.items()}.items():
+        order = create_identity(size)
+        votes = np.sort([item.get(group, order) for item in permutations], axis=0)
+        sources = votes[len(votes) // 2]
+        has_majority = 2 * (votes == sources).sum(axis=0) > len(votes)
+        destinations = dict(zip(sources[has_majority].tolist(), order[has_majority].tolist(), strict=True))
+        for index in np.flatnonzero(~has_majority):
+            while order[index] in destinations:
+                order[index] = destinations[order[index]]
+        common[group] = np.where(has_majority, sources, order)
+    return common
 
 
 def compute_axis_index(tensor: TensorSpec, axis: int, permutations: Permutations) -> Array | None:
@@ -50,7 +70,7 @@ def compute_column_index(tensor: TensorSpec, permutations: Permutations) -> Arra
         axis_index = compute_axis_index(tensor, axis, permutations)
         if axis_index is not None:
             if index is None:
-                index = create_identity(tensor.element_count // max(tensor.shape[0], 1))
+                index = create_identity(math.prod(tensor.shape[1:]))
             index = index.reshape(tensor.shape[1:]).take(axis_index, axis - 1)
     return None if index is None else index.ravel()
 

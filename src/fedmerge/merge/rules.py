@@ -8,6 +8,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.alignment import Alignment, build_alignment
 from fedmerge.merge.alignment.parameters import AlignmentParameters
+from fedmerge.merge.averaging.batch_norm import compute_input_norm_ratios
 from fedmerge.merge.averaging.buffers import vote_on_buffer
 from fedmerge.merge.averaging.components import (
     Component,
@@ -21,7 +22,6 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.kronecker import KroneckerLayer
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebased_inputs
-from fedmerge.merge.averaging.substituted_rows import SubstitutedRowContext
 from fedmerge.merge.catalog import apply_catalog
 from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.mean_step import compute_mean_step, list_mean_step_reads
@@ -44,6 +44,7 @@ class MergeRules:
 
     kronecker_layer_type: ClassVar[type[KroneckerLayer]] = KroneckerLayer
     kronecker_bytes: ClassVar[KroneckerBytes] = KroneckerBytes(44, 500, 1900, 0)
+    unaligned_needs_alignment: ClassVar[bool] = False
 
     # These methods shape the graph.
 
@@ -80,7 +81,7 @@ class MergeRules:
     def complete_graph(self, plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         """Call this after adding tasks. A fitted classifier also covers the classes that no input holds."""
         is_fitted = plan.has_base and plan.settings.importance == "kronecker"
-        fill_absent_rows = self.parameters.renormalize_rows or not is_fitted
+        fill_absent_rows = self.parameters.fill_absent_rows or not is_fitted
         graph = apply_catalog(plan, restore_retired_rows(plan, graph), fill_absent_rows)
         return retire_output_rows(plan.spec, graph)
 
@@ -101,18 +102,26 @@ class MergeRules:
         self, inputs: AlignedInputs, component: Component, weight_factors: Sequence[float]
     ) -> AlignedInputs:
         """Rebase late inputs, and equalise the shares if the result would reveal them."""
-        if any(inputs.permutations) and not inputs.parameters.renormalize_rows:
-            context = SubstitutedRowContext(inputs.context, inputs.plan, inputs.permutations)
-            inputs = replace(inputs, context=context)
         if list_rebased_inputs(inputs.plan):
             inputs = replace(inputs, context=RebasedContext(inputs.context, inputs.plan, inputs.permutations))
-        if needs_equal_shares(inputs, component):
+        if needs_equal_shares(replace(inputs, permutations=[{}] * len(inputs.shares)), component):
             inputs = replace(inputs, shares=normalize_weights(weight_factors))
         return inputs
 
+    def prepare_unaligned_inputs(
+        self, inputs: AlignedInputs, component: Component, weight_factors: Sequence[float]
+    ) -> AlignedInputs:
+        """``inputs`` has the alignment's permutations if ``unaligned_needs_alignment``, and else none."""
+        return self.prepare_inputs(inputs, component, weight_factors)
+
     def merge_component(self, inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
         """Return the component's tensors as they would be published, and their term of J."""
-        return merge_component(inputs, component, self.kronecker_layer_type, self.merge_buffer)
+        return merge_component(
+            inputs, component, self.kronecker_layer_type, self.merge_buffer, self.compute_norm_ratios
+        )
+
+    def compute_norm_ratios(self, inputs: AlignedInputs, merged_norms: Array, norms: Array) -> Array:
+        return compute_input_norm_ratios(inputs, merged_norms, norms)
 
     def merge_buffer(self, inputs: AlignedInputs, name: str) -> Array:
         return vote_on_buffer(inputs, name)

@@ -14,9 +14,9 @@ from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 EQUAL_SHARES = np.full(3, 1 / 3)
 
 
-def create_round(spec):
+def create_round(spec, importance="kronecker"):
     """Return three members whose weights are near a base and slightly smaller, and that base."""
-    origin, *members = create_members(spec, "kronecker", member_count=4)
+    origin, *members = create_members(spec, importance, member_count=4)
     base = {tensor.name: origin[f"weight/{tensor.name}"] for tensor in spec.tensors}
     for member in members:
         member |= {
@@ -27,19 +27,6 @@ def create_round(spec):
 
 def merge_with_base(spec, members, base):
     return merge_members(spec, members, [100] * 3, base, algorithm_version=3).tensors
-
-
-def solve_one_step(dense):
-    """Return the elementwise weighted mean, moved to the minimum along its preconditioned gradient."""
-    weights = dense.weights.reshape(len(dense.weights), -1)
-    center = np.average(weights, axis=0, weights=dense.elementwise_weights)
-    residual = sum(
-        hessian @ (weight - center) for hessian, weight in zip(dense.hessians, weights, strict=True)
-    )
-    preconditioner = np.kron(np.mean(dense.output_factors, axis=0), np.mean(dense.input_factors, axis=0))
-    direction = np.linalg.solve(preconditioner, residual)
-    step = (direction @ residual) / (direction @ sum(dense.hessians) @ direction)
-    return (center + step * direction).reshape(dense.weights.shape[1:])
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):
@@ -54,12 +41,10 @@ def test_linear_layer_matches_the_dense_reference(has_bias):
     members, base = create_round(spec)
     dense, merged = DenseLayer(members, EQUAL_SHARES, has_base=True), merge_with_base(spec, members, base)
     moment = dense.covariance if has_bias else dense.second_moments.mean(axis=0)
-    expected = extrapolate_weight(solve_one_step(dense)[:, :7], base["weight"], moment)
+    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], moment)
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
     if has_bias:
-        np.testing.assert_allclose(
-            fold_tensors(merged) @ dense.mean, solve_one_step(dense) @ dense.mean, atol=1e-3
-        )
+        np.testing.assert_allclose(fold_tensors(merged) @ dense.mean, dense.solve() @ dense.mean, atol=1e-3)
 
 
 def test_batch_norm_gets_the_members_output_statistics_after_the_extrapolation():
@@ -73,7 +58,7 @@ def test_batch_norm_gets_the_members_output_statistics_after_the_extrapolation()
         return matrix / np.linalg.norm(matrix, axis=1, keepdims=True)
 
     row_norms = np.mean([np.linalg.norm(m["weight/weight"].reshape(6, -1), axis=1) for m in members], axis=0)
-    weight = normalize_rows(solve_one_step(dense)[:, :-1]) * row_norms[:, None]
+    weight = normalize_rows(dense.solve()[:, :-1]) * row_norms[:, None]
     expected = extrapolate_weight(weight, base["weight"], dense.covariance)
     np.testing.assert_allclose(normalize_rows(merged[:, :-1]), normalize_rows(expected), atol=1e-3)
 
@@ -94,7 +79,7 @@ def test_later_layers_approach_the_plain_mean_as_the_members_norms_grow(base_sca
     assert ratio > 1.5
     factor = 1 if is_first_layer else ratio**2
     dense = DenseLayer(members, EQUAL_SHARES, has_base=True, damping_factor=factor)
-    expected = extrapolate_weight(solve_one_step(dense)[:, :7], base["weight"], dense.covariance, 1 / factor)
+    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance, 1 / factor)
     np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-3)
 
 
@@ -119,7 +104,7 @@ def test_nearly_parallel_dominant_factors_leave_the_merge_among_the_members(seed
 def test_versions_converge_if_members_reach_the_same_weights_from_every_base():
     spec = create_linear_spec()
     members, version = create_round(spec)
-    solution, distances = solve_one_step(DenseLayer(members, EQUAL_SHARES, has_base=True))[:, :-1], []
+    solution, distances = DenseLayer(members, EQUAL_SHARES, has_base=True).solve()[:, :-1], []
     for _ in range(8):
         distances.append(np.linalg.norm(version["weight"] - solution))
         version = merge_with_base(spec, members, version)

@@ -93,5 +93,5 @@ def compute_quantized_digest(has_base):
 def test_quantized_layers_match_the_committed_digests_on_both_cpu_targets():
     """These pin algorithm 3, whose other pinned cases are too small for int16 products."""
     digests = [compute_quantized_digest(has_base) for has_base in (False, True)]
-    assert digests == ["fb2e72fcb8fb 86.0116080368298", "1b89e38ee2d1 300.4672389163324"]
+    assert digests == ["09b7a62a273f 85.39107647775242", "89101954f870 217.60789041429223"]
     assert run_on_other_target(compute_quantized_digest, (False, True)) == digests

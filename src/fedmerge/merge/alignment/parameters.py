@@ -16,6 +16,9 @@ class AlignmentParameters:
     align_equal_units: bool = True
     """A frozen tensor pins only the units that it tells apart, not their whole group."""
 
+    align_reordered_tensors: bool = True
+    """A tensor that all inputs share pins nothing if it holds the base's values in another order."""
+
     defer_refinement: bool = False
     """Without a base, and with realignment, only one last sweep runs the refinement pass.
 

@@ -16,6 +16,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import Segment, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
+from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differences
 from fedmerge.merge.omission import is_omitted_by_all
@@ -38,7 +39,7 @@ def get_anchor_index(plan: MergePlan) -> int:
 
 
 def inspect_tensors(
-    plan: MergePlan, align_equal_units: bool, tensors: Iterable[TensorSpec], context: TaskContext
+    plan: MergePlan, parameters: AlignmentParameters, tensors: Iterable[TensorSpec], context: TaskContext
 ) -> Arrays:
     """Return ``classes/<group>`` as (units,), ``trained/<group>``, and ``distances/<group>`` (inputs, units).
 
@@ -48,14 +49,17 @@ def inspect_tensors(
     result: Arrays = {}
     for tensor in tensors:
         is_unchanged = is_omitted_by_all(plan, [tensor.name])
-        is_frozen = is_unchanged or _is_frozen(plan, tensor, context)
+        is_frozen = is_unchanged or (
+            _is_frozen(plan, tensor, context)
+            and not (parameters.align_reordered_tensors and _is_reordered(plan, tensor, context))
+        )
         for axis, segment in _list_segments(tensor):
             size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
             if is_frozen:
                 array = context.read_tensor(BASE_INDEX if is_unchanged else 0, WEIGHT_PREFIX + tensor.name)
                 classes = _classify_units(array, axis, segment, size)
                 if classes.any():
-                    classes = classes if align_equal_units else np.arange(size)
+                    classes = classes if parameters.align_equal_units else np.arange(size)
                     result[key] = _intersect_classes([classes, result.get(key, classes)])
             elif tensor.has_importance:
                 result[f"trained/{segment.group}"] = np.array(True)
@@ -112,6 +116,14 @@ def _is_frozen(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> boo
     arrays = (context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in range(len(plan.inputs)))
     first = next(arrays)
     return all(_is_equal(first, array) for array in arrays)
+
+
+def _is_reordered(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
+    """Return whether the first input holds the anchor's values in another order."""
+    first, anchor = [
+        context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in (0, get_anchor_index(plan))
+    ]
+    return not _is_equal(first, anchor) and np.array_equal(np.sort(first, None), np.sort(anchor, None))
 
 
 def _is_equal(first: Array, second: Array) -> bool:

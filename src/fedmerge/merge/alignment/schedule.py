@@ -76,7 +76,7 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
     if input_count < 2 or not refinement_steps:
         return Alignment((), {})
     schedule = _Schedule(plan, shares, refinement_steps)
-    schedule.add_pinning(refinement_steps, parameters.align_equal_units)
+    schedule.add_pinning(refinement_steps, parameters)
 
     # A refinement step waits for later groups. Without them, each group runs through the stages on its own.
     sweep_count = plan.settings.realignment_count
@@ -122,7 +122,7 @@ class _Schedule:
         runs = _pack_tiny_items(list(layers.values()), lambda items: (tensor for _, tensor in items))
         self._layers = [[item for items in run for item in items] for run in runs]
 
-    def add_pinning(self, steps: Sequence[Step], align_equal_units: bool) -> None:
+    def add_pinning(self, steps: Sequence[Step], parameters: AlignmentParameters) -> None:
         plan = self._plan
         inputs = list(dict.fromkeys([get_anchor_index(plan), *range(len(plan.inputs))]))
         layer_names = {name: layer.name for layer in plan.spec.layers for name in layer.tensor_names}
@@ -136,7 +136,7 @@ class _Schedule:
             key, groups = f"align/inspect-{index}", get_tensor_groups(tensors)
             task = Task(
                 key,
-                partial(inspect_tensors, plan, align_equal_units, tensors),
+                partial(inspect_tensors, plan, parameters, tensors),
                 _list_weight_reads(inputs, tensors),
                 cost_seconds=len(inputs) * _estimate_streaming_seconds(tensors),
             )

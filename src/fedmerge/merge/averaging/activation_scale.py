@@ -6,7 +6,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.factors import Moments
-from fedmerge.merge.averaging.folding import divide_or_default
+from fedmerge.merge.averaging.folding import FoldedLayer, divide_or_default
 from fedmerge.merge.kernels.floats import sum_floats
 
 
@@ -18,12 +18,17 @@ class ActivationTarget:
     deviation: Array
     moments: Moments
 
-    def match(self, matrix: Array, has_free_bias: bool) -> Array:
-        """Scale and shift each row so that its outputs under ``moments`` have the target statistics."""
+    def match(self, matrix: Array, folded: FoldedLayer) -> Array:
+        """Scale and shift each row so that its outputs under ``moments`` have the target statistics.
+
+        A row with a nearly constant output is only shifted: its target is the scatter of the members' means.
+        """
         mean, variance = self.moments.predict_outputs(matrix)
         scale = divide_or_default(self.deviation, np.sqrt(variance), 1.0)
+        is_degenerate = folded.find_degenerate_rows(np.square(scale) * folded.compute_weight_norms(matrix))
+        scale[is_degenerate & (scale > 1)] = 1
         matched: Array = matrix * scale.astype(np.float32)[:, None]
-        if has_free_bias:
+        if folded.has_free_bias:
             matched[:, -1] += self.mean - scale * mean
         return matched
 

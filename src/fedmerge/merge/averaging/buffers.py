@@ -9,10 +9,9 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import SpectralNorm, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.diagonal import average_finite_values
-from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
+from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
 from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
-from fedmerge.merge.parallel import list_row_blocks
 
 MIN_VOTE_COUNT = 3
 MAX_POWER_ITERATION_COUNT = 200
@@ -49,7 +48,7 @@ def vote_on_buffer(inputs: AlignedInputs, name: str) -> Array:
 
 
 def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:
-    """Return whether more than half of the inputs, but not all, hold the same tensor.
+    """Return whether more than half of the inputs, but not all, hold the same aligned tensor.
 
     That tensor is then the base's, which every member knows, so a mean would show the others' total share.
     """
@@ -58,16 +57,10 @@ def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:
     if 2 * count <= len(prefixes):
         return False
     candidates = [index for index, own in enumerate(prefixes) if own == prefix]
-    blocks = list_row_blocks(*get_matrix_shape(inputs.get_tensor_spec(name)))
-
-    def is_equal(first: int, second: int) -> bool:
-        read_rows = inputs.read_stored_rows
-        return all(
-            np.array_equal(read_rows(first, name, rows), read_rows(second, name, rows)) for rows in blocks
-        )
-
     # With one dissenter, one of any two candidates is the majority's tensor.
-    count = max(sum(is_equal(index, other) for other in candidates) for index in candidates[:2])
+    count = max(
+        sum(inputs.has_equal_tensor(index, other, name) for other in candidates) for index in candidates[:2]
+    )
     return len(prefixes) / 2 < count < len(prefixes)
 
 

@@ -7,7 +7,13 @@ from dataclasses import dataclass, replace
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.averaging.batch_norm import has_statistics, pool_statistics, refit_statistics
+from fedmerge.merge.averaging.batch_norm import (
+    VarianceScaling,
+    has_statistics,
+    pool_statistics,
+    refit_statistics,
+    shift_pooled_statistics,
+)
 from fedmerge.merge.averaging.buffers import (
     compute_singular_vectors,
     has_dissenting_minority,
@@ -108,13 +114,14 @@ def merge_component(
     component: Component,
     layer_type: type[KroneckerLayer],
     merge_buffer: Callable[[AlignedInputs, str], Array],
+    compute_norm_ratios: VarianceScaling,
 ) -> tuple[Arrays, float]:
     """Return the component's tensors as they would be published, and their term of J."""
     tensors: Arrays = {}
     objective = 0.0
     if component.layers:
         source, *batch_norms = component.layers
-        tensors, objective = _merge_layers(inputs, source, batch_norms, layer_type)
+        tensors, objective = _merge_layers(inputs, source, batch_norms, layer_type, compute_norm_ratios)
     for norm in component.spectral_norms:
         tensors |= compute_singular_vectors(inputs, norm, tensors[norm.weight])
     tensors |= {name: merge_buffer(inputs, name) for name in component.tensor_names if name not in tensors}
@@ -122,10 +129,15 @@ def merge_component(
 
 
 def _merge_layers(
-    inputs: AlignedInputs, source: LayerSpec, batch_norms: list[LayerSpec], layer_type: type[KroneckerLayer]
+    inputs: AlignedInputs,
+    source: LayerSpec,
+    batch_norms: list[LayerSpec],
+    layer_type: type[KroneckerLayer],
+    compute_norm_ratios: VarianceScaling,
 ) -> tuple[Arrays, float]:
     def merge_factored_layer(batch_norm: LayerSpec | None) -> tuple[Arrays, float]:
-        if is_omitted_by_all(inputs.plan, [source.weight]):  # Without factors, the layer has no term of J.
+        names = (name for name in source.tensor_names if inputs.get_tensor_spec(name).element_count)
+        if is_omitted_by_all(inputs.plan, names):  # The layer is empty or unchanged.
             return merge_layer_vectors(inputs, source, batch_norm), 0.0
         return layer_type(inputs, source, batch_norm).merge()
 
@@ -133,7 +145,7 @@ def _merge_layers(
     if not has_kronecker_factors(inputs.plan, source):
         damping = parameters.batch_norm_source_damping if batch_norms else parameters.diagonal_damping
         tensors, objective = merge_diagonal_layer(inputs, source, damping)
-    elif len(batch_norms) == 1 and batch_norms[0].is_only_consumer:
+    elif len(batch_norms) == 1 and batch_norms[0].is_only_consumer and not inputs.has_frozen_weight:
         return merge_factored_layer(batch_norms[0])
     else:
         tensors, objective = merge_factored_layer(None)
@@ -145,8 +157,10 @@ def _merge_layers(
         )
         tensors |= affine_tensors
         objective += affine_objective
-        if source.supports_kronecker:
-            tensors |= refit_statistics(inputs, source, batch_norm, tensors)
+        if inputs.has_frozen_weight:
+            tensors |= shift_pooled_statistics(inputs, source, batch_norm, tensors)
+        elif source.supports_kronecker:
+            tensors |= refit_statistics(inputs, source, batch_norm, tensors, compute_norm_ratios)
         else:
             tensors |= pool_statistics(inputs, batch_norm)
     return tensors, objective

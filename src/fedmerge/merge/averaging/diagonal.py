@@ -65,9 +65,7 @@ def merge_diagonal_layer(inputs: AlignedInputs, layer: LayerSpec, damping: float
 
     def read_member(name: str, index: int, rows: slice) -> WeightedMatrix:
         values, share = inputs.read_matrix(index, name, rows), inputs.shares[index]
-        row_weights = (
-            inputs.read_row_weights(index, name, rows) if inputs.parameters.renormalize_rows else None
-        )
+        row_weights = inputs.read_row_weights(index, name, rows)
         if row_weights is not None:
             unscaled = inputs.read_aligned_rows(index, name, rows, FISHER_PREFIX).astype(np.float64)
             weights = create_permuted_matrix((scales[index] * unscaled + damping) * row_weights)

@@ -9,6 +9,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
+from fedmerge.merge.averaging.degenerate_rows import find_degenerate_rows
 from fedmerge.merge.averaging.diagonal import average_tensor, compute_weighted_mean
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
 from fedmerge.merge.graph import BASE_INDEX, Arrays
@@ -22,6 +23,8 @@ from fedmerge.merge.kernels.floats import (
     sum_weighted_squares,
 )
 from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel, map_row_blocks
+
+_MAX_SHIFT = 16.0
 
 
 def divide_or_default(numerator: Array, denominator: Array, default: Array | float) -> Array:
@@ -204,6 +207,16 @@ class FoldedLayer:
         """Return ‖W'_k‖² for each input."""
         return list(dot_rows(np.square(self._scales), self._squared_row_norms))
 
+    def find_degenerate_rows(self, squared_norms: Array) -> Array:
+        """Return a mask (O,), from the squared row norms of a merged W', without its bias."""
+        return find_degenerate_rows(squared_norms, np.square(self._scales) * self._squared_row_norms)
+
+    def compute_weight_norms(self, matrix: Array) -> Array:
+        """Return the squared row norms (O,) of the W' in the folded ``matrix``."""
+        return sum_weighted_squares(
+            matrix, (np.arange(matrix.shape[1]) < self.input_count).astype(np.float64)
+        )
+
     def _unfold_batch_norm(
         self, norm: LayerSpec, folded: Array, folded_bias: Array, input_mean: Array
     ) -> Arrays:
@@ -212,32 +225,45 @@ class FoldedLayer:
         var and β then follow from the definition of the fold. The next round trains with batch statistics, in
         which γ alone sets the scale, so γ must not absorb the error of a predicted variance. Where a tensor
         is frozen or absent, the next free one takes its role: W for var, and μ and then b for β.
+        A degenerate row keeps the inputs' mean W and var, and takes only its output mean from the solution.
         """
         mean_name, variance_name = get_statistic_names(norm)
         values = {name: self.inputs.average(stacked) for name, stacked in self._vectors.items()}
         if norm.weight:
             magnitudes = self.inputs.average(np.abs(self._vectors[norm.weight]))
             values[norm.weight] = np.where(values[norm.weight] < 0, -magnitudes, magnitudes)
+        squared_norms = dot_rows(folded, folded)
+        is_degenerate = self.find_degenerate_rows(squared_norms)
         if self._is_free(variance_name):
             mean_norms = self.inputs.average(np.sqrt(self._squared_row_norms))
             gains = self._get_vector(values, norm.weight, 1.0)
-            deviations = divide_or_default(gains * mean_norms, np.sqrt(dot_rows(folded, folded)), 0.0)
+            deviations = divide_or_default(gains * mean_norms, np.sqrt(squared_norms), 0.0)
             variances = np.square(deviations) - norm.epsilon
-            values[variance_name] = np.where(variances > 0, variances, values[variance_name])
+            values[variance_name] = np.where(
+                (variances > 0) & ~is_degenerate, variances, values[variance_name]
+            )
         for name in filter(None, (norm.weight, variance_name)):  # W and β compensate for their rounding.
             values[name] = round_to_tensor(values[name], self.inputs.get_tensor_spec(name)).astype(np.float64)
         scale = self._fold_vectors(values)[0]
         weight = divide_or_default(folded, scale[:, None], 0.0)
-        if (scale == 0).any():
-            weight[scale == 0] = compute_weighted_mean(self.inputs, self._weight_name)[scale == 0]
+        if (is_averaged := is_degenerate | (scale == 0)).any():
+            weight[is_averaged] = compute_weighted_mean(self.inputs, self._weight_name)[is_averaged]
         output_mean = multiply_vector(weight, input_mean[: self.input_count])
+        if is_degenerate.any():
+            solved_mean = multiply_vector(folded[is_degenerate], input_mean[: self.input_count])
+            folded_bias[is_degenerate] += solved_mean - (scale * output_mean)[is_degenerate]
         if self._is_free(mean_name):
             values[mean_name] = output_mean + self._get_vector(values, self._bias_name)
         error = folded_bias - self._fold_vectors(values)[1]
         if norm.bias and self._is_free(norm.bias):
             values[norm.bias] += error
         elif self._is_free(mean_name):
-            values[mean_name] -= divide_or_default(error, scale, 0.0)
+            values[mean_name] -= self._unfold_shift(error, scale, values[variance_name] + norm.epsilon)
         elif self._bias_name:
-            values[self._bias_name] += divide_or_default(error, scale, 0.0)
+            values[self._bias_name] += self._unfold_shift(error, scale, values[variance_name] + norm.epsilon)
         return values | {self._weight_name: weight}
+
+    def _unfold_shift(self, folded_shift: Array, scale: Array, variance: Array) -> Array:
+        """Return ``folded_shift`` / s, or 0 where a dead γ makes that exceed ``_MAX_SHIFT`` deviations."""
+        shift = divide_or_default(folded_shift, scale, 0.0)
+        return np.where(np.abs(shift) > _MAX_SHIFT * np.sqrt(variance), 0.0, shift)

@@ -7,14 +7,11 @@ journal/reduced-updates.md.
 from dataclasses import replace
 from itertools import cycle
 
-import numpy as np
-
 from fedmerge.formats.update_schema import WEIGHT_PREFIX, list_weighted_names
 from fedmerge.merge.averaging.components import Component
-from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import BASE_INDEX, MergePlan, TensorReference
 from fedmerge.merge.omission import is_omitted
-from fedmerge.merge.parallel import list_row_blocks
 
 
 def list_comparison_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
@@ -37,17 +34,11 @@ def assign_importance_sources(inputs: AlignedInputs, component: Component) -> Al
 
 def _list_compared_names(plan: MergePlan, component: Component) -> dict[str, list[str]]:
     return {
-        layer.name: list_weighted_names(plan.spec, layer, plan.settings.importance)
+        layer.name: list_weighted_names(plan.spec, layer)
         for layer in component.layers
         if plan.has_base and layer.name != plan.spec.classifier
     }
 
 
 def _equals_base(inputs: AlignedInputs, index: int, name: str) -> bool:
-    if is_omitted(inputs.plan, index, name):
-        return True
-    read_rows = inputs.read_stored_rows
-    return np.array_equal(inputs.read_prefix(index, name), inputs.read_prefix(BASE_INDEX, name)) and all(
-        np.array_equal(read_rows(index, name, rows), read_rows(BASE_INDEX, name, rows))
-        for rows in list_row_blocks(*get_matrix_shape(inputs.get_tensor_spec(name)))
-    )
+    return is_omitted(inputs.plan, index, name) or inputs.has_equal_tensor(index, BASE_INDEX, name)

@@ -55,7 +55,8 @@ class AlignedInputs:
     """``shares`` and ``permutations`` have one entry per input, in canonical order.
 
     ``importance_sources`` maps a layer name and an input index to another input, whose importance it uses.
-    ``part_keys`` name the tasks of the component's parts.
+    ``part_keys`` name the tasks of the component's parts. With ``has_frozen_weight``, the weight of the
+    component's first layer is the same in all matched inputs, and no BatchNorm is folded into it.
     """
 
     context: TaskContext
@@ -65,6 +66,7 @@ class AlignedInputs:
     permutations: Sequence[Permutations]
     importance_sources: Mapping[tuple[str, int], int] = field(default_factory=dict)
     part_keys: Sequence[str] = ()
+    has_frozen_weight: bool = False
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""
@@ -103,7 +105,7 @@ class AlignedInputs:
         self, index: int, name: str, rows: slice, prefix: str
     ) -> tuple[Array, Array | None]:
         """Return the stored rows that align to ``rows``, and the index that aligns their columns."""
-        tensor, permutations = self.get_tensor_spec(name), self.permutations[index]
+        tensor, permutations = self.get_tensor_spec(name), self.permutations[index] if index >= 0 else {}
         first_index = compute_axis_index(tensor, 0, permutations)
         if len(tensor.shape) < 2:
             return self.read_stored_rows(index, name, rows, prefix), first_index
@@ -139,9 +141,18 @@ class AlignedInputs:
         return weights[None] if len(self.get_tensor_spec(name).shape) < 2 else weights[rows, None]
 
     def read_prefix(self, index: int, name: str) -> Array:
-        """Return the first elements of an input's unaligned tensor, within which trained tensors differ."""
+        """Return the first elements of an aligned tensor, within which trained tensors differ."""
         rows = get_prefix_rows(self.get_tensor_spec(name))
-        return self.read_stored_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
+        return self.read_aligned_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
+
+    def has_equal_tensor(self, first: int, second: int, name: str) -> bool:
+        """Return whether two inputs or bases hold the same aligned tensor."""
+        return np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name)) and all(
+            np.array_equal(
+                self.read_aligned_rows(first, name, rows), self.read_aligned_rows(second, name, rows)
+            )
+            for rows in list_row_blocks(*get_matrix_shape(self.get_tensor_spec(name)))
+        )
 
     def stack_vectors(self, name: str | None, size: int) -> Array:
         """Return all inputs' aligned vectors as float64 (K, size), or zeros if ``name`` is None."""

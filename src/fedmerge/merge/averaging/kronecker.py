@@ -47,10 +47,11 @@ class KroneckerLayer:
     """One layer of all inputs, with the BatchNorm that alone reads it, and the importance term of its J."""
 
     _objective_type = KroneckerObjective
+    _folded_type = FoldedLayer
 
     def __init__(self, inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec | None) -> None:
         self._layer, self._batch_norm, self._parameters = layer, batch_norm, inputs.parameters
-        self._folded = folded = FoldedLayer(inputs, layer, batch_norm)
+        self._folded = folded = self._folded_type(inputs, layer, batch_norm)
         self._moments, gradients = zip(
             *(read_factors(inputs, i, layer, folded.has_bias) for i in inputs.indices), strict=True
         )
@@ -66,9 +67,10 @@ class KroneckerLayer:
         self._mean_input = Factor.average(normalized_inputs, inputs.shares)
         input_factors = [factor.add_damping(self._parameters.input_damping) for factor in normalized_inputs]
         self._mean_output, output_factors = self._weight_output_factors(gradients)
-        for index, factor in enumerate(output_factors if self._parameters.renormalize_rows else ()):
+        for index, factor in enumerate(output_factors):
             if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
                 output_factors[index] = Factor(factor.basis, factor.diagonal * weights)
+        self._output_factors = output_factors
         center, elementwise_value = folded.average(
             np.array([factor.diagonal for factor in output_factors]),
             np.array([factor.diagonal for factor in input_factors]),
@@ -86,7 +88,6 @@ class KroneckerLayer:
             elementwise_value,
             partial(self._project_member, output_factors),
             is_quantized,
-            self._parameters.reject_long_steps,
         )
 
     def _weight_output_factors(self, gradients: Sequence[Factor]) -> tuple[Factor, list[Factor]]:
@@ -116,9 +117,8 @@ class KroneckerLayer:
         """
         if not self._folded.has_free_weight:
             return self._merge_around_frozen_weight()
-        # A single step cannot correct the rounding errors of its preconditioner, so that stays in float32.
         plain, plain_value = self._objective.minimize(
-            InverseFactor(self._mean_output.add_damping(self._parameters.output_damping)),
+            InverseFactor(self._sum_output_factors()),
             InverseFactor(self._mean_input.add_damping(self._parameters.input_damping)),
             *self._parameters.get_solver_limits(self._folded.row_count * self._folded.input_count),
             self._folded.free_column_count,
@@ -133,6 +133,9 @@ class KroneckerLayer:
         values = [evaluate(self._folded.fold_tensors(unfold(matrix))) for matrix in matrices]
         index = min(range(len(values)), key=values.__getitem__)
         return unfold(matrices[index]), values[index]
+
+    def _sum_output_factors(self) -> Factor:
+        return self._mean_output.add_damping(self._parameters.output_damping)
 
     def _merge_around_frozen_weight(self) -> tuple[Arrays, float]:
         tensors = merge_layer_vectors(self._inputs, self._layer, self._batch_norm)
@@ -159,7 +162,7 @@ class KroneckerLayer:
         variance = self._inputs.average(self._output_variances + np.square(self._output_means - mean))
         target = ActivationTarget(mean, np.sqrt(variance), self._pooled)
         return (
-            target.match(solution, self._folded.has_free_bias),
+            target.match(solution, self._folded),
             lambda matrix: (
                 evaluate(matrix) + target.compute_penalty(matrix, self._parameters.activation_penalty)
             ),

@@ -13,18 +13,17 @@ class AveragingParameters:
     diagonal_damping: float = 0.01
     batch_norm_source_damping: float = 1.0
     input_mean_ridge: float = 0.001
-    renormalize_rows: bool = False
-    """Average a classifier row over its holders only. A row with one holder is then that member's own."""
+    fill_absent_rows: bool = False
+    """Overwrite the classifier rows that no input holds, instead of merging the base's rows for them."""
 
     input_damping: float = 0.6
     max_input_damping_without_base: float = 0.1
     output_damping: float = 0.15
-    max_solver_step_count: int = 8
-    """Accuracy stops changing after about 6 steps."""
+    max_solver_step_count: int = 200
+    solver_tolerance: float = 1e-6
+    """The solver stops after a step that lowers J by less than this fraction."""
     quantize_products: bool = True
     """Run the solver's matrix products of a large layer in int16. See journal/int16-solver.md."""
-    reject_long_steps: bool = False
-    """Set by ``adapt_to_shared_base``. Inputs from independent starts need the whole solution."""
 
     activation_scale: bool = True
     activation_penalty: float = 100.0
@@ -35,19 +34,17 @@ class AveragingParameters:
         return replace(
             self,
             input_damping=min(self.input_damping, self.max_input_damping_without_base),
-            renormalize_rows=True,
+            fill_absent_rows=True,
         )
 
     def adapt_to_shared_base(self, damping_factor: float) -> Self:
-        """For a hidden layer. More than one solver step gains no accuracy; see journal/solver-step.md."""
+        """For a hidden layer; see journal/solver-step.md."""
         return replace(
             self,
             input_damping=self.input_damping * damping_factor,
             output_damping=self.output_damping * damping_factor,
-            max_solver_step_count=1,
-            reject_long_steps=True,
         )
 
     def get_solver_limits(self, element_count: int) -> tuple[int, float]:
         """Return the solver's ``max_step_count`` and ``tolerance``."""
-        return self.max_solver_step_count, 0.0
+        return self.max_solver_step_count, self.solver_tolerance

@@ -39,10 +39,11 @@ def _is_trained(tensor: TensorSpec) -> bool:
 
 def list_rebasing_reads(plan: MergePlan, names: Iterable[str]) -> list[TensorReference]:
     old_indices = sorted(set(list_rebased_inputs(plan).values()))
+    has_late_input = old_indices or (plan.has_base and any(summary.age for summary in plan.inputs))
     return [
         TensorReference(index, WEIGHT_PREFIX + name)
         for name in names
-        if old_indices and _is_trained(plan.spec.tensors_by_name[name])
+        if has_late_input and _is_trained(plan.spec.tensors_by_name[name])
         for index in (BASE_INDEX, *old_indices)
     ]
 
@@ -70,14 +71,21 @@ class RebasedContext(ContextView):
             for by_group in self.permutations
         ]
 
+    def _get_origin(self, input_index: int, name: str) -> tuple[int, float] | None:
+        """Return the index of θ' and the step s, or None if tensor ``name`` is read as it is."""
+        old_index = self.plan.get_base_index(input_index)
+        if old_index is None or old_index == BASE_INDEX:
+            return None
+        return old_index, 1 / (1 + self.plan.inputs[input_index].age)
+
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         array = self.context.read_tensor(input_index, key, rows)
         if input_index < 0 or not key.startswith(WEIGHT_PREFIX):
             return array
         tensor = self.plan.spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)]
-        old_index = self.plan.get_base_index(input_index)
-        if old_index is None or old_index == BASE_INDEX or not _is_trained(tensor):
+        if not _is_trained(tensor) or (origin := self._get_origin(input_index, tensor.name)) is None:
             return array
+        old_index, step = origin
         inverses = self._inverse_permutations[input_index]
         dtype = np.promote_types(array.dtype, np.float32)
         row_index = compute_axis_index(tensor, 0, inverses)
@@ -88,7 +96,7 @@ class RebasedContext(ContextView):
             ).astype(dtype, copy=False)
             for index in (BASE_INDEX, old_index)
         )
-        values, step = array.astype(dtype, copy=False), 1 / (1 + self.plan.inputs[input_index].age)
+        values = array.astype(dtype, copy=False)
         if tensor.role == "running_var":
             scale = np.maximum(np.maximum(old_base, values), np.finfo(dtype).tiny)
             values, old_base = (values - old_base) / scale * base, np.zeros_like(base)

@@ -104,7 +104,6 @@ class KroneckerObjective:
         elementwise_value: float,
         project_member: Callable[[int], tuple[Array, Array]],
         is_quantized: bool = False,
-        rejects_long_steps: bool = False,
     ) -> None:
         """``outputs`` are the damped n_k G_k, with the concatenated bases ``output_basis``, and ``inputs``
         the damped A_k.
@@ -113,8 +112,7 @@ class KroneckerObjective:
         and ``elementwise_value`` to J(W₀). ``project_member(k)`` returns W_k V_kᵀ and U_k W_k.
         """
         self._center, self._center_value = center, elementwise_value
-        # The mean squared distance between two members is twice their variance.
-        self._max_step_norm = 2 * elementwise_value if rejects_long_steps else None
+        self.member_variance = elementwise_value
         self._right_side = np.zeros(center.shape, np.float32)
         self._stacks: list[FactorStack] = []
         slices = list_rank_slices(outputs)
@@ -123,6 +121,9 @@ class KroneckerObjective:
             basis = output_basis[slices[start].start : slices[members][-1].stop]
             self._stacks.append(FactorStack(outputs[members], inputs[members], basis, is_quantized))
             self._add_members(self._stacks[-1], start, project_member)
+
+    def copy_center(self) -> Array:
+        return self._center.copy()
 
     def _add_members(
         self, stack: FactorStack, first_index: int, project_member: Callable[[int], tuple[Array, Array]]
@@ -158,7 +159,8 @@ class KroneckerObjective:
             multiply_matrices(stack.output_diagonals[rows], stack.input_diagonals, add_to=weights)
         return np.multiply(matrix[rows], weights, out=weights if output is None else output[rows])
 
-    def _compute_elementwise_norm(self, matrix: Array) -> float:
+    def compute_elementwise_norm(self, matrix: Array) -> float:
+        """Return the squared norm in which the members have ``member_variance``."""
         return self._sum_over_rows(lambda rows: dot_all(self._weight_elements(matrix, rows), matrix[rows]))
 
     def apply_hessian(self, matrix: Array, output: Array) -> None:
@@ -174,7 +176,7 @@ class KroneckerObjective:
             right = stack.project_right(matrix[rows])
             return dot_all(stack.weight_right(right, rows), right)
 
-        total = self._compute_elementwise_norm(matrix)
+        total = self.compute_elementwise_norm(matrix)
         for stack in self._stacks:
             left = stack.project_left(matrix)
             left_term = dot_all(stack.weight_left(left), left)
@@ -200,9 +202,6 @@ class KroneckerObjective:
 
         The iteration stops after a step that lowers J by less than the fraction ``tolerance``. Columns from
         ``free_column_count`` on keep their values. W becomes the center.
-
-        With ``rejects_long_steps``, it also stops before a step that is longer than the root mean square
-        distance between two members. J approximates a member's loss only near that member's weights.
         """
         solution, residual, value = self._center, self._right_side, self._center_value
         direction, previous_norm = np.zeros(solution.shape, np.float32), np.inf
@@ -233,9 +232,7 @@ class KroneckerObjective:
             curvature = dot_all(direction, product)
             if not curvature > 0:
                 break
-            step, limit = norm / curvature, self._max_step_norm
-            if limit is not None and step * step * self._compute_elementwise_norm(direction) > limit:
-                break
+            step = norm / curvature
             map_row_blocks(partial(apply_step, np.float32(step)), solution.shape)
             value, previous_norm = value - step * norm, norm
             if step * norm < tolerance * value:

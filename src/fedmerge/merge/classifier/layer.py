@@ -29,6 +29,8 @@ from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_t
 from fedmerge.merge.classifier.transport import inherit_errors
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 
+_MIN_CURRENT_INPUT_COUNT = 3
+
 
 def supports_discriminant(plan: MergePlan, component: Component) -> bool:
     """Return whether ``component`` is a plain linear classifier with class statistics."""
@@ -56,14 +58,26 @@ def group_statistics(
 ) -> list[list[InputStatistics]]:
     """Return the inputs' statistics by base, from the newest to the oldest.
 
-    Return none if the weight is frozen, or the newest inputs describe fewer than two classes.
+    Return none if the weight is frozen, the newest inputs describe fewer than two classes, or too few inputs
+    measured the base's features.
     """
     summaries, members = inputs.plan.inputs, read_statistics(inputs, layer, parameters)
     ages = sorted({summaries[member.input_index].age for member in members})
     groups = [[member for member in members if summaries[member.input_index].age == age] for age in ages]
-    if not groups or np.unique(np.concatenate([member.statistics.classes for member in groups[0]])).size < 2:
+    if not groups or _count_classes(groups[0]) < 2:
         return []
-    return [] if inputs.is_frozen(str(layer.weight)) else groups
+    current = groups[0] if ages[0] == 0 else []
+    return groups if not inputs.has_frozen_weight and _can_map_late_means(current, members) else []
+
+
+def _count_classes(members: list[InputStatistics]) -> int:
+    return np.unique(np.concatenate([member.statistics.classes for member in members])).size
+
+
+def _can_map_late_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:
+    """The ``current`` ones among ``members`` alone give the covariance and the regression for the others."""
+    min_count = min(_MIN_CURRENT_INPUT_COUNT, len(members) - len(current))
+    return len(current) >= min_count and 2 * _count_classes(current) >= _count_classes(members)
 
 
 def correct_classifier(

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.factors import InverseFactor
+from fedmerge.merge.averaging.folding import FoldedLayer, divide_or_default
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.kronecker import Correction, KroneckerLayer
 from fedmerge.merge.averaging.solver import KroneckerObjective, subtract_matrices
@@ -19,7 +20,19 @@ from fedmerge.merge.released.outliers import discount_outliers
 from fedmerge.merge.released.parameters import get_parameters
 
 
+class _UnboundedFoldedLayer(FoldedLayer):
+    """Divides by every scale that is not exactly 0."""
+
+    def find_degenerate_rows(self, squared_norms: Array) -> Array:
+        return np.zeros(self.row_count, bool)
+
+    def _unfold_shift(self, folded_shift: Array, scale: Array, variance: Array) -> Array:
+        return divide_or_default(folded_shift, scale, 0.0)
+
+
 class _ReleasedLayer(KroneckerLayer, ABC):
+    _folded_type = _UnboundedFoldedLayer
+
     def _adjust_shares(self, inputs: AlignedInputs, input_traces: Sequence[float]) -> AlignedInputs:
         inputs = discount_outliers(inputs, input_traces)
         return discount_outliers(inputs, self._folded.compute_squared_norms())

@@ -12,7 +12,11 @@ LARGE_LAYER_ELEMENT_COUNT = 1 << 20
 
 def create_alignment_parameters(align_equal_units: bool = True) -> AlignmentParameters:
     return AlignmentParameters(
-        fold_count=4, min_moved_fraction=0.25, align_equal_units=align_equal_units, defer_refinement=False
+        fold_count=4,
+        min_moved_fraction=0.25,
+        align_equal_units=align_equal_units,
+        align_reordered_tensors=False,
+        defer_refinement=False,
     )
 
 
@@ -23,7 +27,7 @@ class ReleasedParameters(AveragingParameters):
     diagonal_damping: float = 0.01
     batch_norm_source_damping: float = 1.0
     input_mean_ridge: float = 0.001
-    renormalize_rows: bool = True
+    fill_absent_rows: bool = True
     input_damping: float = 0.6
     max_input_damping_without_base: float = 0.1
     output_damping: float = 0.15

@@ -61,7 +61,7 @@ class ImportanceSums:
         skipped_names = {
             name
             for layer in spec.layers
-            if all(name in omitted_names for name in list_weighted_names(spec, layer, importance))
+            if all(name in omitted_names for name in list_weighted_names(spec, layer))
             for name in layer.tensor_names
         }
         self._parameters = {

@@ -1,0 +1,79 @@
+"""Merges of small networks that skewed members trained."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import fedmerge.torch
+from fedmerge import create_mlp_spec, merge_updates
+from fedmerge.demo import data, network
+from fedmerge.demo.updates import create_update
+from fedmerge.merge.api import OldBase
+
+SPEC = create_mlp_spec(network.WIDTHS)
+
+
+@pytest.fixture(scope="module")
+def federation():
+    """``updates[n]`` were trained from ``models[n]``."""
+    generator = np.random.default_rng(1)
+    datasets, test_samples = data.create_synthetic_data(1, 8, network.CLASS_COUNT, 1500)
+
+    def train_members(base, version):
+        models = (network.train_model(base, samples, 3, generator) for samples in datasets)
+        pairs = zip(models, datasets, strict=True)
+        return [
+            create_update(model, samples, "kronecker", base, version, generator) for model, samples in pairs
+        ]
+
+    models = [network.create_model(generator)]
+    updates = [train_members(models[0], 0)]
+    models.append(merge_updates(SPEC, updates[0], base_model=models[0], thread_count=1).tensors)
+    updates.append(train_members(models[1], 1))
+    return SimpleNamespace(models=models, updates=updates, test_samples=test_samples)
+
+
+@pytest.mark.parametrize("current_count", [1, 2, 3])
+def test_current_inputs_among_late_ones_do_not_lower_the_accuracy(federation, current_count):
+    def compute_accuracy(count):
+        (old_base, base), (late, current) = federation.models, federation.updates
+        result = merge_updates(
+            SPEC,
+            current[:count] + late[count:],
+            base_model=base,
+            old_bases={0: OldBase(1, old_base)},
+            thread_count=1,
+        )
+        return network.compute_accuracy(result.tensors, federation.test_samples)
+
+    assert compute_accuracy(current_count) >= compute_accuracy(0)
+
+
+def test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_raw_pixels():
+    torch.manual_seed(0)
+    centers = 0.7 * torch.randn(12, 64)
+
+    def draw_pixels(labels):
+        return 255 * (0.5 + 0.15 * (centers[labels] + torch.randn(len(labels), 64))).clamp(0, 1), labels
+
+    hidden = [layer for _ in range(2) for layer in (nn.Linear(64, 64), nn.BatchNorm1d(64), nn.ReLU())]
+    model, updates = nn.Sequential(*hidden, nn.Linear(64, 12)), []
+    base = {name: tensor.numpy().copy() for name, tensor in model.state_dict().items()}
+    for index in range(4):
+        inputs, labels = draw_pixels((3 * index + torch.randint(7, (1000,))) % 12)
+        fedmerge.torch.load_model(model.train(), base)
+        optimizer = torch.optim.AdamW(model.parameters())
+        for rows in torch.randint(len(labels), (120, 32)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs[rows]), labels[rows]).backward()
+            optimizer.step()
+        updates.append(
+            fedmerge.torch.create_update(model, [(inputs, labels)], base_version=0, base_model=base)
+        )
+    inputs, labels = draw_pixels(torch.arange(1200) % 12)
+    spec = fedmerge.torch.derive_spec(model, inputs[:4])
+    fedmerge.torch.load_model(model, merge_updates(spec, updates, base_model=base, thread_count=1).tensors)
+    assert (model.eval()(inputs).argmax(dim=1) == labels).float().mean() > 0.9

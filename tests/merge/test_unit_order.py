@@ -1,0 +1,91 @@
+"""The merged model does not depend on the order of any member's hidden units."""
+
+import numpy as np
+import pytest
+
+from fedmerge import Update, create_mlp_spec, merge_updates
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from fedmerge.merge.permutation import find_common_permutations
+from tests.support.catalogs import create_class_names, create_named_update
+from tests.support.federations import IMPORTANCE_KINDS
+
+WIDTH, CATALOG = 36, create_class_names(10)
+SPEC = create_mlp_spec((40, WIDTH, len(CATALOG)), class_names=CATALOG)
+SAMPLE_COUNTS, SHARES = (2000, 700, 600, 500, 200), np.array([4, 2, 2, 2, 1]) / 11
+HIDDEN_WEIGHT, HIDDEN_BIAS = SPEC.layers[0].tensor_names
+UNCHANGED_NAMES = {
+    "none": [()] * 5,
+    "bias": [(HIDDEN_BIAS,)] * 5,
+    "weight": [(HIDDEN_WEIGHT,)] * 5,
+    "bias-of-most": [(HIDDEN_BIAS,), (), *[(HIDDEN_BIAS,)] * 3],
+    "layer-of-one": [(), (HIDDEN_WEIGHT, HIDDEN_BIAS), (), (), ()],
+}
+
+
+def create_round(importance, unchanged_names, seed=0):
+    """Return the base and the members' arrays. No member holds the last class."""
+    generator, tensors = (
+        np.random.default_rng(seed),
+        create_named_update(SPEC, CATALOG, 99, importance).tensors,
+    )
+    members = []
+    for index, names in enumerate(unchanged_names):
+        arrays = dict(create_named_update(SPEC, CATALOG[:-1], index, importance).arrays)
+        for name, array in tensors.items():
+            change = 0.005 * (name not in names) * generator.standard_normal(array.shape, np.float32)
+            arrays[f"weight/{name}"] = (array + change)[: len(arrays[f"weight/{name}"])]
+        members.append(arrays | {DRIFT_CORRECTED_KEY: np.array(True)})
+    return ModelArrays(tensors, CATALOG, SPEC.class_tensor_names), members
+
+
+def permute_units(arrays, seed):
+    order = np.random.default_rng(seed).permutation(WIDTH) if seed else np.arange(WIDTH)
+    return {k: a.take(order, a.shape.index(WIDTH)) if WIDTH in a.shape else a for k, a in arrays.items()}
+
+
+def merge_arrays(base, members):
+    return merge_updates(SPEC, list(map(Update, members, SAMPLE_COUNTS)), base_model=base, thread_count=1)
+
+
+@pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
+@pytest.mark.parametrize("unchanged", UNCHANGED_NAMES)
+@pytest.mark.parametrize(
+    "seeds", [(0, 1, 0, 0, 0), (1, 2, 3, 4, 5), (1, 1, 0, 1, 1), (1,) * 5, (2,) * 5, (3,) * 5], ids=str
+)
+def test_permuted_members_give_the_same_model_and_mean_step(importance, unchanged, seeds):
+    base, members = create_round(importance, UNCHANGED_NAMES[unchanged])
+    expected, result = merge_arrays(base, members), merge_arrays(base, map(permute_units, members, seeds))
+    assert (result.model_digest, result.objective) == (expected.model_digest, expected.objective)
+    assert result.mean_step.digest == expected.mean_step.digest
+
+
+@pytest.mark.parametrize(("unchanged", "shares"), [("bias", SHARES), ("bias-of-most", np.full(5, 0.2))])
+def test_both_candidates_are_scored_with_the_same_shares(unchanged, shares):
+    """Only the hidden weight has a large term of J, and its Fisher is uniform."""
+    base, members = create_round("diagonal", UNCHANGED_NAMES[unchanged])
+    for arrays in members:
+        arrays |= {key: np.ones_like(array) for key, array in arrays.items() if key.startswith("fisher/")}
+        arrays |= {
+            f"weight/{name}": arrays[f"weight/{name}"] / 4096 for name in base if name != HIDDEN_WEIGHT
+        }
+    permuted = list(map(permute_units, members, (0, 0, 1, 2, 0)))
+    result = merge_arrays(None, permuted)
+    for candidate, objective in ((members, result.objective), (permuted, result.unaligned_objective)):
+        weights = np.array([arrays[f"weight/{HIDDEN_WEIGHT}"].ravel() for arrays in candidate], np.float64)
+        assert objective == pytest.approx(
+            1.01 * (shares @ np.square(weights - shares @ weights)).sum(), rel=1e-4
+        )
+
+
+@pytest.mark.parametrize(
+    ("orders", "expected"),
+    [
+        ([[1, 2, 0, 3], [1, 2, 0, 3], None], [1, 2, 0, 3]),
+        ([[1, 2, 0, 3], [1, 2, 0, 3], None, None], [0, 1, 2, 3]),
+        ([[1, 2, 3, 0, 4], [1, 2, 4, 3, 0]], [1, 2, 0, 3, 4]),
+    ],
+)
+def test_common_permutation_has_only_the_moves_of_a_majority(orders, expected):
+    permutations = [{"group": np.array(order, np.int32)} if order else {} for order in orders]
+    assert find_common_permutations(permutations)["group"].tolist() == expected
