@@ -46,7 +46,7 @@ class RoundDriver:
         self._early_merger = EarlyMerger(node)
         self._counted_state: object = None
         self._reviewed_state: object = None
-        self._checked_retired_names: set[str] = set()
+        self._checked_change_counts: dict[str, int] = {}
 
     async def run_rounds(self) -> None:
         try:
@@ -121,8 +121,9 @@ class RoundDriver:
     async def _reject_lost_inputs(self, federation: Federation) -> None:
         """An unreachable input only delays its round. Its rejection takes the operator's declaration."""
         nodes = self._node.membership.get_nodes_by_name()
-        retired_names = {name for name, node in nodes.items() if not node.is_member}
-        if retired_names == self._checked_retired_names:  # No upload can commit on a retired node.
+        change_counts = {name: node.membership_change_count for name, node in nodes.items()}
+        change_counts = {name: count for name, count in change_counts.items() if count}
+        if change_counts == self._checked_change_counts:  # No upload can commit on a retired node.
             return
         participations = await self._repository.list_participations(self._name, federation.round.number)
         upload_ids = [entry.accepted.upload_id for entry in participations if entry.accepted]
@@ -135,7 +136,7 @@ class RoundDriver:
                         upload_id=stored_object.object_id,
                     )
                 )
-        self._checked_retired_names = retired_names
+        self._checked_change_counts = change_counts
 
     async def _publish_round(self, federation: Federation, seal_id: str) -> None:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
