@@ -19,6 +19,7 @@ from fedmerge.membership.records import (
     build_record_writes,
     require_active_node,
 )
+from fedmerge.membership.tls import get_peer_identity
 from fedmerge.membership.transitions import check_transition
 from fedmerge.membership.view import Heartbeat, Membership
 from fedmerge.metadata.sqlite import SqliteStore, create_database
@@ -41,12 +42,14 @@ async def start_node(store, tmp_path):
     authority = CertificateAuthority.create()
 
     async def start(name, disk_id="disk"):
-        node = SimpleNamespace(is_answering=asyncio.Event(), error=None)
+        node = SimpleNamespace(is_answering=asyncio.Event(), error=None, ignored_names=set())
         node.is_answering.set()
 
         @web.middleware
         async def hold_request(request, handler):
             await node.is_answering.wait()
+            if get_peer_identity(request)[0] in node.ignored_names:
+                raise web.HTTPServiceUnavailable
             return await handler(request)
 
         async def raise_error(request):
@@ -93,6 +96,19 @@ async def test_invalid_heartbeat_does_not_end_the_monitoring_of_its_node(start_n
         patch.setattr(Heartbeat, "model_dump_json", lambda _: "{}")
         await wait_until_async(lambda: not first.membership.is_live(second.record.name))
     await wait_until_async(lambda: first.membership.is_live("second"))
+
+
+async def test_node_that_only_a_peer_reaches_counts_as_reachable(start_node):
+    third, _, first = await start_node("third"), await start_node("second"), await start_node("first")
+    third.ignored_names.add("first")
+    await wait_until_async(lambda: not first.membership.is_live("third"))
+
+    async def has_names(expected):
+        return await first.membership.find_reachable_names() == expected
+
+    await wait_until_async(lambda: has_names({"first", "second", "third"}))
+    third.ignored_names.add("second")
+    await wait_until_async(lambda: has_names({"first", "second"}))
 
 
 @pytest.mark.parametrize(
@@ -164,6 +180,12 @@ def test_unsafe_state_change_is_refused(states, target, is_live, replica_count, 
     ]
     with pytest.raises(ConflictError) as caught:
         check_transition(
-            nodes[0], NodeState(target), nodes, is_live=is_live, replica_count=replica_count, min_host_count=2
+            nodes[0],
+            NodeState(target),
+            nodes,
+            live_names=set("abcd" if is_live else "bcd"),
+            voting_urls=set("abcd"),
+            replica_count=replica_count,
+            min_host_count=2,
         )
     assert caught.value.code == code

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
-from pydantic import ConfigDict
+from pydantic import ConfigDict, JsonValue
 
 from fedmerge.cluster import recovery
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, ensure_formats
@@ -106,13 +106,17 @@ async def restore_metadata(
         for batch in (*_split_batches(backup.records), [loaded_marker]):
             await commit_writes(marker, batch)
     await ensure_formats(store, config)
-    records = [] if undo_revocations else await recovery.collect_records(config, repository)
+    records = await recovery.collect_records(config, repository)
+    min_numbers = recovery.compute_min_numbers(records, repository.get_time())
+    details: dict[str, JsonValue] = {"backup_digest": digest}
+    if undo_revocations:
+        records, details["undo_revocations"] = [], True
     if stored_value != revoked_marker.value:
         for name in [] if undo_revocations else await recovery.repeat_revocations(repository, records):
             await repository.run_transaction(partial(revoke_tokens_and_approvals, name=name))
         await commit_writes(loaded_marker, [revoked_marker])
     await recover_federations(
-        repository, recovery.select_snapshots(records), "metadata_restored", backup_digest=digest
+        repository, recovery.select_snapshots(records), min_numbers, "metadata_restored", **details
     )
     await commit_writes(revoked_marker, [Delete(marker.key)])
     return len(backup.records), await recovery.create_report(repository, records)

@@ -1,6 +1,7 @@
 """After a restore or a forced quorum, repeats the changes in the nodes' records, and reports the losses."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -17,7 +18,7 @@ from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.webhooks import remove_webhook
-from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
+from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record, select_undo_ids
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
 from fedmerge.rounds.administration import read_token_table
@@ -98,9 +99,28 @@ def select_snapshots(records: Sequence[RevocationRecord]) -> dict[str, Federatio
     return {item.federation.id: item for item in sorted(snapshots, key=lambda s: get_position(s.federation))}
 
 
+def compute_min_numbers(records: Sequence[RevocationRecord], now: float) -> dict[str, int]:
+    """Return a version number above all that each federation has used, by id.
+
+    A federation is assumed to have had at most one version per second since a record's ``checked_at``.
+    """
+    min_numbers: dict[str, int] = {}
+    for record in records:
+        age_seconds = math.ceil(abs(now - record.checked_at.timestamp())) if record.checked_at else 0
+        for federation_id, snapshot in record.federations.items():
+            latest = snapshot.federation.latest_version
+            used_number = max(snapshot.federation.get_epoch(), latest.number if latest else 0)
+            min_numbers[federation_id] = max(min_numbers.get(federation_id, 0), used_number + age_seconds + 1)
+    return min_numbers
+
+
 async def repeat_revocations(repository: Repository, records: Sequence[RevocationRecord]) -> list[str]:
     """Return the federations of which ``records`` know less than the store. The call can be repeated."""
     snapshots, unknown_names = select_snapshots(records), []
+    audit_entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
+    # A node that has not run since a restore with --undo-revocations still records what that has undone.
+    undo_ids = select_undo_ids(audit_entries).union(*(record.undo_ids for record in records))
+    records = [record for record in records if record.undo_ids == undo_ids]
     for name in await repository.list_federation_names():
         federation = await repository.read_federation(name)
         snapshot = snapshots.get(federation.id)
@@ -112,10 +132,9 @@ async def repeat_revocations(repository: Repository, records: Sequence[Revocatio
             await revocations.apply_snapshot(repository, snapshot)
         else:
             unknown_names.append(name)
-    audit_ids = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).keys()
     for record in records:
         await repository.run_transaction(partial(_retire_nodes, repository=repository, record=record))
-        for audit_id in record.removed_webhooks.keys() - audit_ids:
+        for audit_id in record.removed_webhooks.keys() - audit_entries.keys():
             await repository.run_transaction(partial(remove_webhook, name=record.removed_webhooks[audit_id]))
     return unknown_names
 

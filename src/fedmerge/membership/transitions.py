@@ -1,6 +1,6 @@
 """The state changes that the operator may make to a node. Pure functions."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeRecord, NodeState
@@ -20,31 +20,36 @@ def check_transition(
     state: NodeState,
     nodes: Sequence[NodeRecord],
     *,
-    is_live: bool,
+    live_names: Collection[str],
+    voting_urls: Collection[str],
     replica_count: int,
     min_host_count: int,
 ) -> None:
-    """Raise ``ConflictError`` if moving ``node``, one of ``nodes``, to ``state`` could lose data."""
+    """Raise ``ConflictError`` if moving ``node``, one of ``nodes``, to ``state`` could lose data.
+
+    ``live_names`` are the nodes that answer, and ``voting_urls`` the etcd members that are current voters.
+    """
     if node.state not in _SOURCE_STATES[state]:
         expected = " or ".join(_SOURCE_STATES[state])
         message = f"Node {node.name} is {node.state}; only a node that is {expected} can become {state}."
         raise ConflictError("invalid_node_state", message)
-    if state is NodeState.LOST and is_live:
+    if state is NodeState.LOST and node.name in live_names:
         raise ConflictError("node_is_live", f"Node {node.name} answers. Drain it, or stop it first.")
     if state is NodeState.REMOVED and replica_count:
         raise ConflictError("node_not_drained", f"Node {node.name} still holds {replica_count} replicas.")
     others = [other for other in nodes if other.name != node.name]
-    host_count = len({other.host for other in others if other.state is NodeState.ACTIVE})
+    active_nodes = [other for other in others if other.state is NodeState.ACTIVE]
+    host_count = len({other.host for other in active_nodes if other.name in live_names})
     if state is NodeState.DRAINING and host_count < min_host_count:
         message = (
-            f"Draining {node.name} would leave {host_count} active hosts; replicas need {min_host_count}."
+            f"Draining {node.name} would leave {host_count} active hosts that answer; "
+            f"replicas need {min_host_count}."
         )
         raise ConflictError("too_few_nodes", message)
-    # A node that has never started has no disk id, and no vote.
-    voter_count = sum(1 for other in others if other.is_member and other.etcd_url and other.disk_id)
+    voter_count = sum(other.is_member and other.etcd_url in voting_urls for other in others)
     if state is NodeState.REMOVED and node.etcd_url and voter_count < MIN_VOTER_COUNT:
         raise ConflictError(
             "too_few_voters",
-            f"Removing {node.name} would leave {voter_count} etcd voters; expected {MIN_VOTER_COUNT}. "
-            "First add and start one with `fedmerge cluster add-node --voter`.",
+            f"Removing {node.name} would leave {voter_count} working voters; expected {MIN_VOTER_COUNT}. "
+            "Start those that are down, or add one with `fedmerge cluster add-node --voter`.",
         )

@@ -79,6 +79,7 @@ class Membership:
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_get(HEARTBEAT_PATH, self._handle_heartbeat)
+        internal_app.router.add_get(HEARTBEAT_PATH + "/{node}", self._handle_indirect_heartbeat)
 
     @web.middleware
     async def authenticate_peer(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -142,6 +143,22 @@ class Membership:
         if node is None or heartbeat is None or not node.is_member or heartbeat.disk_id != node.disk_id:
             return None
         return heartbeat
+
+    async def find_reachable_names(self) -> set[str]:
+        """Return the live nodes, and those that answer one of them now, as in a partial partition."""
+        live_nodes = self.list_live_nodes()
+        names = {node.name for node in live_nodes}
+
+        async def request_heartbeat(peer: NodeRecord, name: str) -> None:
+            with suppress(FedmergeError, OSError):
+                await self._peers.request_bytes(peer, "GET", f"{HEARTBEAT_PATH}/{name}")
+                names.add(name)
+
+        missing_names = {node.name for node in self.list_nodes() if node.is_member} - names
+        await asyncio.gather(
+            *(request_heartbeat(peer, name) for peer in live_nodes for name in missing_names)
+        )
+        return names
 
     async def refresh(self) -> None:
         """Bring the records up to date with a linearizable read, for example after a guard failed."""
@@ -237,6 +254,12 @@ class Membership:
             certificate_expires_at=self._certificate_expires_at,
             collected_revision=self.collected_revision,
         )
+
+    async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:
+        node = self.get_node(request.match_info["node"])
+        if node is None or await self._fetch_heartbeat(node) is None:
+            raise web.HTTPBadGateway
+        return web.Response(status=204)
 
     async def _handle_heartbeat(self, request: web.Request) -> web.Response:
         return web.json_response(text=self._create_heartbeat().model_dump_json())

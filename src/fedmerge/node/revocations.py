@@ -7,6 +7,7 @@ It is a file beside the node's configuration, because a restore replaces the dat
 import asyncio
 import logging
 import os
+from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -40,6 +41,7 @@ _REFRESH_TIMEOUT_SECONDS = 3.0
 class RevocationRecord(Schema):
     """``federations`` are by id, and ``removed_webhooks`` are names by the id of the removal's audit entry.
 
+    ``undo_ids`` are the audit entries of all restores with ``--undo-revocations`` that the node has seen.
     ``checked_at`` is when the node last compared the record with the store. On disk it is the file's mtime.
     """
 
@@ -47,7 +49,12 @@ class RevocationRecord(Schema):
     deletion_ids: frozenset[str] = frozenset()
     nodes: dict[str, NodeRecord] = {}  # noqa: RUF012
     removed_webhooks: dict[str, str] = {}  # noqa: RUF012
+    undo_ids: frozenset[str] = frozenset()
     checked_at: datetime | None = None
+
+
+def select_undo_ids(audit_entries: Mapping[str, AuditEntry]) -> frozenset[str]:
+    return frozenset(key for key, entry in audit_entries.items() if entry.details.get("undo_revocations"))
 
 
 def load_record(path: Path) -> RevocationRecord | None:
@@ -118,9 +125,10 @@ class RevocationRecorder:
                 snapshots[federation_id] = snapshot
         deletions = await repository.list_records(DELETION_PREFIX, Deletion)
         deletion_ids = previous.deletion_ids.difference(live).union(deletions)
-        removals = previous.removed_webhooks
+        removals, undo_ids = previous.removed_webhooks, previous.undo_ids
         if webhooks != self._webhooks:
             entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
+            undo_ids |= select_undo_ids(entries)
             removals = {key: name for key, name in removals.items() if name not in webhooks} | {
                 key: str(entry.details["name"])
                 for key, entry in entries.items()
@@ -131,6 +139,7 @@ class RevocationRecorder:
             deletion_ids=deletion_ids,
             nodes={**previous.nodes, **self._membership.get_nodes_by_name()},
             removed_webhooks=removals,
+            undo_ids=undo_ids,
         )
 
     def _save_record(self, record: RevocationRecord) -> None:

@@ -35,12 +35,13 @@ async def has_lost_metadata(repository: Repository) -> bool:
 async def recover_federations(
     repository: Repository,
     snapshots: Mapping[str, FederationSnapshot],
+    min_numbers: Mapping[str, int],
     action: RecoveryAction,
     **details: JsonValue,
 ) -> None:
-    """``snapshots`` are by federation id. ``action`` and ``details`` describe the cause in the audit log.
+    """``snapshots`` and ``min_numbers``, the lower bounds of the next versions, are by federation id.
 
-    An interrupted call can be repeated.
+    ``action`` and ``details`` describe the cause in the audit log. An interrupted call can be repeated.
     """
 
     async def add_audit_entry(transaction: Transaction) -> None:
@@ -56,16 +57,17 @@ async def recover_federations(
         federation = await repository.read_federation(name)
         snapshot = snapshots.get(federation.id)
         withdrawn_origins = snapshot.withdrawn_origins if snapshot else frozenset()
-        await _recover_federation(repository, federation, creation_time.timestamp(), withdrawn_origins)
+        # Only the clock is certain to survive. The weekly limit keeps the count of merges below this
+        # number, and a later recovery gets a higher one, even from the same backup.
+        age_seconds = math.ceil(repository.get_time() - creation_time.timestamp())
+        next_number = max(federation.max_rounds_per_week + age_seconds + 1, min_numbers.get(federation.id, 0))
+        await _recover_federation(repository, federation, next_number, withdrawn_origins)
 
 
 async def _recover_federation(
-    repository: Repository, federation: Federation, creation_time: float, withdrawn_origins: frozenset[int]
+    repository: Repository, federation: Federation, next_number: int, withdrawn_origins: frozenset[int]
 ) -> None:
     name, round_number = federation.name, federation.round.number
-    # Only the clock is certain to survive. The weekly limit keeps the count of versions below this
-    # number, and a later recovery gets a higher one, even from the same backup.
-    next_number = federation.max_rounds_per_week + math.ceil(repository.get_time() - creation_time) + 1
 
     async def skip_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)

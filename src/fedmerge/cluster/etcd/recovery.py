@@ -58,7 +58,8 @@ async def _recover_metadata(config: NodeConfig, repository: Repository) -> recov
     await ensure_formats(repository.store, config)
     records = await recovery.collect_records(config, repository)
     await recovery.repeat_revocations(repository, records)
+    min_numbers = recovery.compute_min_numbers(records, repository.get_time())
     await recover_federations(
-        repository, recovery.select_snapshots(records), "quorum_forced", node=config.name
+        repository, recovery.select_snapshots(records), min_numbers, "quorum_forced", node=config.name
     )
     return await recovery.create_report(repository, records)

@@ -83,11 +83,13 @@ async def change_node_state(call: Call) -> None:
         # Counted after the state was read: no replica is recorded on a draining node, so zero stays zero.
         await call.node.membership.refresh()
         health = await call.node.storage.get_health()
+        needs_liveness = state in (NodeState.DRAINING, NodeState.LOST)
         check_transition(
             record,
             state,
             records,
-            is_live=call.node.membership.is_live(name),
+            live_names=await call.node.membership.find_reachable_names() if needs_liveness else (),
+            voting_urls=await _find_voting_urls(call.node) if state is NodeState.REMOVED else (),
             replica_count=health.replica_count_by_node[name],
             min_host_count=MIN_REPLICA_COUNT,
         )

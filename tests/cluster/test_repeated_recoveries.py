@@ -1,0 +1,46 @@
+"""A recovery respects what happened after an earlier one."""
+
+import time
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from fedmerge.cluster import backup
+from fedmerge.node.revocations import load_record
+from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
+from tests.cluster.test_revocations import start_metadata_only
+from tests.support.federations import start_federation
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("options", [(), ("--undo-revocations",)])
+def test_restore_skips_version_numbers_that_are_ahead_of_the_clock(start_cluster, tmp_path, options):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=4)
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    with mock.patch.object(backup, "time", SimpleNamespace(time=lambda: time.time() + 1800)):
+        restore_backup(cluster, tmp_path / "backup")
+    seen = federation.operator.get_latest_version()
+    record_path = cluster.nodes["node-1"].config.revocation_file
+    wait_until(lambda: seen.manifest.digest in record_path.read_text())
+    document = restore_backup(cluster, tmp_path / "backup", *options)
+    assert document["federations"][0]["restored_version"] == 1
+    assert federation.operator.get_latest_version().number > seen.number
+
+
+def test_record_from_before_undo_revocations_deletes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation, absent_node = start_federation(cluster, tmp_path, 3), cluster.nodes["node-2"]
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    federation.operator.delete_federation(confirm=federation.name, wait_seconds=0)
+    wait_until(lambda: load_record(absent_node.config.revocation_file).deletion_ids)
+    outdated_record = absent_node.config.revocation_file.read_bytes()
+    restore_backup(cluster, tmp_path / "backup", "--undo-revocations")
+    wait_until(lambda: load_record(cluster.nodes["node-1"].config.revocation_file).federations)
+    delete_metadata(cluster)
+    absent_node.config.revocation_file.write_bytes(outdated_record)
+    start_metadata_only(absent_node)
+    document = run_cluster_command(cluster, "restore", tmp_path / "backup")
+    assert [item["federation"] for item in document["federations"]] == [federation.name]
