@@ -29,7 +29,8 @@ Only the last was built. The others were rejected on paper.
 1. **The others have a quorum.** The voter commits a write through them while its own member is stopped. A read
    would not do: it proves that a leader exists, not that a quorum *holds* the log. After the write, nothing that
    this disk forgot matters. The member resumes. If the disk is older, etcd panics on the leader's first heartbeat
-   (commit index beyond the log), and the voter rejoins: remove, wipe, add as learner, promote.
+   (commit index beyond the log), and the voter [rejoins](k45-etcd-exit-deletes-log.md): remove, move the log aside, add as
+   learner, promote.
 2. **No quorum.** Each voter serves a report on its admission port, with the (term, index) of its last entry,
    parsed from the WAL because etcd reports it only while it also votes. Once all have reported, only as many
    start as a quorum needs, most recent logs first. Every election then needs the vote of the most recent log.
@@ -40,8 +41,8 @@ Only the last was built. The others were rejected on paper.
    The first draft let a follower publish run ids too. On rereading, that could name a voter that had voted and
    been wiped since, so only a voter that saw *all* empty publishes them.
 
-A learner's log can be the most recent and yet cannot vote, so a marker file makes a joining voter report no log
-until its promotion. etcd's `strict-reconfig-check` is off because it refuses a learner while any voter is down;
+A learner's log can be the most recent and yet cannot vote, so admission ranks it only if it has entries after
+its promotion. etcd's `strict-reconfig-check` is off because it refuses a learner while any voter is down;
 the roster keeper checks the remaining quorum itself before it removes a retired voter.
 
 ## Cost
@@ -62,11 +63,11 @@ unsynced writes survived them.
 ## What is assumed
 
 - Some voter that acknowledged a write still has it, so a majority does not lose its disks between two repairs.
-- A forgotten *vote* is not checked. With five voters, a candidate whose vote request stays in flight across the
-  whole restart of the voter could get a second vote in one term. Requests die with their TCP connections, and I
-  found no way to produce this.
-- The stored voter list trails etcd's by up to a second. Quorums of n and n - 1 voters are equal for odd n, so a
-  rejoin does not depend on it; growing from three to four voters during a total outage does.
+- A forgotten *vote* is not checked. One in a term above the barrier's is harmless, because that candidate lacks the
+  barrier, and every quorum includes a voter that has it. One in the barrier's term can be cast again: with five voters, a
+  candidate whose request stays in flight across the voter's whole restart could get it. Requests die with their TCP
+  connections, and I found no way to produce this. A remedy would write a vote into etcd's log at ordinary restarts.
+- Some voter of each earlier set of voters remembers the next one; see [k46-stale-voter-list.md](k46-stale-voter-list.md).
 
 ## The log parser failed open
 

@@ -10,7 +10,8 @@ the addresses and a constant token.
 
 **Fix.** Creating a cluster needs an empty report from every known voter, including those in a revocation record and those
 that call. Running voters announce themselves every second, and a voter listens for 1.5 s before it creates a cluster. Each
-cluster has a random token. A voter whose log has another cluster's id exits with `etcd_cluster_differs` and keeps the log.
+cluster has a random token. That gives it its own member ids. A voter whose id the quorum has never had
+exits with `etcd_cluster_differs` and keeps the log.
 
 **Cost.** A cluster's first start takes up to 1.5 s longer. A restore without one of the recorded voters needs
 `--assume-lost`. First voters that have lost their revocation records too, and reach no added voter, still create an empty

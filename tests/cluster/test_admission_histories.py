@@ -32,6 +32,7 @@ def create_membership(member, *voter_sets, cluster_id=1, removed=""):
         member_id=ord(member),
         voter_sets=tuple(map(create_voter_set, voter_sets)),
         removed_ids=frozenset(map(ord, removed)),
+        ends_with_change=len(voter_sets) > 1,
     )
 
 
@@ -48,13 +49,13 @@ def create_report(position, membership, known_voters=(), listed_voters="abc"):
 
 def describe_disk(history, member, index, known_index):
     """Entry ``2 * n - 1`` is change n, and entry ``2 * n`` a write after it. The stored list is stale."""
-    if index is None:
-        return create_report(None, None, listed_voters=history[0])
     known_urls = "".join(history[: (known_index + 3) // 2]).lower()
     later_urls = "".join(history[(known_index + 1) // 2 :]).lower()
+    known_voters = {url: int(url not in later_urls) for url in known_urls}
+    if index is None:
+        return create_report(None, None, known_voters, history[0])
     removed = set("".join(history[: index // 2])) - set(history[index // 2])
     membership = create_membership(member, *history[index // 2 : (index + 3) // 2], removed=removed)
-    known_voters = {url: int(url not in later_urls) for url in known_urls}
     return create_report((2, index + 1), membership, known_voters, history[0])
 
 
@@ -90,12 +91,12 @@ def test_only_a_log_with_the_last_write_can_win_an_election(history):
     minorities, indexes = list_minorities(members), range(last_index + 1)
     cases = itertools.product(minorities, indexes, minorities, [None, *indexes])
     for lagging, lag_index, faulty, old_index in cases:
-        disks = {
-            member.lower(): describe_disk(history, member, old_index, old_index)
-            if member in faulty
-            else describe_disk(history, member, lag_index if member in lagging else last_index, last_index)
-            for member in members
-        }
+        # Either the faulty nodes keep their revocation records, or the lagging ones ran during the changes.
+        has_records = generator.random() < 0.5
+        states = dict.fromkeys(members, (last_index, last_index))
+        states |= dict.fromkeys(lagging, (lag_index, lag_index if has_records else last_index))
+        states |= dict.fromkeys(faulty, (old_index, last_index if has_records else old_index or 0))
+        disks = {member.lower(): describe_disk(history, member, *states[member]) for member in members}
         positions = list_winning_positions(start_nodes(disks, generator.sample(sorted(disks), len(disks))))
         assert positions <= {(2, last_index + 1)}, disks
         if last_index in (lag_index, old_index):
@@ -107,8 +108,6 @@ def test_intact_voters_elect_a_leader_after_an_outage_during_a_change(history):
     change_index = 2 * len(history) - 3
     members = sorted({*history[-2], *history[-1]})
     for indexes in itertools.product([change_index - 1, change_index], repeat=len(members)):
-        if indexes[members.index("a")] < max(indexes):  # "a" was the leader.
-            continue
         disks = {
             member.lower(): describe_disk(history, member, index, change_index)
             for member, index in zip(members, indexes, strict=True)
@@ -147,3 +146,14 @@ def test_longer_log_from_before_a_recovery_is_not_compared(old_membership):
 )
 def test_log_resumes_only_if_its_voters_cannot_outvote_the_barrier(log_voters, voters, expected):
     assert can_resume(create_membership("a", log_voters), create_voter_set(voters)) == expected
+
+
+@pytest.mark.xfail(reason="Two intact logs look like an old disk and a lagging one.", strict=True)
+def test_two_intact_voters_of_three_start_without_the_third():
+    disks = {url: create_report((2, 9), create_membership(url, "abc")) for url in "ab"}
+    assert list_winning_positions(start_nodes(disks, "ab"))
+
+
+@pytest.mark.xfail(reason="Nothing on these machines names the voters that were added later.", strict=True)
+def test_founders_that_lost_every_file_wait_for_added_voters():
+    assert decide_admission("a", dict.fromkeys("abc", create_report(None, None))) is Decision.WAIT

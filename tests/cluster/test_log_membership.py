@@ -32,14 +32,16 @@ async def test_membership_is_read_from_the_snapshot_and_the_later_entries(config
         await client.add_learner(url, learner_url)
         for _ in range(8):
             await client.write_barrier(url)
-        cluster_id, (member_id, _) = await client.get_cluster_id(url), await client.get_status(url)
+        header = (await gateway.call_member(url, "/v3/maintenance/status", {}))["header"]
+        cluster_id, member_id = header["cluster_id"], header["member_id"]
         request = {"peerURLs": [f"https://{config.address}:{configs[2].metadata.port + 1}"]}
         added_id = (await gateway.call_member(url, "/v3/cluster/member/add", request))["member"]["ID"]
     assert any(directory.glob("member/snap/*.snap")) == (snapshot_count == 10)
     old_voters, new_voters = {url: int(member_id)}, {url: int(member_id), voter_url: int(added_id)}
     change_index, _ = read_log(directory).member_changes[-1]
+    (directory / f"member/snap/{2:016x}-{change_index:016x}.snap").touch()  # As a power loss can leave it.
     for commit_index, expected in (change_index, (new_voters,)), (change_index - 1, (old_voters, new_voters)):
         write_commit_index(directory, commit_index)
         membership = read_log_state(directory).membership
-        assert (membership.cluster_id, membership.member_id) == (cluster_id, int(member_id))
+        assert (membership.cluster_id, membership.member_id) == (int(cluster_id), int(member_id))
         assert (membership.voter_sets, membership.removed_ids) == (expected, {int(removed_id)})

@@ -14,9 +14,10 @@ from fedmerge.cluster.ports import LOOPBACK_ADDRESS, reserve_free_ports
 from fedmerge.cluster.provisioning import NodeLocation
 from fedmerge.node.config import VoterList
 from fedmerge.node.revocations import RevocationRecord
-from tests.cluster.test_safe_return import KEYS, A, B, C, read_keys, write_keys
+from tests.cluster.test_safe_return import KEYS, A, B, C, find_log_file, read_keys, write_keys
 from tests.support.etcd import connect_gateway, run_voters, wait_for_voters
 from tests.support.waiting import wait_until
+from tests.support.wal import STATE, decode_log, encode_log
 
 pytestmark = pytest.mark.anyio
 
@@ -109,13 +110,22 @@ async def test_log_with_a_damaged_database_is_moved_aside(cluster):
     assert any(map(has_keys, directory.parent.glob("etcd-replaced-*")))
 
 
-async def test_new_voter_joins_only_after_every_voter_has_recorded_it(cluster):
-    cluster.kill(C)
-    start_with_empty_logs(cluster, D)
-    wait_for_message(cluster, D, "no confirmation came from", unexpected="rejoining")
-    assert len(await list_members(cluster)) == 3
-    cluster.start(C)
-    await wait_for_voters(cluster)
+async def test_logs_from_before_a_growth_wait_for_the_added_voter(cluster, tmp_path):
+    cluster.copy_disk(A, tmp_path / "old")
+    cluster.kill(B)
+    cluster.start(D)
+    await wait_for_voters(cluster, A, C, D)
+    await write_keys(cluster)
+    await wait_for_voters(cluster, D)
+    cluster.kill(A, C, D)
+    cluster.delete_disk(C)
+    directory = get_member_directory(cluster.nodes[A].config)
+    shutil.rmtree(directory)
+    (tmp_path / "old/etcd").rename(directory)
+    (tmp_path / "old/etcd-voters.json").rename(cluster.nodes[A].config.voter_list_path)
+    start_with_empty_logs(cluster, A, B, C)
+    for name in (A, B):
+        wait_for_message(cluster, name, f'no report from {list_urls(cluster, D)[0]}"', unexpected="Resuming")
 
 
 async def test_four_voters_recover_from_an_outage_with_stored_lists_of_three(cluster):
@@ -196,15 +206,21 @@ async def test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum
     assert await read_keys(cluster, B) == KEYS
 
 
-async def test_added_voter_keeps_its_log_if_the_founders_created_another_cluster(cluster):
-    await write_keys(cluster)
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_added_voter_keeps_its_log_if_the_founders_have_another_history(cluster, disk, tmp_path):
+    for name in (A, B, C) if disk == "old" else ():
+        cluster.copy_disk(name, tmp_path / name)
     await add_fourth_voter(cluster)
-    cluster.kill(D)
+    await write_keys(cluster)
+    await wait_for_voters(cluster, D)
+    cluster.nodes[D].stop()
     delete_disks(cluster, A, B, C)
+    for name in (A, B, C) if disk == "old" else ():
+        (tmp_path / name).rename(cluster.nodes[name].config.data_directory)
     cluster.start(A, B, C)
     await wait_for_voters(cluster, A, B, C)
     start_with_empty_logs(cluster, D)
-    wait_for_message(cluster, D, "belongs to another etcd cluster", unexpected="rejoining")
+    wait_for_message(cluster, D, "has another etcd history", unexpected="rejoining")
     wait_until(lambda: cluster.nodes[D].exit_code == 1)
     assert has_keys(get_member_directory(cluster.nodes[D].config))
 
@@ -217,3 +233,19 @@ async def test_learner_whose_etcd_does_not_run_does_not_block_a_voter(cluster):
         cluster.delete_disk(A)
         cluster.start(A)
         await wait_for_voters(cluster, A)
+
+
+@pytest.mark.xfail(reason="A copy from before a vote resumes. A later election hides that.", strict=False)
+async def test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term(cluster):
+    members = await list_members(cluster)
+    cluster.kill(A)
+    path = find_log_file(cluster, A)
+    records = decode_log(path.read_bytes())
+    path.write_bytes(
+        encode_log([(kind, fields | {2: 0} if kind == STATE else fields) for kind, fields in records])
+    )
+    cluster.start(A)
+    await wait_for_voters(cluster, A)
+    cluster.nodes[A].stop()
+    *_, state = (fields for kind, fields in decode_log(path.read_bytes()) if kind == STATE)
+    assert state[2] != 0 or await list_members(cluster) != members

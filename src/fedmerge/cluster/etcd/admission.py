@@ -29,7 +29,7 @@ class VoterReport(Schema):
     the JSON keys that voters of all releases exchange.
 
     Earlier releases neither send nor accept the fields after it. ``known_voters`` is the result of
-    ``KnownVoters.get_change_counts``. A voter with ``has_quorum`` does not read its log.
+    ``KnownVoters.get_change_counts``. A voter with ``has_leader`` does not read its log.
     """
 
     model_config = ConfigDict(validate_by_name=True, serialize_by_alias=True)
@@ -43,7 +43,7 @@ class VoterReport(Schema):
     )
     membership: LogMembership | None = Field(default=None, exclude_if=lambda value: value is None)
     known_voters: dict[str, int] = Field(default_factory=dict, exclude_if=lambda value: not value)
-    has_quorum: bool = Field(default=False, exclude_if=lambda value: not value)
+    has_leader: bool = Field(default=False, exclude_if=lambda value: not value)
 
     @property
     def is_empty(self) -> bool:
@@ -77,7 +77,7 @@ def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decisi
     own_report, voters = reports[own_url], select_voters(reports)
     if any(own_report.run_id in report.bootstrap_run_ids for report in reports.values()):
         return Decision.BOOTSTRAP
-    if any(report.has_quorum for report in reports.values()) or list_required_urls(reports) - reports.keys():
+    if any(report.has_leader for report in reports.values()) or list_required_urls(reports) - reports.keys():
         return Decision.WAIT
     if all(report.is_empty and report.voter_list.raft_index == 0 for report in reports.values()):
         agreeing_urls = {url for url, report in reports.items() if {*report.voter_list.voters} == {*voters}}
@@ -130,7 +130,9 @@ def _select_logs(reports: Mapping[str, VoterReport]) -> dict[str, VoterReport]:
 
 def _find_latest_log(logs: Mapping[str, VoterReport]) -> VoterReport | None:
     """A learner's log cannot win an election, and has counted for no commit."""
-    return next((log for log in logs.values() if log.membership is None or log.membership.is_voter), None)
+    return next(
+        (log for log in logs.values() if log.membership is None or log.membership.may_hold_only_copy), None
+    )
 
 
 def _get_voter_sets(report: VoterReport, listed_voters: Collection[str]) -> tuple[VoterSet, ...]:

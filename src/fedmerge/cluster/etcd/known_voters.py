@@ -1,6 +1,6 @@
 """The nodes that may be voters although this node's log does not say so. Admission needs their reports.
 
-A new voter joins only after every voter has stored its URL here. Each URL has the node's
+Before a new voter joins, each voter that it reaches stores its URL here. Each URL has the node's
 ``membership_change_count``, which is odd once it is retired, so the higher of two counts is the later one.
 """
 

@@ -24,16 +24,27 @@ class LogMembership(Schema):
     """``voter_sets`` are the voters at the log's commit index, and after each later change.
 
     The member campaigns with the first. ``removed_ids`` are the members whose removal is committed.
+    With ``ends_with_change``, the log's last entry is a change of the members.
     """
 
     cluster_id: int
     member_id: int
     voter_sets: tuple[VoterSet, ...]
     removed_ids: frozenset[int]
+    ends_with_change: bool = False
 
     @property
     def is_voter(self) -> bool:
         return any(self.member_id in voters.values() for voters in self.voter_sets)
+
+    @property
+    def may_hold_only_copy(self) -> bool:
+        """A learner counts for the commit only of the entries after its promotion."""
+        is_committed_voter = self.member_id in self.voter_sets[0].values()
+        return is_committed_voter or (self.is_voter and not self.ends_with_change)
+
+    def has_seen_member(self, member_id: int) -> bool:
+        return member_id in self.removed_ids or any(member_id in ids.values() for ids in self.voter_sets)
 
 
 class LogState(NamedTuple):
@@ -51,9 +62,12 @@ class LogReader:
         self._state: LogState | None = None
 
     async def read_state(self, uses_cache: bool = True) -> LogState | None:
+        is_shared = self._lock.locked()  # Otherwise callers would queue up while etcd keeps writing.
         async with self._lock:
             times = {path: path.stat().st_mtime_ns for path in self._directory.glob("member/wal/*.wal")}
-            if not uses_cache or times != self._modification_times:
+            is_cached = self._modification_times and (is_shared or times == self._modification_times)
+            if not (uses_cache and is_cached):
+                self._modification_times = {}
                 self._state = await asyncio.to_thread(read_log_state, self._directory)
                 self._modification_times = times
             return self._state
@@ -64,8 +78,9 @@ def read_log_state(directory: Path) -> LogState | None:
     try:
         paths = {int(path.stem.partition("-")[2], 16): path for path in directory.glob("member/snap/*.snap")}
         for snapshot_index in sorted(paths, reverse=True):
-            # etcd writes a snapshot's file first, and ignores it until the log has committed its index.
-            if (log := read_log(directory, snapshot_index)) and snapshot_index <= log.commit_index:
+            # A power loss can tear the file. etcd ignores it until the log records and commits its index.
+            log = read_log(directory, snapshot_index)
+            if log and snapshot_index <= min(log.snapshot_position[1], log.commit_index):
                 return _apply_changes(log, snapshot_index, *_read_snapshot(paths[snapshot_index]))
         return _apply_changes(log, 0, {}, set()) if (log := read_log(directory)) else None
     except (ValueError, LookupError) as error:
@@ -115,6 +130,7 @@ def _apply_changes(
         member_id=log.member_id,
         voter_sets=tuple(voter_sets),
         removed_ids=frozenset(removed_ids),
+        ends_with_change=any(index == log.position[1] for index, _ in log.member_changes),
     )
     return LogState(log.position, membership)
 

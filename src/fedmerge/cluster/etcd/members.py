@@ -40,10 +40,6 @@ class MemberClient:
         status = await self.gateway.call_member(url, "/v3/maintenance/status", {})
         return status["header"]["member_id"], int(status.get("raftAppliedIndex", 0))
 
-    async def get_cluster_id(self, url: str) -> int:
-        status = await self.gateway.call_member(url, "/v3/maintenance/status", {})
-        return int(status["header"]["cluster_id"])
-
     async def wait_for_quorum(self, url: str, process: asyncio.subprocess.Process) -> None:
         """Raise ``etcd_failed`` if ``process``, the member at ``url``, exits before it commits a write."""
         while not await self.find_quorum([url]):

@@ -50,7 +50,8 @@ _ANNOUNCEMENT_PATH = "/announcement"
 _ANNOUNCEMENT_INTERVAL_SECONDS = 1.0
 # Within this time, the running voters of an existing cluster announce themselves to an empty one.
 _BOOTSTRAP_DELAY_SECONDS = 1.5
-_QUORUM_CHECK_TIMEOUT_SECONDS = 1.0
+_LEADER_CHECK_TIMEOUT_SECONDS = 1.0
+_LOG_READ_TIMEOUT_SECONDS = 60.0
 _RETRY_DELAY_SECONDS = 0.2
 _RESTART_DELAY_SECONDS = 0.5
 _BOOTSTRAP_TERM = 1  # The term of the entries that list the first voters. Every write has a higher one.
@@ -60,7 +61,7 @@ class ForeignClusterError(ConflictError):
     def __init__(self, config: NodeConfig, quorum_url: str) -> None:
         super().__init__(
             "etcd_cluster_differs",
-            f"The voter {quorum_url} belongs to another etcd cluster than {get_member_directory(config)}, "
+            f"The voter {quorum_url} has another etcd history than {get_member_directory(config)}, "
             "which may hold the only copy of the metadata. To keep it, stop all nodes and run "
             "`fedmerge cluster force-quorum` here. To join the other cluster, move that directory away.",
         )
@@ -133,18 +134,21 @@ class Voter:
         """The parameter ``url`` names the caller. An earlier release sends none."""
         if "url" in request.query:
             await self._handle_announcement(request)
-        report = await self._describe_running_member() if self._report.is_running else self._get_report()
+        reads_log = "reads_log" in request.query
+        report = await self._describe_member(reads_log) if self._report.is_running else self._get_report()
         if not self._is_reporting or report.run_id != self._report.run_id:
             raise web.HTTPServiceUnavailable
-        excluded_fields = None if "url" in request.query else {"membership", "known_voters", "has_quorum"}
+        excluded_fields = None if "url" in request.query else {"membership", "known_voters", "has_leader"}
         return web.json_response(text=report.model_dump_json(exclude=excluded_fields))
 
-    async def _describe_running_member(self) -> VoterReport:
-        if self._was_current:
-            with suppress(FedmergeError, TimeoutError):
-                async with asyncio.timeout(_QUORUM_CHECK_TIMEOUT_SECONDS):
-                    await self._client.gateway.confirm_current(self._url)
-                return self._get_report(has_quorum=True)
+    async def _describe_member(self, reads_log: bool) -> VoterReport:
+        """Read the running member's log only if it has no leader, or with ``reads_log``."""
+        if self._was_current and not reads_log:
+            with suppress(FedmergeError):
+                with suppress(TimeoutError):  # A member without a leader refuses at once.
+                    async with asyncio.timeout(_LEADER_CHECK_TIMEOUT_SECONDS):
+                        await self._client.gateway.confirm_current(self._url)
+                return self._get_report(has_leader=True)
         position, membership = await self._log_reader.read_state() or (None, None)
         is_running = position is not None or not self._joiner.is_joining
         return self._get_report(position=position, membership=membership, is_running=is_running)
@@ -173,7 +177,7 @@ class Voter:
                         return command
                 except (NodeRetiredError, ForeignClusterError):
                     raise
-                except (FedmergeError, OSError) as error:
+                except (FedmergeError, OSError, aiohttp.ClientError) as error:
                     self._log_wait(str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
@@ -183,10 +187,7 @@ class Voter:
 
         async def fetch_report(url: str) -> None:
             try:
-                async with session.get(
-                    derive_admission_url(url) + _REPORT_PATH, params={"url": self._url}, raise_for_status=True
-                ) as answer:
-                    reports[url] = VoterReport.decode_stored(await answer.read())
+                reports[url] = await self._fetch_report(session, url)
             except (aiohttp.ClientError, OSError):
                 if self._is_assumed_lost(url):
                     reports[url] = VoterReport(
@@ -198,6 +199,11 @@ class Voter:
             asked_urls |= new_urls
             await asyncio.gather(*map(fetch_report, new_urls))
         return reports
+
+    async def _fetch_report(self, session: aiohttp.ClientSession, url: str, **parameters: str) -> VoterReport:
+        endpoint, query = derive_admission_url(url) + _REPORT_PATH, {"url": self._url, **parameters}
+        async with session.get(endpoint, params=query, raise_for_status=True) as response:
+            return VoterReport.decode_stored(await response.read())
 
     def _is_assumed_lost(self, url: str) -> bool:
         membership = self._report.membership
@@ -249,12 +255,12 @@ class Voter:
         if self._url in voters:
             self._is_known_to_voters = True
         else:
-            await self._check_same_cluster(quorum_url)
-        # A voter that has not stored this URL could later form a quorum of old logs without asking here.
+            await self._check_same_history(quorum_url)
+        # Voters that have not stored this URL could later form a quorum of old logs without asking here.
         informed_urls = {url for url in reports if self._url in select_member_urls(reports[url].known_voters)}
-        if not self._is_known_to_voters and (missing_urls := voters.keys() - informed_urls):
-            missing_text = ", ".join(sorted(missing_urls))
-            self._log_wait(f"every voter must record a new one, and no confirmation came from {missing_text}")
+        if not self._is_known_to_voters and 2 * len(voters.keys() & informed_urls) <= len(voters):
+            missing_text = ", ".join(sorted(voters.keys() - informed_urls))
+            self._log_wait(f"most voters must record a new one, and no confirmation came from {missing_text}")
             return None
         self._has_passed_trial = False  # If the next trial fails, the last failed start proves nothing.
         await self._joiner.run_trial_member()
@@ -269,14 +275,15 @@ class Voter:
         self._has_start_failed = False
         return await self._joiner.add_learner(quorum_url)
 
-    async def _check_same_cluster(self, quorum_url: str) -> None:
+    async def _check_same_history(self, quorum_url: str) -> None:
+        """A quorum that has never had this log's member is another cluster, or has lost committed entries."""
         position, membership = self._report.position, self._report.membership
-        has_writes = position is not None and position[0] > _BOOTSTRAP_TERM
-        if (
-            has_writes
-            and membership
-            and membership.cluster_id != await self._client.get_cluster_id(quorum_url)
-        ):
+        if not (position and position[0] > _BOOTSTRAP_TERM and membership and membership.may_hold_only_copy):
+            return
+        async with create_session(self._config, _LOG_READ_TIMEOUT_SECONDS) as session:
+            current = (await self._fetch_report(session, quorum_url, reads_log="true")).membership
+        # An earlier release reports no membership.
+        if current and not current.has_seen_member(membership.member_id):
             raise ForeignClusterError(self._config, quorum_url)
 
     async def _is_log_refused(self) -> bool:

@@ -34,10 +34,12 @@ def serve_routes(config: NodeConfig, routes: Iterable[web.RouteDef]) -> Abstract
     return serve_application(application, config.bind_address, port, config.tls.create_peer_server_context())
 
 
-def create_session(config: NodeConfig) -> aiohttp.ClientSession:
+def create_session(
+    config: NodeConfig, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=config.tls.create_client_context()),
-        timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
+        timeout=aiohttp.ClientTimeout(total=timeout_seconds),
     )
 
 
