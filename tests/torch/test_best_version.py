@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import fedmerge
+from fedmerge import read_model
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.torch import Member
 from tests.support.commands import run_json_command
@@ -107,3 +108,12 @@ def test_without_reports_the_training_data_selects_the_model(create_federation, 
         monkeypatch.setattr(member.client, "download_model", replace_damaged_model)
         version = member.load_version()
         assert (version.number, version.is_refitted) == expected
+
+
+def test_given_version_is_loaded_with_its_refitted_classifier(federation):
+    federation.run_round()
+    member, model = federation.create_member(0)
+    best = member.client.get_best_version()
+    assert member.load_version(best).is_refitted
+    expected = read_model(member.client.download_model(best))
+    assert model[2].weight.tolist() == expected["2.weight"].tolist()

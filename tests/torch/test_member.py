@@ -16,7 +16,7 @@ from fedmerge.formats.mean_step import MeanStep
 from fedmerge.torch import Member
 from fedmerge.torch.recipe import ROUND_MOMENTUM
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
-from tests.torch.stream_training import train_batches
+from tests.torch.stream_training import read_update, train_batches
 
 CLASS_NAMES = ["apple", "milk", "rice", "salt"]
 CENTERS = torch.randn(5, 6, generator=torch.Generator().manual_seed(0))
@@ -375,3 +375,35 @@ def test_label_with_a_given_count_of_zero_is_still_trained(create_federation, tm
         model.zero_grad()
         member.compute_loss(model(CENTERS[[2]]), labels).backward()
         assert model[2].bias.grad.sign().tolist() == [1, 1, -1, 0]
+
+
+def test_late_update_has_the_batch_norm_statistics_of_its_own_weights(create_federation, tmp_path):
+    def create_normalized_model():
+        return nn.Sequential(nn.Linear(6, 12), nn.BatchNorm1d(12), nn.ReLU(), nn.Linear(12, 4))
+
+    def train_member(path):
+        model = create_normalized_model()
+        member = Member(path, model, batches)
+        member.start_round()
+        train_model(member, model, batches * 4)
+        return member, model
+
+    torch.manual_seed(0)
+    batches, initial = (
+        [(inputs + 20, labels) for inputs, labels in create_batches(0)],
+        create_normalized_model(),
+    )
+    fedmerge.torch.save_model(initial, tmp_path / "initial")
+    spec = fedmerge.torch.derive_spec(initial, CENTERS)
+    federation = create_federation(
+        2, spec=spec, initial_model=tmp_path / "initial", quorum=1, deadline_seconds=0.001
+    )
+    (late_member, model), (other, _) = map(train_member, federation.config_paths.values())
+    other.client.wait_for_version(other.finish_round(), DEFAULT_TIMEOUT_SECONDS)
+    trained = copy.deepcopy(model.state_dict())
+    late_member.finish_round()
+    torch.testing.assert_close(model.state_dict(), trained, rtol=0, atol=0)
+    fedmerge.torch.load_model(model, read_update(late_member).tensors)
+    variance, mean = torch.var_mean(model[0](torch.cat([inputs for inputs, _ in batches])), dim=0)
+    assert ((model[1].running_mean - mean) / variance.sqrt()).abs().max() < 0.01
+    torch.testing.assert_close(model[1].running_var, variance, rtol=0.2, atol=0)

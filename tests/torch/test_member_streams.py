@@ -16,11 +16,14 @@ from fedmerge.torch.data.sample_store import SampleStore
 from tests.torch.stream_training import (
     BATCH_SIZE,
     CENTERS,
+    CLASS_NAMES,
     CatalogFederation,
     Stream,
     TrainingProcess,
     create_batch,
     create_model,
+    read_update,
+    train_batches,
 )
 
 
@@ -166,3 +169,58 @@ def test_store_uses_a_quarter_of_the_free_disk_for_the_classes(tmp_path, monkeyp
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=50 * 4096))
     assert fill_store(tmp_path / "b", batches).class_counts.tolist() == [3] * 4
     assert "has room for 12 samples" in caplog.text
+
+
+def test_one_mixed_batch_keeps_the_other_samples(paths):
+    stream = Stream([[0, 1]] * 20 + [[2]] + [[0, 1]] + [[3]])
+    process, batches = TrainingProcess(paths[0], stream), list(stream)
+    process.train_batches(batches[:21])
+    inputs, labels = batches[21]
+    logits = process.model(inputs.lerp(inputs.roll(1, 0), 0.7))
+    sum(process.member.compute_loss(logits, item) for item in (labels, labels.roll(1))).backward()
+    process.optimizer.step()
+    assert process.train_batches(batches[22:]).finish_round().arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
+
+
+def test_inputs_are_recorded_before_the_model_normalizes_them_in_place(paths):
+    model, stream = create_model(), Stream([[0, 1, 2, 3]] * 20)
+    model[0].register_forward_pre_hook(lambda _, inputs: inputs[0].sub_(50).div_(100))
+    member = fedmerge.torch.Member(paths[0], model, stream, class_names=CLASS_NAMES)
+    member.start_round()
+    train_batches(member, model, torch.optim.SGD(model.parameters()), stream)
+    member.finish_round()
+    expected = (CENTERS[:4].mean(dim=0).numpy() - 50) / 100
+    assert read_update(member).arrays["kronecker/0/input_mean"] == pytest.approx(expected, abs=0.01)
+
+
+def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(paths):
+    labels = torch.cat([torch.arange(5000) % 3, torch.tensor([3])])
+
+    class AugmentedDataset(data.Dataset):
+        def __len__(self):
+            return len(labels)
+
+        def __getitem__(self, index):
+            return CENTERS[labels[index]] + torch.randn(6), labels[index]
+
+    sampler = data.WeightedRandomSampler(1 / labels.bincount()[labels], len(labels))
+    loader = data.DataLoader(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
+    update = TrainingProcess(paths[0], loader).train_batches(loader).finish_round()
+    assert update.arrays[KEYS.counts][3] == pytest.approx(1 / 5)
+
+
+def test_restart_with_fewer_ranks_uses_and_deletes_the_samples_of_the_others(paths):
+    stream = Stream([[0, 1]] * 20 + [[2]])
+    process = TrainingProcess(paths[0], stream).train_batches(stream)
+    directory = process.member.client.get_state_path("samples-0")
+    directory.rename(directory.with_name("samples-1"))
+    assert TrainingProcess(paths[0], stream).finish_round().arrays[KEYS.classes].tolist() == [0, 1, 2]
+    assert not list(directory.parent.glob("samples-*"))
+
+
+def test_load_version_checks_the_validation_inputs_although_the_counts_are_given(paths):
+    batches = list(Stream([[0, 1, 2, 3]] * 4))
+    options = {"class_counts": [250] * 4, "validation_loader": [(255 * x + 900, y) for x, y in batches]}
+    member = fedmerge.torch.Member(paths[0], create_model(), batches, class_names=CLASS_NAMES, **options)
+    with pytest.raises(fedmerge.InvalidInputError, match="same normalisation"):
+        member.load_version()

@@ -13,7 +13,7 @@ from torch.nn.utils import parametrizations, prune
 from torch.utils.data import DataLoader, TensorDataset, WeightedRandomSampler
 
 from fedmerge import InvalidInputError, merge_updates
-from fedmerge.torch import create_update, derive_spec, load_model, save_model, score_models
+from fedmerge.torch import create_update, derive_spec, load_model, recipe, save_model, score_models
 
 INPUTS = torch.randn(24, 6, generator=torch.Generator().manual_seed(0))
 LABELS = torch.arange(24) % 3
@@ -287,3 +287,17 @@ def test_spectral_norm_of_another_parametrization_is_refused():
     layer = parametrizations.spectral_norm(parametrizations.weight_norm(nn.Linear(6, 6)))
     with pytest.raises(InvalidInputError, match="Register spectral_norm first"):
         derive_spec(create_classifier(layer), INPUTS)
+
+
+def test_folding_adapter_has_the_same_spec_before_and_after_training():
+    model = create_classifier(FoldingAdapter())
+    trained_spec = derive_spec(model, INPUTS)
+    nn.init.zeros_(model[0].up)
+    assert derive_spec(model, INPUTS) == trained_spec
+
+
+def test_round_momentum_keeps_the_frozen_weight_of_an_adapter_that_is_folded():
+    model = create_classifier(FoldingAdapter())
+    weight = model[0].weight.requires_grad_(False).clone()
+    recipe.extrapolate_model(model.eval(), get_arrays(create_classifier(Adapter())))
+    torch.testing.assert_close(model.train()[0].weight, weight)

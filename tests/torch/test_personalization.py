@@ -104,6 +104,19 @@ def test_unknown_classes_are_not_more_confident_than_in_the_version():
     assert (actual > 0.8).sum() <= (published > 0.8).sum()
 
 
+def test_class_that_was_retired_after_the_version_is_not_predicted():
+    model, labels = nn.Linear(3, 3), torch.arange(300) % 3
+    inputs = torch.eye(3)[labels] + 0.1 * torch.randn(300, 3, generator=torch.Generator().manual_seed(0))
+    model.load_state_dict({"weight": 30 * torch.eye(3), "bias": torch.zeros(3)})
+    spec = fedmerge.torch.derive_spec(model, inputs, class_names=["a", "b", "c"]).replace_retired_classes(
+        ["c"]
+    )
+    loader = [(inputs[labels < 2], labels[labels < 2])]
+    arrays = personalize_model(model, spec, loader, None, None, None, lambda *_: torch.zeros(3))
+    fedmerge.torch.load_model(model, arrays)
+    assert torch.equal(model(inputs).argmax(dim=1) == labels, labels != 2)
+
+
 def test_retired_class_is_not_learned_again():
     model, labels = nn.Linear(3, 3), torch.arange(300) % 3
     inputs = torch.eye(3)[labels] + 0.1 * torch.randn(300, 3, generator=torch.Generator().manual_seed(0))

@@ -26,6 +26,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
+from fedmerge.torch.model.modes import use_training_mode
 from fedmerge.torch.model.state import (
     ModelSource,
     convert_to_tensor,
@@ -141,7 +142,7 @@ def extrapolate_model(
 
     Buffers keep their values: an extrapolated running variance could be negative.
     """
-    with unwrap_model(model) as root, torch.no_grad():
+    with unwrap_model(model) as root, use_training_mode(root), torch.no_grad():
         arrays = read_model_arrays(previous_model, get_state_tensors(root), get_recorded_classes(root)[0])
         for name, parameter in root.named_parameters():
             if parameter.requires_grad:

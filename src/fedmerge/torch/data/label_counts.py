@@ -36,7 +36,7 @@ class LoaderSummary:
         label_counts: How often each label occurred among the inspected samples, in the sampler's proportions.
         sample_count: The distinct labelled samples; None for a stream that exceeds the read limit.
         identity: Equal on ranks whose loaders draw from the same samples.
-        is_searchable: Whether this rank alone can find samples of every class within the read limit.
+        is_searchable: Whether this rank alone looks up the update's samples, instead of recording them.
         declared_count: The length of a stream that has one.
     """
 
@@ -76,7 +76,10 @@ def _summarize_indexed_loader(
         drawn_labels = load_labels([drawn_indices[position] for position in positions])
     with use_fixed_seeds():  # Ranks seed their augmentations differently.
         checksum = is_sharded_by_rank(loader) or compute_checksum(list(rebuild_loader(loader, indices[:4])))
-    is_searchable = labels is not None or len(indices) <= read_limit
+    # Among recorded samples, the augmented copies of an oversampled image would count as distinct images.
+    draw_counts = Counter(drawn_indices).values()
+    is_oversampled = max(draw_counts) > min(draw_counts) + 1
+    is_searchable = labels is not None or len(indices) <= read_limit or is_oversampled
     return LoaderSummary(
         Counter(drawn_labels.tolist()), len(indices), (len(indices), checksum), is_searchable
     )

@@ -50,6 +50,9 @@ class SampleStore:
         self.class_sample_names: list[list[str]] = [[] for _ in range(label_count)]
         for name in sorted(path.name for path in self._class_directory.glob("*-*")):
             self.class_sample_names[_parse_label(name)].append(name)
+        del self._uniform_names[IMPORTANCE_SAMPLE_COUNT:]  # The directory may hold several ranks' files.
+        for names in self.class_sample_names:
+            del names[CLASS_SAMPLE_COUNT:]
         self._salt, self._is_writable = salt, True
         self._free_bytes = shutil.disk_usage(directory).free / rank_count
         self._capacity: int | None = None

@@ -3,6 +3,7 @@
 import logging
 import os
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -25,6 +26,7 @@ from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
 from fedmerge.torch.member.state import MemberState
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
@@ -132,7 +134,7 @@ class Member:
             self._base_version, self._trainer.state = prepared.version, prepared.drift
             settings = RoundSettings(
                 prepared.importance,
-                self.client.get_state_path(f"samples-{self._ranks.rank}"),
+                adopt_sample_directories(self.client.get_state_path("samples"), self._ranks),
                 prepared.is_continued,
                 BaseMonitor(self.client, prepared.version) if prepared.version else None,
                 # The corrected program then starts a new round, and replaces this call's report.
@@ -174,7 +176,7 @@ class Member:
         self._training.end_round()
         is_scored = version is None and self._reviewer.validation_loader is not None
         with unshard_model(self._model):
-            if personalize or (is_scored and self._source.has_labels and self._source.class_counts is None):
+            if personalize or is_scored:
                 self._inspect_data()
             fetch_model = partial(self._fetch_model, version, personalize)
             loaded, spec, arrays = self._ranks.run_on_first_rank(fetch_model)
@@ -275,7 +277,8 @@ class Member:
         if number is None:
             version = self._reviewer.select_version(self._state.read_update())
         else:
-            version = self.client.get_version(number)
+            is_refitted = isinstance(number, Version) and number.is_refitted
+            version = replace(self.client.get_version(number), is_refitted=is_refitted)
         spec = self.client.get_spec()
         arrays = ModelArrays.load(self.client.download_model(version))
         if personalize:

@@ -1,6 +1,7 @@
 """Records the samples for an update from the training of a stream, and collects them from all ranks."""
 
 import logging
+import os
 import shutil
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -23,6 +24,18 @@ from fedmerge.torch.model.input_hook import InputHook, list_tensors, select_inpu
 logger = logging.getLogger("fedmerge")
 
 _TRANSFER_SAMPLE_COUNT = 64
+
+
+@translate_state_errors()
+def adopt_sample_directories(prefix: Path, ranks: RankGroup) -> Path:
+    """Return this rank's directory, after adding the samples of ranks that a restart has removed."""
+    directory = prefix.with_name(f"{prefix.name}-{ranks.rank}")
+    for path in prefix.parent.glob(f"{prefix.name}-*"):
+        rank = path.name.removeprefix(f"{prefix.name}-")
+        if path != directory and rank.isdecimal() and int(rank) % ranks.size == ranks.rank:
+            shutil.copytree(path, directory, copy_function=os.replace, dirs_exist_ok=True)
+            shutil.rmtree(path)
+    return directory
 
 
 def _add_batches(store: SampleStore, batches: Iterable[Batch]) -> None:
@@ -50,7 +63,8 @@ class SampleRecorder:
         self._template, self._batch_size = template.select_rows([0]).inputs, len(template)
         self._open_store = translate_state_errors()(partial(SampleStore, directory, label_count, salt))
         self._store = self._open_store(rank_count)
-        self._directory, self._hook = directory, InputHook(model)
+        self._hook = InputHook(model)
+        self._pending_batch: tuple[list[Tensor], Array] | None = None
 
     @property
     def has_new_inputs(self) -> bool:
@@ -62,13 +76,18 @@ class SampleRecorder:
     def stop_recording(self) -> None:
         self._hook.remove_hook()
 
-    def discard_samples(self) -> None:
-        """Delete what is recorded, and record no more."""
-        self.stop_recording()
-        shutil.rmtree(self._directory, ignore_errors=True)
+    def discard_batch(self) -> None:
+        """Undo the last ``record_batch``."""
+        self._pending_batch = None
+
+    def flush_batch(self) -> None:
+        if self._pending_batch is not None:
+            self._store.add_samples(*self._pending_batch)
+        self._pending_batch = None
 
     def record_batch(self, labels: Array) -> None:
         """Store the last forward pass's inputs, unless it is uncertain that ``labels`` belong to them."""
+        self.flush_batch()
         if len(self._hook.calls) == 1:
             tensors = select_input_tensors(self._template, self._hook.calls[0])
             expected = list_tensors(self._template)
@@ -76,7 +95,7 @@ class SampleRecorder:
                 tensor.ndim == other.ndim and len(tensor) == len(labels)
                 for tensor, other in zip(tensors, expected, strict=True)
             ):
-                self._store.add_samples([tensor.detach() for tensor in tensors], labels)
+                self._pending_batch = tensors, labels
         self.discard_inputs()
 
     def collect_samples(
@@ -86,6 +105,7 @@ class SampleRecorder:
 
         If a label has no recorded sample, each rank first offers ``loader_batches``.
         """
+        self.flush_batch()
         store = self._open_store()  # The directory may have been deleted.
         if ((ranks.compute_sum(store.class_counts) == 0) & (label_counts > 0)).any():
             ranks.run_on_all_ranks(partial(_add_batches, store, loader_batches))

@@ -28,7 +28,7 @@ from fedmerge.formats.update_schema import (
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
 from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
-from fedmerge.torch.member.rebasing import rebase_model
+from fedmerge.torch.member.rebasing import rebase_model, recompute_statistics
 from fedmerge.torch.model.inference import expand_logits, extract_logits
 from fedmerge.torch.model.losses import LossFunction
 from fedmerge.torch.model.modes import use_training_mode
@@ -252,6 +252,7 @@ class RoundTrainer:
         """
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
+        loader = self.loader if loader is None else loader
         options = {
             "class_counts": current.class_counts,
             "class_names": current.mapping,
@@ -268,9 +269,13 @@ class RoundTrainer:
                 version, model = newer.version, newer.model
                 new_base = read_arrays(model, spec=start.spec)
                 weights = stack.enter_context(rebase_model(root, start.spec, base, new_base, newer.age))
+                changed_names = {name for name in weights if not np.array_equal(weights[name], base[name])}
+                recompute_statistics(
+                    root, changed_names, loader, options.get("unpack_batch"), options["loss_function"]
+                )
             update = create_update(
                 root,
-                self.loader if loader is None else loader,
+                loader,
                 base_version=version,
                 base_model=model,
                 spec=start.spec,

@@ -133,7 +133,7 @@ class TrainingData:
 
     @property
     def is_searchable(self) -> bool:
-        """Whether rank 0 finds the update's samples in its own loader, within the read limit."""
+        """Whether rank 0 finds the update's samples in its own loader."""
         return len(self._shards) == 1 and self._shards[0].is_searchable
 
     @property
@@ -225,7 +225,7 @@ class TrainingData:
                     self._recorder.discard_inputs()
                 return
             if self._recorder is not None and not has_new_inputs:  # Mixup: each image has two labels.
-                self._recorder.discard_samples()
+                self._recorder.discard_batch()
                 if torch.equal(last_labels[1].sort(dim=0).values, values.sort(dim=0).values):
                     return
         indices, label_count = Batch(None, values).get_class_indices(), len(self._label_names)
@@ -244,6 +244,7 @@ class TrainingData:
         self._last_labels = None
         self._own_counts[0] += self._unlabeled_batch_size
         if self._recorder is not None:
+            self._recorder.flush_batch()
             self._recorder.discard_inputs()
         totals = self._ranks.try_sum(self._pack_totals(has_failed))
         return totals is not None and self._unpack_totals(totals)

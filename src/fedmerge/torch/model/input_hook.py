@@ -7,7 +7,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.jit._trace import is_tracing
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.torch.model.inference import Arguments
 
@@ -49,7 +49,9 @@ class InputHook:
 
     def __call__(self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         if torch.is_grad_enabled() and not (is_tracing() or _is_exporting()):
-            self.calls = (*self.calls[:1], (args, kwargs))
+            # The model may normalise its inputs in place.
+            copies = tree_map_only(Tensor, lambda tensor: tensor.detach().clone(), (args, kwargs))
+            self.calls = (*self.calls[:1], copies)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The ``__deepcopy__`` of a parametrized module bypasses ``__getstate__``."""

@@ -6,10 +6,11 @@ training mode, whichever mode their models are in.
 
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 
-from fedmerge.torch.model.operations import OperationMode
+from fedmerge.torch.model.operations import Call, OperationMode, list_tensors
 from fedmerge.torch.model.snapshots import TensorSnapshot
 
 
@@ -32,6 +33,25 @@ def use_training_mode(model: nn.Module) -> Iterator[None]:
                 module.train(mode)
 
 
+class _WriteTracker(OperationMode):
+    """Also finds writes that change no value, such as the folding of an untrained adapter."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._addresses: set[int] = set()
+
+    def handle_call(self, call: Call) -> Any:
+        result = call.run()
+        is_assignment = call.name in ("setitem", "set")  # The second one is `tensor.data = ...`.
+        is_in_place = call.name.endswith("_") and call.name != "requires_grad_"
+        if is_in_place or (is_assignment and isinstance(call.args[-1], Tensor)):
+            self._addresses.update(tensor.data_ptr() for tensor in list_tensors(call.args[:1]))
+        return result
+
+    def is_written(self, tensor: Any) -> bool:
+        return tensor.data_ptr() in self._addresses
+
+
 def set_evaluation_mode(model: nn.Module, snapshots: Mapping[int, TensorSnapshot]) -> None:
     """Put ``model`` in eval mode, with the tensors of training mode. The caller restores the model.
 
@@ -41,7 +61,7 @@ def set_evaluation_mode(model: nn.Module, snapshots: Mapping[int, TensorSnapshot
     if not any(map(has_custom_modes, model.modules())):
         model.eval()
         return
-    tracker = OperationMode()
+    tracker = _WriteTracker()
     tracker.mark_sources(model.parameters())
 
     def find_changes(module: nn.Module, owner: nn.Module) -> Iterator[tuple[int, nn.Module]]:
@@ -50,7 +70,7 @@ def set_evaluation_mode(model: nn.Module, snapshots: Mapping[int, TensorSnapshot
         for value in (*module._parameters.values(), *module._buffers.values(), *vars(module).values()):
             snapshot = snapshots.get(id(value))
             is_derived = isinstance(value, nn.Parameter) or tracker.depends_on_sources(value)
-            if is_derived and (snapshot is None or snapshot.has_changed()):
+            if is_derived and (snapshot is None or snapshot.has_changed() or tracker.is_written(value)):
                 yield id(value), owner
         for child in module.children():
             yield from find_changes(child, owner)

@@ -23,6 +23,8 @@ from fedmerge.torch.personalization.confidence import find_logit_scale, include_
 from fedmerge.torch.personalization.fine_tuning import fine_tune_model
 from fedmerge.torch.personalization.samples import MemberData
 
+_RETIRED_BIAS_OFFSET = -16.0
+
 
 def personalize_model(
     model: nn.Module,
@@ -54,15 +56,15 @@ def personalize_model(
             scale = find_logit_scale(data, values, published)
             values |= {name: scale * values[name] for name in layer.tensor_names}
         for name in layer.tensor_names if spec.retired_rows else ():
-            values[name] = _keep_rows_retired(values[name], published[name], list(spec.retired_rows))
+            values[name] = _keep_rows_retired(values[name], list(spec.retired_rows))
         arrays = {name: convert_to_numpy(values[names[id(tensor)]]) for name, tensor in tensors.items()}
         return ModelArrays(arrays, *get_recorded_classes(root))
 
 
-def _keep_rows_retired(personalized: Tensor, published: Tensor, retired_rows: list[int]) -> Tensor:
-    """Give each retired row its published offset from the mean of the active rows."""
-    is_active = torch.ones(len(published), dtype=torch.bool)
+def _keep_rows_retired(tensor: Tensor, retired_rows: list[int]) -> Tensor:
+    """Put each retired logit at or below the active mean, also in a version from before the retirement."""
+    is_active = torch.ones(len(tensor), dtype=torch.bool)
     is_active[retired_rows] = False
-    result = personalized.clone()
-    result[retired_rows] = published[retired_rows] + (personalized - published)[is_active].mean(dim=0)
+    result = tensor.clone()
+    result[retired_rows] = tensor[is_active].mean(dim=0) + (_RETIRED_BIAS_OFFSET if tensor.ndim == 1 else 0)
     return result
