@@ -10,7 +10,7 @@ from functools import partial
 from typing import Literal, TypeVar
 
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import Delete, Entry, Put
+from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
 from fedmerge.rounds import cleanup, recovery, uploads
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
@@ -22,7 +22,7 @@ from fedmerge.storage.holds import find_oldest_hold
 
 Item = TypeVar("Item")
 
-_BATCH_SIZE = 200  # An item takes up to five writes.
+_BATCH_OPERATION_COUNT = MAX_TRANSACTION_OPERATIONS // 2  # The batch's last item can exceed this.
 
 
 async def advance_deletions(repository: Repository, membership: Membership) -> None:
@@ -135,9 +135,15 @@ async def _purge_member(repository: Repository, deletion: Deletion) -> None:
 async def _apply_in_batches(
     repository: Repository, apply: Callable[[Transaction, Item], Awaitable[None]], items: Sequence[Item]
 ) -> None:
-    async def apply_batch(transaction: Transaction, start: int) -> None:
-        for item in items[start : start + _BATCH_SIZE]:
-            await apply(transaction, item)
+    async def apply_batch(transaction: Transaction, index: int) -> int:
+        """Apply items from ``index`` on, and return the index of the next batch."""
+        while (
+            index < len(items) and len(transaction.guards) + len(transaction.writes) < _BATCH_OPERATION_COUNT
+        ):
+            await apply(transaction, items[index])
+            index += 1
+        return index
 
-    for start in range(0, len(items), _BATCH_SIZE):
-        await repository.run_transaction(partial(apply_batch, start=start))
+    next_index = 0
+    while next_index < len(items):
+        next_index = await repository.run_transaction(partial(apply_batch, index=next_index))
