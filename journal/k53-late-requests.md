@@ -30,3 +30,7 @@ A log keeps 512 entries for the operator and 64 for a member. A client that send
 attempt that the node had not read before its pause.
 
 **Test.** `tests/api/test_request_ids.py`, which delays an attempt of each writing route in the table.
+
+A second independent test found the same fault in single-request uploads, where a retry undid `round reject`. Five of the
+original reproductions start their fault before the call, so it now hits the read of the id. They were repeated with the
+fault moved to just before the writing request, and the same checks.

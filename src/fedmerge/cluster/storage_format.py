@@ -17,7 +17,7 @@ from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, read_node_records
 from fedmerge.membership.view import HEARTBEAT_PATH
 from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION
-from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put, ValueEquals
+from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.monitoring.webhooks import get_webhook_key, read_subscriptions
 from fedmerge.protocol.monitoring_messages import WebhookEventKind
@@ -120,7 +120,7 @@ async def _convert_federations(store: MetadataStore) -> None:
             converted = federation.model_copy(update={"migrated_spec_digest": federation.spec_digest})
             converted = await _convert_rollbacks(store, converted)
             await store.commit(
-                [ValueEquals(entry.key, record.value), KeyUnchanged(spec_path, spec.revision)],
+                [KeyUnchanged(entry.key, record.revision), KeyUnchanged(spec_path, spec.revision)],
                 [
                     Put(keys.get_spec_key(federation.spec_digest).path, spec.value),
                     Delete(spec_path),

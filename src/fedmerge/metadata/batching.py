@@ -5,12 +5,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Generic, TypeVar
 
+from fedmerge.metadata.paging import split_into_pages
 from fedmerge.metadata.store import Entry, Guard, Listing, MetadataStore, Write
 
 Request = TypeVar("Request")
 Result = TypeVar("Result")
-
-_MAX_BATCH_KEY_COUNT = 256
 
 
 class ReadBatcher(Generic[Request, Result]):
@@ -72,6 +71,15 @@ class BatchingStore(MetadataStore):
     async def read_size_bytes(self) -> int | None:
         return await self._store.read_size_bytes()
 
+    def get_history_id(self) -> str:
+        return self._store.get_history_id()
+
+    async def bind_to_history(self) -> None:
+        await self._store.bind_to_history()
+
+    async def wait_for_new_history(self) -> None:
+        await self._store.wait_for_new_history()
+
     async def _commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         return await self._store.commit(guards, writes)
 
@@ -84,6 +92,6 @@ async def _read_entries(
 ) -> dict[str, Entry | None]:
     unique_keys = list(set(keys))
     entries: list[Entry | None] = []
-    for start in range(0, len(unique_keys), _MAX_BATCH_KEY_COUNT):
-        entries += await get_many(unique_keys[start : start + _MAX_BATCH_KEY_COUNT])
+    for page in split_into_pages(unique_keys):
+        entries += await get_many(page)
     return dict(zip(unique_keys, entries, strict=True))

@@ -5,8 +5,10 @@ own timeout of 7 s. So a call starts another attempt on the next voter while the
 """
 
 import asyncio
+import base64
 import itertools
 import json
+import logging
 import random
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -15,7 +17,10 @@ from typing import Any, Self
 
 import aiohttp
 
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.errors import FedmergeError, IntegrityError, UnavailableError
+from fedmerge.metadata.checksums import verify_checksum
+
+logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 6.0
 _HEDGE_DELAY_SECONDS = 0.4
@@ -49,6 +54,13 @@ class EtcdFullError(EtcdUnavailableError):
     def __init__(self) -> None:
         message = "etcd's database is at its quota. If this lasts, follow the runbook of metadata_filling."
         super().__init__(message, was_sent=True)
+
+
+def _verify_record(item: dict[str, Any]) -> dict[str, Any]:
+    """Raise if ``item`` is one of etcd's key-value objects, and does not match its checksum."""
+    if "mod_revision" in item:
+        verify_checksum(base64.b64decode(item["key"]).decode(), base64.b64decode(item.get("value", "")))
+    return item
 
 
 class EtcdGateway:
@@ -147,7 +159,10 @@ class EtcdGateway:
     async def _post_request(self, url: str, path: str, body: bytes) -> Any:
         try:
             async with self._session.post(url + path, data=body) as response:
-                document = json.loads(await response.read())
+                document = json.loads(await response.read(), object_hook=_verify_record)
+        except IntegrityError as error:  # The call continues with the other voters' copies.
+            logger.error("The etcd database of %s is damaged. %s", url, error)
+            raise EtcdUnavailableError(f"{url}: {error}", was_sent=True) from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
             was_sent = not isinstance(error, aiohttp.ClientConnectorError)
             raise EtcdUnavailableError(f"{url}: {error}", was_sent) from error

@@ -22,6 +22,7 @@ class Key(Generic[Record]):
     path: str
     record_type: type[Record]
     is_compressed: bool = False
+    is_immutable: bool = False  # A transaction writes the key only if it is absent.
 
     def encode_record(self, record: Record) -> bytes:
         value = record.model_dump_json().encode()

@@ -79,7 +79,9 @@ OPERATOR_LOG_KEY = Key("operator-requests", RequestLog, is_compressed=True)
 async def create_request_id(store: MetadataStore, log_key: Key[RequestLog]) -> RequestId:
     listing = await store.list_prefix(log_key.path)
     log = log_key.decode_record(listing.entries[0].value) if listing.entries else RequestLog()
-    return RequestId(log.list_positions()[-1], listing.revision, secrets.token_hex(16))
+    return RequestId(
+        store.get_history_id(), log.list_positions()[-1], listing.revision, secrets.token_hex(16)
+    )
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedmerge.errors import UnavailableError
+from fedmerge.metadata.checksums import append_checksum, verify_checksum
 from fedmerge.metadata.store import (
     Entry,
     Guard,
@@ -108,7 +109,7 @@ class SqliteStore(MetadataStore):
                 "WHERE key >= ? AND key < ? AND revision > ? ORDER BY key",
                 (prefix, compute_prefix_end(prefix), after_revision),
             )
-            return Listing(tuple(Entry(*row) for row in rows), _read_revision(connection))
+            return Listing(tuple(_decode_entry(*row) for row in rows), _read_revision(connection))
 
         return await self._reader.run_transaction("BEGIN", read_listing)
 
@@ -120,7 +121,7 @@ class SqliteStore(MetadataStore):
             change_count = connection.total_changes
             for write in writes:
                 if isinstance(write, Put):
-                    row = (write.key, revision + 1, write.value)
+                    row = (write.key, revision + 1, append_checksum(write.key, write.value))
                     connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", row)
                 else:
                     connection.execute("DELETE FROM entries WHERE key = ?", (write.key,))
@@ -140,9 +141,13 @@ def _read_revision(connection: sqlite3.Connection) -> int:
     return int(connection.execute("SELECT revision FROM counter").fetchone()[0])
 
 
+def _decode_entry(key: str, stored: bytes, revision: int) -> Entry:
+    return Entry(key, verify_checksum(key, stored), revision)
+
+
 def _read_entry(connection: sqlite3.Connection, key: str) -> Entry | None:
     row = connection.execute("SELECT key, value, revision FROM entries WHERE key = ?", (key,)).fetchone()
-    return None if row is None else Entry(*row)
+    return None if row is None else _decode_entry(*row)
 
 
 def _check_guard(connection: sqlite3.Connection, guard: Guard) -> bool:

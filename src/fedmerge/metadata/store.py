@@ -8,6 +8,7 @@ The store has one revision counter, which increases with every write. A lost rac
 return value (``commit`` returns ``None``); an unreachable store is an ``UnavailableError``.
 """
 
+import asyncio
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -58,7 +59,7 @@ class KeyUnchanged:
 
 @dataclass(frozen=True, slots=True)
 class ValueEquals:
-    """Holds if ``key`` exists and has ``value``."""
+    """Holds if ``key`` exists and has ``value``, which must be a marker: a record may have a checksum."""
 
     key: str
     value: bytes
@@ -113,6 +114,21 @@ class MetadataStore(ABC):
     async def read_size_bytes(self) -> int | None:
         """Return the size to which the store's quota applies, or ``None`` if it has no quota."""
         return None
+
+    async def bind_to_history(self) -> None:
+        """Make every later call fail once the store has lost commits, in a restore or a forced quorum.
+
+        Call it before caching anything. Only a replicated store can be replaced under a running client.
+        """
+        return
+
+    def get_history_id(self) -> str:
+        """Return the hexadecimal id of the history to which this object is bound."""
+        return "0"
+
+    async def wait_for_new_history(self) -> None:
+        """Return once another history has replaced the bound one, and nodes may serve from it."""
+        await asyncio.Event().wait()
 
     async def commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         """Apply ``writes`` atomically and durably if all ``guards`` hold.

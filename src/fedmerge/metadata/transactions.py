@@ -71,6 +71,8 @@ class StoreTransaction(StoreReader):
         return entry
 
     def put_record(self, key: Key[Record], record: Record) -> None:
+        if key.is_immutable:
+            self.guards.append(KeyUnchanged(key.path, 0))
         self.writes[key.path] = Put(key.path, key.encode_record(record))
 
     def delete_record(self, key: Key[Record]) -> None:

@@ -1,6 +1,8 @@
 """Starts and stops the parts of a node in dependency order."""
 
+import asyncio
 import gc
+import logging
 import shutil
 import sys
 from contextlib import AsyncExitStack
@@ -8,8 +10,11 @@ from functools import partial
 
 from aiohttp import web
 
+from fedmerge.concurrency import cancel_tasks
+from fedmerge.errors import UnavailableError
 from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.metadata.batching import BatchingStore
+from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.api.application import Api
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.context import NodeContext
@@ -17,6 +22,8 @@ from fedmerge.node.coordinator.election import Election
 from fedmerge.node.coordinator.service import coordinate_cluster
 from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.logs import log_event
+
+logger = logging.getLogger(__name__)
 
 # The default of 700 allocations makes a burst of requests run full collections (journal/control-plane.md).
 _GARBAGE_COLLECTION_THRESHOLD = 20_000
@@ -28,9 +35,29 @@ async def run_node(config: NodeConfig) -> None:
     """Serve until cancelled. Then hand over the lease, finish the requests in progress, and stop."""
     gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    while True:
+        async with BatchingStore(config.create_store()) as store:
+            try:
+                await store.bind_to_history()
+            except UnavailableError as error:
+                logger.warning("Waiting for the metadata store: %s", error)
+                await asyncio.sleep(error.retry_after_seconds)
+                continue
+            services = asyncio.create_task(_run_services(config, store))
+            tasks = [services, asyncio.create_task(store.wait_for_new_history())]
+            try:
+                finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                await cancel_tasks(tasks)
+            if services in finished:
+                return services.result()
+        logger.warning(
+            "The metadata store was recovered. The node restarts its services to drop their caches"
+        )
+
+
+async def _run_services(config: NodeConfig, store: MetadataStore) -> None:
     async with AsyncExitStack() as stack:
-        store = BatchingStore(config.create_store())
-        stack.push_async_callback(store.close)
         peers = PeerClient(config.tls.create_client_context())
         stack.push_async_callback(peers.close)
         node = NodeContext(config, store, peers)

@@ -7,7 +7,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.schema import Schema
 
 REQUEST_ID_HEADER = "Fedmerge-Request-Id"
-_REQUEST_ID_PATTERN = "([0-9a-f]{1,32})-([0-9]{1,19})-([0-9a-f]{32})"
+_REQUEST_ID_PATTERN = "([0-9a-f]{1,32})-([0-9a-f]{1,32})-([0-9]{1,19})-([0-9a-f]{32})"
 
 SUPERSEDED_CODE = "request_superseded"
 EXPIRED_CODE = "request_expired"
@@ -20,8 +20,9 @@ class NewRequestId(Schema):
 
 
 class RequestId(NamedTuple):
-    """``position`` in the caller's request log and the store's ``revision`` are as of the id's creation."""
+    """The store's ``history_id`` and ``revision``, and the request log's ``position``, at its creation."""
 
+    history_id: str
     position: str
     revision: int
     nonce: str
@@ -31,7 +32,7 @@ class RequestId(NamedTuple):
         if (match := re.fullmatch(_REQUEST_ID_PATTERN, value)) is None:
             message = f"The header {REQUEST_ID_HEADER} is not a request_id that the cluster returned."
             raise InvalidInputError("invalid_request", message)
-        return cls(match[1], int(match[2]), match[3])
+        return cls(match[1], match[2], int(match[3]), match[4])
 
     def format_header(self) -> str:
-        return f"{self.position}-{self.revision}-{self.nonce}"
+        return f"{self.history_id}-{self.position}-{self.revision}-{self.nonce}"

@@ -74,7 +74,7 @@ class FederationKeys:
         return Key(f"{self.data_prefix}round-changes/{round_number}", ChangeLimits)
 
     def get_version_key(self, number: int) -> Key[records.Version]:
-        return Key(f"{self.version_prefix}{number}", records.Version)
+        return Key(f"{self.version_prefix}{number}", records.Version, is_immutable=True)
 
     def get_evaluation_prefix(self, version: int) -> str:
         return f"{self.evaluation_prefix}{version}/"

@@ -12,6 +12,7 @@ from typing import Literal, get_args
 
 from pydantic import JsonValue
 
+from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import Delete
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
@@ -48,6 +49,7 @@ async def recover_federations(
         transaction.add_audit_entry(action, None, **details)
         # The new orphans stay until the next deletion, because a later backup can still name them.
         transaction.include_operations([], [Delete(ORPHAN_DELETION_KEY)])
+        transaction.include_operations([], [Delete(HISTORY_KEY)])  # Running nodes then drop their caches.
 
     await repository.run_transaction(add_audit_entry)
     entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()

@@ -25,7 +25,7 @@ from fedmerge.metadata.transactions import Result
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.context import NodeContext
 from fedmerge.node.watcher import Condition
-from fedmerge.protocol.request_ids import REQUEST_ID_HEADER, RequestId
+from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId
 from fedmerge.protocol.routes import Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
 from fedmerge.rounds.keys import FederationKeys
@@ -120,6 +120,9 @@ class Call:
         """A request without an id gets one now, which protects later commands from any further delay."""
         if self.has_client_request_id:
             self.request_id = RequestId.parse_header(self.request.headers[REQUEST_ID_HEADER])
+            if self.request_id.history_id != self.node.repository.store.get_history_id():
+                message = "The request id is older than a recovery of the cluster. Check the present state."
+                raise ConflictError(EXPIRED_CODE, message)
         else:
             self.request_id = await self.create_request_id()
 

@@ -1,0 +1,34 @@
+"""The checksum of a stored record. See journal/k48-damaged-record.md.
+
+It is the CRC-32 of the key and the value, appended as whitespace, one character per bit. JSON and zlib both
+ignore that trailer, so earlier releases read the record, and their own records simply have none.
+"""
+
+import re
+import zlib
+
+from fedmerge.errors import IntegrityError
+
+_RECORD_PREFIXES = (b"{", b"\x78\x01")  # A JSON object, and zlib at level 1. Other values are markers.
+_TRAILER_PATTERN = re.compile(rb"\r([ \t]{32})\n")
+_TRAILER_BYTES = 34
+_BIT_CHARACTERS = bytes.maketrans(b"01", b" \t")
+
+
+def append_checksum(key: str, value: bytes) -> bytes:
+    return value + _create_trailer(key, value) if value.startswith(_RECORD_PREFIXES) else value
+
+
+def verify_checksum(key: str, stored: bytes) -> bytes:
+    """Return the value without its trailer. A damaged trailer leaves an intact or an unparsable record."""
+    value, trailer = stored[:-_TRAILER_BYTES], stored[-_TRAILER_BYTES:]
+    if not _TRAILER_PATTERN.fullmatch(trailer):
+        return stored
+    if trailer != _create_trailer(key, value):
+        raise IntegrityError("metadata_corrupt", f"The metadata record {key!r} does not match its checksum.")
+    return value
+
+
+def _create_trailer(key: str, value: bytes) -> bytes:
+    bits = f"{zlib.crc32(value, zlib.crc32(key.encode())):032b}".encode()
+    return b"\r" + bits.translate(_BIT_CHARACTERS) + b"\n"
