@@ -7,11 +7,12 @@ from contextlib import AsyncExitStack, closing
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
 
 from fedmerge.client import OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster.etcd.space import SpaceReclaimer
-from fedmerge.cluster.etcd.voter_api import serve_routes
+from fedmerge.cluster.etcd.voter_api import REQUEST_TIMEOUT_SECONDS, serve_routes
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.etcd_gateway import EtcdFullError
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION, Put
@@ -133,6 +134,29 @@ async def test_voter_returns_while_a_space_alarm_is_raised_and_the_alarm_ends(tm
             await wait_for_writes(gateway)
         async with cluster.nodes["node-2"].config.create_store() as store:
             assert await store.commit([], [Put("key", b"value")]) is not None
+
+
+async def test_voter_that_is_slow_to_answer_still_counts_as_defragmenting(tmp_path):
+    statuses, unsent_counts = [204, 423], []
+
+    async def send_status(request):
+        if statuses[-1] == 423:
+            await asyncio.sleep(REQUEST_TIMEOUT_SECONDS + 1)
+        return web.Response(status=statuses.pop())
+
+    async def call_member(url, path, request, timeout_seconds=None):
+        if path.endswith("/defragment"):
+            unsent_counts.append(len(statuses))
+        return {"dbSize": 2**33, "dbSizeInUse": 0, "header": {"revision": "1"}}
+
+    with closing(FaultCluster(tmp_path, 3, "etcd")) as cluster:
+        cluster.prepare()
+        config, slow_config = cluster.nodes["node-1"].config, cluster.nodes["node-2"].config
+        for directory in (config.data_directory, slow_config.data_directory):
+            directory.mkdir()
+        async with serve_routes(slow_config, [web.get("/defragmentation", send_status)]):
+            await SpaceReclaimer(config, SimpleNamespace(call_member=call_member)).reclaim_space()
+    assert unsent_counts == [0]
 
 
 async def test_voters_defragment_one_at_a_time(tmp_path):

@@ -8,13 +8,14 @@ import asyncio
 import logging
 import random
 import shutil
+import time
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
 from aiohttp import web
 
-from fedmerge.cluster.etcd.voter_api import collect_statuses
+from fedmerge.cluster.etcd.voter_api import has_voter_with_status
 from fedmerge.metadata.etcd_gateway import EtcdGateway, EtcdRefusedError
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.node.config import NodeConfig
@@ -27,8 +28,10 @@ CHECK_INTERVAL_SECONDS = 2.0
 _MIN_SIZE_FRACTION = 0.7
 _MIN_GAIN_FRACTION = 0.05
 _TIMEOUT_SECONDS = 600.0
-_MAX_BACKOFF_SECONDS = 0.5
+_BACKOFF_SECONDS = 0.5
+_BACKOFF_FACTOR = 4
 _ANNOUNCEMENT_PATH = "/defragmentation"
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 30.0  # A voter that defragments can be slow to answer.
 _FULL_DISK_RETRY_SECONDS = 60.0  # Each compaction restarts the listings that are in progress.
 
 
@@ -66,8 +69,12 @@ class SpaceReclaimer:
             logger.warning("The disk has no space for a defragmented copy of %d bytes of etcd", used_bytes)
             await asyncio.sleep(_FULL_DISK_RETRY_SECONDS)
             return
+        start_time = time.monotonic()
         while not await self._try_defragmentation():
-            await asyncio.sleep(random.uniform(0, _MAX_BACKOFF_SECONDS))
+            # Announcements that last longer than the backoff would always overlap.
+            attempt_seconds = time.monotonic() - start_time
+            await asyncio.sleep(random.uniform(0, _BACKOFF_SECONDS + _BACKOFF_FACTOR * attempt_seconds))
+            start_time = time.monotonic()
         self._defragmented_bytes = int((await self._call_member("/v3/maintenance/status"))["dbSize"])
         logger.warning("Defragmented the etcd database to %d bytes", self._defragmented_bytes)
 
@@ -79,7 +86,9 @@ class SpaceReclaimer:
         """
         self._has_announced = True
         try:
-            if HTTPStatus.LOCKED in await collect_statuses(self._config, _ANNOUNCEMENT_PATH):
+            if await has_voter_with_status(
+                self._config, _ANNOUNCEMENT_PATH, HTTPStatus.LOCKED, _ANNOUNCEMENT_TIMEOUT_SECONDS
+            ):
                 return False
             await self._call_member("/v3/maintenance/defragment")
             return True

@@ -12,6 +12,7 @@ from yarl import URL
 
 from fedmerge.cluster.etcd.crl import read_revoked_serials
 from fedmerge.cluster.etcd.process import derive_admission_url
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.membership.peers import encode_peer_errors
 from fedmerge.membership.tls import get_peer_identity
 from fedmerge.node.config import NodeConfig
@@ -43,22 +44,29 @@ def create_session(
     )
 
 
-async def collect_statuses(config: NodeConfig, path: str) -> set[int]:
-    """Request ``path`` from the other voters, and return the HTTP statuses of those that answer."""
-    statuses: set[int] = set()
+async def has_voter_with_status(
+    config: NodeConfig, path: str, status: HTTPStatus, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+) -> bool:
+    """Request ``path`` from the other voters. Return True as soon as one answers with ``status``."""
 
-    async def request_status(url: str) -> None:
+    async def has_status(url: str) -> bool:
         with suppress(aiohttp.ClientError, OSError):
             async with session.get(derive_admission_url(url) + path) as response:
-                statuses.add(response.status)
+                return response.status == status
+        return False
 
-    async with create_session(config) as session:
-        await asyncio.gather(
-            *(request_status(url) for url in config.load_voter_list().voters if url != config.etcd_url)
-        )
-    return statuses
+    async with create_session(config, timeout_seconds) as session:
+        urls = [url for url in config.load_voter_list().voters if url != config.etcd_url]
+        requests = [asyncio.create_task(has_status(url)) for url in urls]
+        try:
+            for request in asyncio.as_completed(requests):
+                if await request:
+                    return True
+            return False
+        finally:
+            await cancel_tasks(requests)
 
 
 async def is_certificate_revoked(config: NodeConfig) -> bool:
     """etcd closes the connection of a retired node without a reason, so that node asks here."""
-    return HTTPStatus.FORBIDDEN in await collect_statuses(config, "/")
+    return await has_voter_with_status(config, "/", HTTPStatus.FORBIDDEN)
