@@ -34,3 +34,6 @@ attempt that the node had not read before its pause.
 A second independent test found the same fault in single-request uploads, where a retry undid `round reject`. Five of the
 original reproductions start their fault before the call, so it now hits the read of the id. They were repeated with the
 fault moved to just before the writing request, and the same checks.
+
+The first version of the fix refused one of several equal concurrent uploads now and then: it judged by reads from before the
+other's commit. It now prepares the transaction again before it refuses (`tests/metadata/test_request_log.py`).

@@ -100,12 +100,7 @@ class Command:
 
         A refusal and a request without an effect are logged too, so that no delayed attempt overrides them.
         """
-        try:
-            outcome = self.request.model_copy(update={"result": await prepare()})
-        except tuple(REFUSAL_TYPES.values()) as error:
-            transaction.discard_writes()
-            refusal = Refusal(code=error.code, message=error.message, http_status=error.http_status)
-            outcome = self.request.model_copy(update={"refusal": refusal})
+        outcome = await self._prepare_outcome(transaction, prepare)
         # Read last, so that unrelated requests during a slow ``prepare`` do not fail the guard.
         log = await transaction.read_record(self.log_key) or RequestLog()
         later_entries = log.list_entries_after(self.position)
@@ -114,10 +109,24 @@ class Command:
                 transaction.discard_writes()
                 return entry
         if transaction.writes and (other := next(filter(outcome.has_common_subject, later_entries), None)):
-            raise ConflictError(
-                SUPERSEDED_CODE,
-                f"This {outcome.route} request changed nothing, because a {other.route} request on the same "
-                "subject completed after it began. Check the present state before you send a new request.",
-            )
+            # ``prepare`` may have read before that commit, which can have left it nothing to do.
+            transaction.discard_writes()
+            outcome = await self._prepare_outcome(transaction, prepare)
+            if transaction.writes:
+                raise ConflictError(
+                    SUPERSEDED_CODE,
+                    f"The request changed nothing, because another one on the same subject ({other.route}) "
+                    "completed after it began. Check the present state before you send a new request.",
+                )
         transaction.put_record(self.log_key, log.append_entry(outcome, self.max_entry_count))
         return outcome
+
+    async def _prepare_outcome(
+        self, transaction: StoreTransaction, prepare: Callable[[], Awaitable[JsonValue]]
+    ) -> LoggedRequest:
+        try:
+            return self.request.model_copy(update={"result": await prepare()})
+        except tuple(REFUSAL_TYPES.values()) as error:
+            transaction.discard_writes()
+            refusal = Refusal(code=error.code, message=error.message, http_status=error.http_status)
+            return self.request.model_copy(update={"refusal": refusal})
