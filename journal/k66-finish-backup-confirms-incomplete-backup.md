@@ -15,4 +15,5 @@ Refusing a second backup instead would still have confirmed a first one whose ho
 **Cost.** An abandoned backup needs its own `finish-backup`. Until then, once its hold has expired, later backups to
 that path are reported as failed if data was deleted in between.
 
-**Test.** `tests/cluster/test_overlapping_backups.py`.
+**Test.** `tests/cluster/test_overlapping_backups.py`. The original reproduction now restores with
+`--undo-revocations`, because a restore otherwise repeats the prune. With that option it still fails without the fix.

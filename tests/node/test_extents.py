@@ -9,6 +9,10 @@ from fedmerge.node.executor.extents import read_rows
 from fedmerge.node.executor.job import Extent, TensorLocation
 
 
+def create_reader(chunks):
+    return lambda extent: chunks[extent.chunk_index][extent.offset : extent.offset + extent.size]
+
+
 def split_array(array, generator):
     """Return the location of ``array`` in chunks of random sizes, and a reader of their extents."""
     data = get_array_bytes(array)
@@ -17,7 +21,7 @@ def split_array(array, generator):
     )
     chunks = [data[start:stop] for start, stop in pairwise(offsets)]
     extents = [Extent(index, 0, len(chunk)) for index, chunk in enumerate(chunks)]
-    return TensorLocation(describe_array("tensor", array), extents), lambda extent: chunks[extent.chunk_index]
+    return TensorLocation(describe_array("tensor", array), extents), create_reader(chunks)
 
 
 @pytest.mark.parametrize("shape", [(13,), (9, 5), (6, 2, 3), (1, 40), (4, 0), (0, 3)])
@@ -37,6 +41,14 @@ def test_rows_within_one_extent_are_neither_copied_nor_need_other_chunks():
     array = np.arange(40, dtype=np.float32).reshape(10, 4)
     location = TensorLocation(describe_array("tensor", array), [Extent(0, 0, 88), Extent(1, 0, 72)])
     chunks = {1: get_array_bytes(array)[88:]}
-    rows = read_rows(location, slice(6, 9), lambda extent: chunks[extent.chunk_index])
+    rows = read_rows(location, slice(6, 9), create_reader(chunks))
     assert np.shares_memory(rows, array)
     np.testing.assert_array_equal(rows, array[6:9])
+
+
+def test_rows_are_gathered_from_several_windows():
+    array, generator = np.arange(3000 * 301, dtype=np.float32).reshape(3000, 301), random.Random(0)
+    for row_count in (1, 5, 4000):
+        location, read_extent = split_array(array, generator)
+        rows = np.array(generator.choices(range(-1, len(array)), k=row_count), np.int16)
+        np.testing.assert_array_equal(read_rows(location, rows, read_extent), array[rows], strict=True)

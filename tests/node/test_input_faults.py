@@ -1,23 +1,21 @@
 """A task gets its input's verified bytes, whatever the node's disk does."""
 
 import asyncio
-import os
-import socket
 import tempfile
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from fedmerge.errors import UnavailableError
+from fedmerge.formats.tensor_file import describe_array
 from fedmerge.node.executor.inputs import OpenChunks
-from fedmerge.node.executor.job import ChunkReference
-from fedmerge.node.executor.process_connection import ChunkRequest, TaskOutcome, receive_object, send_object
-from fedmerge.node.executor.process_pool import _serve_requests
+from fedmerge.node.executor.job import ChunkReference, Extent, TensorLocation
+from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import ChunkFile
 from tests.storage.conftest import start_cluster  # noqa: F401 (a fixture)
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 
 @pytest.mark.anyio
@@ -50,23 +48,16 @@ async def test_fetched_chunk_stays_in_memory_if_it_cannot_be_spilled(
         is_released.set()
 
 
-def test_result_is_discarded_if_a_write_to_its_input_was_undone_during_the_task():
-    node_end, task_end = socket.socketpair()
-    with ThreadPoolExecutor(1) as pool, node_end, task_end, tempfile.TemporaryFile() as file:
-        os.pwrite(file.fileno(), b"chunk", 0)
-        source = ChunkFile(file.fileno(), SegmentChecksums(memoryview(b"chunk")))
-        outcome = pool.submit(_serve_requests, node_end, "task", lambda chunk: {chunk: source}, None)
-        receive_object(task_end)
-        send_object(task_end, ChunkRequest(ChunkReference(0, 0)))
-        _, [descriptor] = receive_object(task_end)
-        change_time = os.fstat(descriptor).st_ctime_ns
-
-        def write_and_undo():
-            os.pwrite(descriptor, b"CHUNK", 0)
-            os.pwrite(descriptor, b"chunk", 0)
-            return os.fstat(descriptor).st_ctime_ns != change_time
-
-        wait_until(write_and_undo, "the clock of file times to advance")
-        os.close(descriptor)
-        send_object(task_end, TaskOutcome({}))
-        assert outcome.result().code == "chunk_unavailable"
+@pytest.mark.parametrize("rows", [None, slice(700, 702), np.array([701, 3])], ids=["all", "range", "indices"])
+def test_task_never_sees_a_temporary_change_of_its_input(rows):
+    expected = np.arange(2**19, dtype=np.int32).reshape(1024, 512)
+    mapped = expected.copy()
+    chunk = OpenChunk(mapped.data.cast("B"), SegmentChecksums(mapped.data.cast("B")))
+    location = TensorLocation(describe_array("tensor", expected), [Extent(0, 0, expected.nbytes)])
+    catalog = SimpleNamespace(locations={0: {"tensor": location}}, get_chunk_size=lambda _: expected.nbytes)
+    context = VerifyingContext(catalog, lambda _: chunk, None)
+    earlier_read = context.read_tensor(0, "tensor", rows)
+    mapped[701, 5] ^= 1
+    np.testing.assert_array_equal(earlier_read, expected if rows is None else expected[rows])
+    with pytest.raises(UnavailableError, match="changed after its verification"):
+        context.read_tensor(0, "tensor", rows)

@@ -10,11 +10,17 @@ def test_a_flipped_bit_is_detected_in_every_extent_that_contains_it(size):
     generator = random.Random(size)
     payload = memoryview(bytearray(generator.randbytes(size)))
     checksums = SegmentChecksums(payload)
+
+    def read_range(start, stop):
+        return checksums.read_verified(
+            lambda offset, count: payload[offset : offset + count], slice(start, stop)
+        )
+
     for index in (0, size - 1, *generator.choices(range(size), k=50)):
         start, stop = generator.randint(0, index), generator.randint(index + 1, size)
-        assert checksums.is_unchanged(payload, start, stop - start)
+        assert read_range(start, stop) == payload[start:stop]
         mask = 1 << generator.randrange(8)
         payload[index] ^= mask
-        assert not checksums.is_unchanged(payload, start, stop - start)
-        assert not checksums.is_unchanged(payload, index, 1)
+        assert read_range(start, stop) is None
+        assert read_range(index, index + 1) is None
         payload[index] ^= mask

@@ -5,6 +5,7 @@ later comparison of the checksums.
 """
 
 from array import array
+from collections.abc import Callable
 
 import google_crc32c
 import numpy as np
@@ -17,24 +18,24 @@ class SegmentChecksums:
 
     def __init__(self, payload: memoryview) -> None:
         self._values = _compute_values(payload)
+        self._size = len(payload)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, SegmentChecksums) and self._values == other._values
 
-    def append_payload(self, payload: memoryview) -> None:
-        """The size of the payload so far must be a multiple of ``SEGMENT_BYTES``."""
-        self._values += _compute_values(payload)
+    def read_verified(self, read_copy: Callable[[int, int], memoryview], part: slice) -> memoryview | None:
+        """Return a copy of the bytes ``part`` of the payload, or None if their segments have changed.
 
-    def is_unchanged(self, payload: memoryview, offset: int, size: int) -> bool:
-        """Compare the segments that overlap ``payload[offset : offset + size]``."""
-        start, stop = offset // SEGMENT_BYTES, -(-(offset + size) // SEGMENT_BYTES)
-        values = _compute_values(payload[start * SEGMENT_BYTES : stop * SEGMENT_BYTES])
-        return values == self._values[start:stop]
-
-    def matches_segments(self, segments: memoryview, offset: int) -> bool:
-        """Compare a copy of the whole segments that start at byte ``offset`` of the payload."""
-        values, start = _compute_values(segments), offset // SEGMENT_BYTES
-        return values == self._values[start : start + len(values)]
+        ``read_copy`` takes an offset and a size, and must return private memory.
+        """
+        start, stop, _ = part.indices(self._size)
+        first_index, stop_index = start // SEGMENT_BYTES, -(-stop // SEGMENT_BYTES)
+        offset = first_index * SEGMENT_BYTES
+        size = min(stop_index * SEGMENT_BYTES, self._size) - offset
+        segments = read_copy(offset, size)
+        if len(segments) != size or _compute_values(segments) != self._values[first_index:stop_index]:
+            return None
+        return segments[start - offset : stop - offset]
 
 
 def _compute_values(payload: memoryview) -> "array[int]":

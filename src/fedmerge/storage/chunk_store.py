@@ -27,7 +27,7 @@ from typing import Literal, NamedTuple, TypeVar
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.digest import compute_chunk_digest
 from fedmerge.formats.files import sync_directory
-from fedmerge.storage.checksums import SEGMENT_BYTES, SegmentChecksums
+from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.read_locks import ReadLocks
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
 
@@ -68,12 +68,6 @@ class ChunkFile:
         self.descriptor = os.dup(descriptor)
         self.checksums = checksums
         weakref.finalize(self, os.close, self.descriptor)
-
-    def read_change_time(self) -> int | None:
-        """Return the file's ctime in nanoseconds, or None after a disk error."""
-        with suppress(OSError):
-            return os.fstat(self.descriptor).st_ctime_ns
-        return None
 
 
 def describe_chunk(payload: memoryview, block_sizes: tuple[int, ...]) -> ChunkDescriptor:
@@ -173,13 +167,12 @@ class ChunkStore:
                 if describe_chunk(payload, chunk.block_sizes).digest != chunk.digest:
                     raise OSError(errno.EBADMSG, "its digest differs")
                 return Replica(file.header, payload[part])
-            checksums, (start, stop, _) = self._load_checksums(file), part.indices(chunk.size)
-            offset = start - start % SEGMENT_BYTES
-            size = min(stop + -stop % SEGMENT_BYTES, chunk.size) - offset
-            segments = memoryview(os.pread(file.descriptor, size, offset))
-            if len(segments) != size or not checksums.matches_segments(segments, offset):
+            copy = self._load_checksums(file).read_verified(
+                lambda offset, size: memoryview(os.pread(file.descriptor, size, offset)), part
+            )
+            if copy is None:
                 raise OSError(errno.EBADMSG, "its checksums differ")
-            return Replica(file.header, segments[start - offset : stop - offset])
+            return Replica(file.header, copy)
 
         return self._read_file(object_id, index, read_part)
 

@@ -12,9 +12,12 @@ from fedmerge.node.executor.job import Extent, TensorLocation
 
 ExtentReader = Callable[[Extent], memoryview]
 
+# Rows that start in one window are read together, because each read copies and verifies whole segments.
+_GATHER_WINDOW_BYTES = 2**20
+
 
 def read_rows(location: TensorLocation, rows: Rows, read_extent: ExtentReader) -> Array:
-    """Return ``rows`` of the tensor. A contiguous range within one extent is not copied."""
+    """Return ``rows`` of the tensor. ``read_extent`` gets only the parts of the extents that hold them."""
     shape, dtype = location.entry.shape, NUMPY_DTYPES[location.entry.dtype]
     row_bytes = math.prod(shape[1:]) * dtype.itemsize
     if rows is None:
@@ -24,7 +27,12 @@ def read_rows(location: TensorLocation, rows: Rows, read_extent: ExtentReader) -
         data = _read_range(location.extents, start * row_bytes, stop * row_bytes, read_extent)
         shape = (max(stop - start, 0), *shape[1:])
     else:
-        data = _gather_rows(location.extents, rows, row_bytes, read_extent)
+        data = _gather_rows(
+            location.extents,
+            np.where(rows < 0, rows.astype(np.int64) + shape[0], rows),
+            row_bytes,
+            read_extent,
+        )
         shape = (len(rows), *shape[1:])
     array: Array = np.require(np.ndarray(shape, dtype, data), requirements="A")
     return array
@@ -32,28 +40,23 @@ def read_rows(location: TensorLocation, rows: Rows, read_extent: ExtentReader) -
 
 def _read_range(extents: list[Extent], start: int, stop: int, read_extent: ExtentReader) -> Array:
     overlaps = locate_range((extent.size for extent in extents), start, stop)
-    return np.frombuffer(
-        join_parts([read_extent(extents[index])[part] for index, part in overlaps]), np.uint8
-    )
+    parts = [
+        read_extent(
+            Extent(extents[index].chunk_index, extents[index].offset + part.start, part.stop - part.start)
+        )
+        for index, part in overlaps
+    ]
+    return np.frombuffer(join_parts(parts), np.uint8)
 
 
 def _gather_rows(extents: list[Extent], rows: Array, row_bytes: int, read_extent: ExtentReader) -> Array:
-    if len(extents) == 1 and row_bytes:
-        return np.frombuffer(read_extent(extents[0]), np.uint8).reshape(-1, row_bytes).take(rows, 0)
     data = np.empty((len(rows), row_bytes), np.uint8)
-    starts, is_pending = rows.astype(np.int64) * row_bytes, np.ones(len(rows), np.bool_)
-    position = 0
-    for extent in extents:
-        is_inside = (starts >= position) & (starts + row_bytes <= position + extent.size)
-        if row_bytes and is_inside.any():
-            padding = -position % row_bytes
-            shape = ((extent.size - padding) // row_bytes, row_bytes)
-            whole_rows: Array = np.ndarray(shape, np.uint8, read_extent(extent), padding)
-            if is_inside.all():
-                return whole_rows.take((starts - position) // row_bytes, 0)
-            data[is_inside] = whole_rows[(starts[is_inside] - position) // row_bytes]
-            is_pending &= ~is_inside
-        position += extent.size
-    for index in np.flatnonzero(is_pending):  # These rows cross a boundary between extents.
-        data[index] = _read_range(extents, starts[index], starts[index] + row_bytes, read_extent)
+    if not data.size:
+        return data
+    order = np.argsort(rows, kind="stable")
+    windows = rows[order].astype(np.int64) * row_bytes // _GATHER_WINDOW_BYTES
+    for positions in np.split(order, np.flatnonzero(np.diff(windows)) + 1):
+        first, last = int(rows[positions[0]]), int(rows[positions[-1]])
+        block = _read_range(extents, first * row_bytes, (last + 1) * row_bytes, read_extent)
+        data[positions] = block.reshape(last + 1 - first, row_bytes)[rows[positions] - first]
     return data

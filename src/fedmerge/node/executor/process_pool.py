@@ -140,14 +140,10 @@ def _serve_requests(
     open_chunks: ChunkOpener,
     get_result: Callable[[str], Arrays],
 ) -> Arrays | Exception:
-    # The task's checksums miss a write that is undone before the task ends.
-    change_times: dict[ChunkFile, int | None] = {}
     send_object(connection, key)
     while True:
         match receive_object(connection)[0]:
             case TaskOutcome(result):
-                if any(file.read_change_time() != expected for file, expected in change_times.items()):
-                    return UnavailableError("chunk_unavailable", f"An input file changed during task {key}.")
                 return result
             case ResultRequest(dependency):
                 send_object(connection, get_result(dependency))
@@ -159,10 +155,8 @@ def _serve_requests(
                     else np.frombuffer(source, np.uint8)
                     for item, source in sources.items()
                 }
-                files = [source for source in sources.values() if isinstance(source, ChunkFile)]
-                for file in files:
-                    change_times.setdefault(file, file.read_change_time())
-                send_object(connection, contents, [file.descriptor for file in files])
+                descriptors = [item.descriptor for item in sources.values() if isinstance(item, ChunkFile)]
+                send_object(connection, contents, descriptors)
 
 
 def _disconnect_process(connection: socket.socket) -> None:

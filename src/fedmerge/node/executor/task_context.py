@@ -1,15 +1,17 @@
-"""A task's access to its inputs, with the check that no byte changed while the task read it."""
+"""A task's access to its inputs, which gives it only verified bytes in private memory."""
 
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
+
+import numpy as np
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.graph import Arrays, Rows
 from fedmerge.node.executor.extents import read_rows
 from fedmerge.node.executor.job import ChunkReference, Extent, InputCatalog
-from fedmerge.storage.checksums import SegmentChecksums
+from fedmerge.storage.checksums import SEGMENT_BYTES, SegmentChecksums
 
 
 class OpenChunk(NamedTuple):
@@ -35,7 +37,6 @@ class VerifyingContext:
         self._open_chunk = open_chunk
         self._load_result = load_result
         self._results: dict[str, Arrays] = {}
-        self._maps: dict[ChunkReference, tuple[memoryview, SegmentChecksums, set[Extent]]] = {}
 
     def get_result(self, task_key: str) -> Arrays:
         if task_key not in self._results:
@@ -48,25 +49,20 @@ class VerifyingContext:
         array.flags.writeable = False
         return array
 
-    def detach_result(self, result: Arrays) -> Arrays:
-        """Copy the arrays that may be views of an input, because they outlive ``verify_and_close``."""
-        return {name: array if array.flags.writeable else array.copy() for name, array in result.items()}
-
-    def verify_and_close(self) -> None:
-        """Raise ``UnavailableError`` if bytes that the task read have changed since their verification."""
-        self._results.clear()
-        while self._maps:
-            payload, checksums, extents = self._maps.popitem()[1]
-            if not all(checksums.is_unchanged(payload, extent.offset, extent.size) for extent in extents):
-                raise UnavailableError("chunk_unavailable", "An input chunk changed after its verification.")
-
     def _read_extent(self, input_index: int, extent: Extent) -> memoryview:
-        chunk = ChunkReference(input_index, extent.chunk_index)
-        if chunk not in self._maps:
-            payload, checksums = self._open_chunk(chunk)
-            if checksums is None:
-                return payload[extent.offset : extent.offset + extent.size]
-            self._maps.setdefault(chunk, (payload[: self._catalog.get_chunk_size(chunk)], checksums, set()))
-        payload, _, extents = self._maps[chunk]
-        extents.add(extent)
-        return payload[extent.offset : extent.offset + extent.size]
+        payload, checksums = self._open_chunk(ChunkReference(input_index, extent.chunk_index))
+        part = slice(extent.offset, extent.offset + extent.size)
+        if checksums is None:
+            return payload[part]
+        copy = checksums.read_verified(
+            lambda offset, size: _copy_bytes(payload[offset : offset + size]), part
+        )
+        if copy is None:
+            raise UnavailableError("chunk_unavailable", "An input chunk changed after its verification.")
+        # A view of a small extent would keep its whole segments in memory.
+        return _copy_bytes(copy) if extent.size < 2 * SEGMENT_BYTES else copy
+
+
+def _copy_bytes(data: memoryview) -> memoryview:
+    """Unlike ``bytes``, this releases the GIL."""
+    return np.frombuffer(data, np.uint8).copy().data

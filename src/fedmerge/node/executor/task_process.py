@@ -134,10 +134,10 @@ def _serve_tasks(
 
 def _run_task(pool: TaskPool, task: Task, context: VerifyingContext) -> TaskOutcome:
     try:
-        try:
-            return TaskOutcome(context.detach_result(pool.run_task(task.function, context)))
-        finally:  # Also after an error: an overflow from corrupt bytes must not reject a member's upload.
-            context.verify_and_close()
+        result = pool.run_task(task.function, context)
+        return TaskOutcome(
+            {name: array if array.flags.writeable else array.copy() for name, array in result.items()}
+        )
     except FedmergeError as error:
         return TaskOutcome(FedmergeError(error.code, error.message))
     except MemoryError:
