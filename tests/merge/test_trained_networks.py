@@ -8,9 +8,11 @@ import torch
 from torch import nn
 
 import fedmerge.torch
-from fedmerge import create_mlp_spec, merge_updates
+from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.demo import data, network
 from fedmerge.demo.updates import create_update
+from fedmerge.formats.update_schema import OVERCONFIDENCE_KEY
+from fedmerge.importance import ClassStatistics
 from fedmerge.merge.api import OldBase
 
 SPEC = create_mlp_spec(network.WIDTHS)
@@ -33,7 +35,7 @@ def federation():
     updates = [train_members(models[0], 0)]
     models.append(merge_updates(SPEC, updates[0], base_model=models[0], thread_count=1).tensors)
     updates.append(train_members(models[1], 1))
-    return SimpleNamespace(models=models, updates=updates, test_samples=test_samples)
+    return SimpleNamespace(datasets=datasets, models=models, updates=updates, test_samples=test_samples)
 
 
 @pytest.mark.parametrize("current_count", [1, 2, 3])
@@ -50,6 +52,31 @@ def test_current_inputs_among_late_ones_do_not_lower_the_accuracy(federation, cu
         return network.compute_accuracy(result.tensors, federation.test_samples)
 
     assert compute_accuracy(current_count) >= compute_accuracy(0)
+
+
+def convert_to_earlier_sdk(update, base, samples):
+    base_features, features = (
+        network.compute_activations(m, samples.inputs)[-2] for m in (base, update.tensors)
+    )
+    statistics = ClassStatistics(0.8 * base_features + 0.2 * features, samples.labels, network.CLASS_COUNT)
+    arrays = {
+        k: a for k, a in update.arrays.items() if not k.startswith(("feature_map/", OVERCONFIDENCE_KEY))
+    }
+    return Update(arrays | statistics.compute_arrays(noise_seed=0), update.sample_count, update.base_version)
+
+
+def test_no_mixture_of_sdks_is_worse_than_the_earlier_sdk_alone(federation):
+    base, current = federation.models[0], federation.updates[0]
+    earlier = [
+        convert_to_earlier_sdk(u, base, samples)
+        for u, samples in zip(current, federation.datasets, strict=True)
+    ]
+    results = (
+        merge_updates(SPEC, current[:count] + earlier[count:], base_model=base, thread_count=1)
+        for count in range(len(current))
+    )
+    accuracies = [network.compute_accuracy(result.tensors, federation.test_samples) for result in results]
+    assert min(accuracies) > accuracies[0] - 0.03
 
 
 def test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_raw_pixels():

@@ -29,7 +29,7 @@ _EPSILON = float(np.finfo(np.float32).eps)
 def estimate_classes(
     groups: Sequence[Sequence[InputStatistics]], base_weight: Array, parameters: ClassifierParameters
 ) -> GaussianClasses:
-    """``groups`` holds the inputs by base, from the newest to the oldest. ``base_weight`` is float32 (C, D).
+    """``groups`` is the result of ``group_statistics``. ``base_weight`` is float32 (C, D).
 
     The rows of a discriminant encode the class means, so the base's rows give a prior for every mean. The
     inputs' samples then correct it, as far as their number allows.

@@ -1,5 +1,7 @@
 """The classifier of the new version, and the refitted classifier of its base."""
 
+from itertools import groupby
+
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
@@ -20,6 +22,7 @@ from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discrimi
 from fedmerge.merge.classifier.estimation import estimate_classes
 from fedmerge.merge.classifier.gaussians import GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
+from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics
@@ -56,28 +59,37 @@ def list_discriminant_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorRef
 def group_statistics(
     inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
 ) -> list[list[InputStatistics]]:
-    """Return the inputs' statistics by base, from the newest to the oldest.
+    """Return the inputs' statistics by the features that they describe. The others are mapped to the first.
 
-    Return none if the weight is frozen, the newest inputs describe fewer than two classes, or too few inputs
-    measured the base's features.
+    Unless at least half have a feature map, all are converted to the features of earlier SDKs. Return none
+    if the weight is frozen, or if too few inputs from the round's base describe too few classes.
     """
-    summaries, members = inputs.plan.inputs, read_statistics(inputs, layer, parameters)
-    ages = sorted({summaries[member.input_index].age for member in members})
-    groups = [[member for member in members if summaries[member.input_index].age == age] for age in ages]
-    if not groups or _count_classes(groups[0]) < 2:
+    if inputs.has_frozen_weight:
         return []
-    current = groups[0] if ages[0] == 0 else []
-    return groups if not inputs.has_frozen_weight and _can_map_late_means(current, members) else []
+    members, weight = read_statistics(inputs, layer, parameters), inputs.get_tensor_spec(str(layer.weight))
+    groups = _group_by_features(inputs.plan, members)
+    if groups and 2 * sum(member.has_feature_map for member in members) >= len(members):
+        return groups
+    return _group_by_features(inputs.plan, [mix_statistics(inputs, weight, member) for member in members])
+
+
+def _group_by_features(plan: MergePlan, members: list[InputStatistics]) -> list[list[InputStatistics]]:
+    def get_key(member: InputStatistics) -> tuple[int, bool]:
+        return plan.inputs[member.input_index].age, not member.has_feature_map
+
+    groups = [list(group) for _, group in groupby(sorted(members, key=get_key), get_key)]
+    has_current_input = groups and plan.inputs[groups[0][0].input_index].age == 0
+    return groups if has_current_input and _can_map_means(groups[0], members) else []
 
 
 def _count_classes(members: list[InputStatistics]) -> int:
     return np.unique(np.concatenate([member.statistics.classes for member in members])).size
 
 
-def _can_map_late_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:
+def _can_map_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:
     """The ``current`` ones among ``members`` alone give the covariance and the regression for the others."""
     min_count = min(_MIN_CURRENT_INPUT_COUNT, len(members) - len(current))
-    return len(current) >= min_count and 2 * _count_classes(current) >= _count_classes(members)
+    return len(current) >= min_count and _count_classes(current) >= max(_count_classes(members) / 2, 2)
 
 
 def correct_classifier(
@@ -130,10 +142,10 @@ def merge_classifier(
     calibration = measure_calibration(inputs, pairs, base_weight, parameters)
 
     refitted: Arrays = {}
-    if mapped := [item for item in members if FEATURE_MAP_KEYS.slopes in summaries[item.input_index].keys]:
-        if any(summaries[member.input_index].age == 0 for member in mapped):
-            discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-            refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+    if groups[0][0].has_feature_map:
+        discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
+        refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+        mapped = [member for member in members if member.has_feature_map]
         classes = predict_classes(inputs, weight, mapped, classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
     add_trained_changes(inputs, base_weight)

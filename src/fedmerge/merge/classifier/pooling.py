@@ -29,12 +29,16 @@ _FACTOR_BATCH_SIZE = 8
 
 
 class InputStatistics(NamedTuple):
-    """The statistics of input ``input_index``. ``counts`` (float64) is the weight of each class's mean."""
+    """The statistics of input ``input_index``. ``counts`` (float64) is the weight of each class's mean.
+
+    With ``has_feature_map``, they describe the features of the input's base.
+    """
 
     input_index: int
     share: float
     counts: Array
     statistics: ClassStatistics
+    has_feature_map: bool
 
 
 class ClassMeans(NamedTuple):
@@ -82,7 +86,8 @@ def read_statistics(
         if statistics.classes.size:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)
-            members.append(InputStatistics(index, inputs.shares[index], counts, statistics))
+            has_feature_map = FEATURE_MAP_KEYS.slopes in summaries[index].keys
+            members.append(InputStatistics(index, inputs.shares[index], counts, statistics, has_feature_map))
     return members
 
 
