@@ -14,4 +14,5 @@ and the coordinator looks for lost inputs after each retirement or new generatio
 **Cost.** An optional field, `generations`, in object records.
 
 **Test.** `test_repair_onto_a_new_disk_does_not_hide_the_chunks_that_it_lacks` and
-`test_object_stays_lost_when_new_nodes_reuse_the_names_of_its_holders` in `tests/storage/test_replica_counts.py`.
+`test_object_stays_lost_when_new_nodes_reuse_the_names_of_its_holders` in `tests/storage/test_replica_counts.py`,
+and `tests/cluster/test_disk_health.py`.

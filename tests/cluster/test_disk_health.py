@@ -1,4 +1,4 @@
-"""``cluster nodes --wait``, on nodes whose disks differ from the records."""
+"""``cluster nodes --wait`` and a round, on nodes whose disks differ from the records."""
 
 import shutil
 
@@ -6,7 +6,10 @@ import pytest
 
 from fedmerge.cluster import administration
 from fedmerge.errors import ConflictError
+from fedmerge.membership.records import build_record_writes, read_node_records
+from fedmerge.storage.catalog import read_entry
 from tests.support.federations import start_federation
+from tests.support.waiting import wait_until
 
 
 def list_chunk_files(cluster, receipt):
@@ -34,3 +37,26 @@ def test_wait_returns_only_when_two_disks_hold_every_chunk(start_cluster, tmp_pa
     with pytest.raises(ConflictError) as raised:
         nodes.wait_until_healthy(lambda *_: None)
     assert raised.value.code == "data_unavailable"
+
+
+@pytest.mark.anyio
+async def test_input_is_rejected_if_its_holders_are_replaced_between_two_polls(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    federation = start_federation(cluster, tmp_path, 3)
+    client = federation.clients["member-00"]
+    receipt = client.upload(federation.create_update(0))
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        killed_names = set()
+        while (
+            names := (await read_entry(store, receipt.upload_id)).stored_object.disk_ids.keys() - killed_names
+        ):
+            cluster.kill(*names)
+            killed_names |= names
+        writes = [  # The records after `declare-lost` and `add-node`.
+            write
+            for node in await read_node_records(store)
+            if node.name in killed_names
+            for write in build_record_writes(node.model_copy(update={"generation": 1, "disk_id": ""}))
+        ]
+        await store.commit([], writes)
+    assert wait_until(lambda: client.get_upload(receipt).reason).code == "input_lost"
