@@ -30,7 +30,7 @@ FIRST_CASES = {
     "large_sample_size": ["33000-classes-1"],
 }
 """These only shorten the search for a case that depends on the parameter."""
-OUTLIER_DIGEST = "e3e955fd9dc08e5b"
+OUTLIER_DIGEST = "bd533e5521d5e4e8"
 
 
 def draw_measurements(generator, count):
@@ -46,17 +46,25 @@ def draw_measurements(generator, count):
     return Measurements(
         magnitudes=draw_ratios(7)[None],
         base_magnitudes=ones[None],
-        growths=norms,
+        magnitude_floors=np.ones(1),
+        norms=norms,
+        base_norms=ones,
+        hidden_norms=norms,
+        parameter_count=1.0,
+        standard_norm=1.0,
         squared_distances=np.square(changes)[None],
         squared_base_norms=ones[None],
         base_scales=scales,
         matrix_base_norms=ones,
-        is_mislabelled=generator.random(count) < 0.05,
+        orthogonal_norms=np.sqrt(norms * norms - scales * scales),
+        label_excesses=(generator.random(count) < 0.1) * (1 + 2 * generator.random(count)),
+        base_accuracies=0.5 * generator.random(count),
+        ages=(generator.random(count) < 0.1).astype(int),
         has_single_class=generator.random(count) < 0.1,
         sample_counts=draw_ratios(4),
         step_counts=draw_ratios(4) * (1 if generator.random() < 0.7 else np.nan),
-        learning_rates=draw_ratios(5),
-        accuracy_gains=0.5 * draw_signed(generator, count),
+        learning_rates=draw_ratios(6),
+        accuracy_gains=0.5 * draw_signed(generator, count) * (1 if generator.random() < 0.7 else np.nan),
     )
 
 
@@ -71,10 +79,10 @@ def draw_class_samples(generator):
 
 def compute_outlier_digest(parameters):
     generator, decisions = np.random.default_rng(0), []
-    for count in [3, 4, 7] * 100:
+    for count in [3, 4, 7] * 200:
         arrays = compute_weight_factors(draw_measurements(generator, count), parameters)
         decisions += [array.tolist() for array in arrays]
-    decisions += [find_mislabelled_inputs(draw_class_samples(generator), parameters) for _ in range(20)]
+    decisions += [[*find_mislabelled_inputs(draw_class_samples(generator), parameters)] for _ in range(20)]
     return hashlib.sha256(json.dumps(decisions).encode()).hexdigest()[:16]
 
 

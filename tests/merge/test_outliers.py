@@ -62,8 +62,8 @@ def merge_members(updates, spec=SPEC, base_model=BASE, **arguments):
     return merge_updates(spec, updates, base_model=base_model, algorithm_version=3, **arguments)
 
 
-def get_weight_factor(update, peers):
-    return merge_members([update, *peers]).input_reports[update.digest].weight_factor
+def get_weight_factor(update, peers, **arguments):
+    return merge_members([update, *peers], **arguments).input_reports[update.digest].weight_factor
 
 
 def assert_none_is_discounted(updates, **arguments):
@@ -95,12 +95,21 @@ def test_a_large_change_without_a_step_count_is_only_discounted_if_that_protects
     assert get_weight_factor(train_member(0, 6 * STEP, gain=0.1), train_peers(3, gain=0.1)) == 1 / 512
 
 
-@pytest.mark.parametrize(
-    ("peer_count", "evidence"), [(2, {"step_count": 100}), (6, {"step_count": 100}), (2, {"gain": 0.1})]
-)
-def test_a_large_change_is_rejected_if_the_input_did_not_train_longer(evidence, peer_count):
+@pytest.mark.parametrize("evidence", [{"step_count": 100}, {"gain": 0.1}])
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 8), (6, 1 / 32)])
+def test_a_large_change_in_the_same_steps_is_discounted_as_that_of_another_optimizer(
+    evidence, peer_count, expected
+):
     update = train_member(0, 3.3 * STEP, **evidence)
-    assert_rejected([update], train_peers(peer_count, **evidence), "outlier_distance")
+    assert get_weight_factor(update, train_peers(peer_count, **evidence)) == expected
+
+
+@pytest.mark.parametrize("peer_count", [2, 6])
+def test_a_change_that_replaces_the_base_is_rejected_only_if_its_model_fails(peer_count):
+    options = {"step_count": 100, "overconfidence": TRAINED_OVERCONFIDENCE}
+    peers = train_peers(peer_count, gain=0.2, **options)
+    assert_rejected([train_member(0, 20 * STEP, gain=-0.7, **options)], peers, "outlier_distance")
+    assert 0 < get_weight_factor(train_member(0, 20 * STEP, gain=-0.1, **options), peers) <= 1 / 32
 
 
 @pytest.mark.parametrize("peer_count", [1, 2, 6])
@@ -121,7 +130,7 @@ def test_a_change_that_long_training_explains_keeps_its_weight(evidence, peer_ev
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "expected"), [(5, [1, 1 / 2, 1 / 4, 1 / 8, 0]), (2, [1, 1 / 2, 1 / 4, 1 / 4, 0])]
+    ("peer_count", "expected"), [(5, [1, 1 / 2, 1 / 4, 1 / 8, 1 / 32]), (2, [1, 1 / 2, 1 / 4, 1 / 4, 1 / 8])]
 )
 def test_weight_factor_falls_with_the_change_and_keeps_three_inputs_hidden(peer_count, expected):
     peers = train_peers(peer_count, step_count=100)
@@ -204,7 +213,7 @@ def test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_w
     assert_none_is_discounted([train_member(0, STEP / 10), *train_peers(3, start=decayed)])
 
 
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 4), (5, 1 / 64)])
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 16), (5, 1 / 64)])
 def test_a_small_change_is_only_discounted_however_little_the_others_changed(peer_count, expected):
     peers = train_peers(peer_count, step=STEP / 10, step_count=9, rate=0.1)
     assert get_weight_factor(train_member(0, STEP / 2, step_count=9, rate=0.1), peers) == expected
@@ -222,10 +231,10 @@ def test_random_weights_are_rejected_even_if_training_moves_further():
     assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
 
 
-@pytest.mark.parametrize(("step_count", "expected"), [(100, 0), (1000, 1)])
+@pytest.mark.parametrize(("step_count", "expected"), [(100, 1 / 4), (1000, 1)])
 def test_only_long_training_explains_weights_that_lost_the_base(step_count, expected):
     update = train_member(0, start=OTHER_MODEL, gain=0.2, step_count=step_count, rate=0.1)
-    peers = train_peers(2, step=9 * STEP, gain=0.1, step_count=100, rate=0.1)
+    peers = train_peers(2, step=4 * STEP, gain=0.1, step_count=100, rate=0.1)
     assert get_weight_factor(update, peers) == expected
 
 
@@ -238,39 +247,117 @@ def test_random_matrices_are_unrelated_although_the_normalisation_gains_agree():
     assert_rejected([update], peers, "outlier_random", spec=NETWORK_SPEC, base_model=base)
 
 
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 4), (5, 1 / 32)])
-def test_a_tripled_change_is_rejected_at_a_tripled_rate_and_discounted_at_the_usual_one(peer_count, expected):
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, [1 / 8, 1 / 8]), (5, [1 / 1024, 1 / 32])])
+def test_a_tripled_rate_squares_the_discount_of_a_tripled_change(peer_count, expected):
     peers = train_peers(peer_count, step_count=9, rate=0.1)
     updates = (train_member(0, 3 * STEP, step_count=9, rate=rate) for rate in (0.3, 0.1))
-    assert [get_weight_factor(update, peers) for update in updates] == [0, expected]
+    assert [get_weight_factor(update, peers) for update in updates] == expected
 
 
 @pytest.mark.parametrize("peer_count", [2, 5])
 @pytest.mark.parametrize("gain", [0.1, 0.9])
-def test_any_change_above_the_limit_is_rejected_at_a_tripled_rate(peer_count, gain):
+def test_no_gain_excuses_a_change_above_the_limit_at_a_tripled_rate(peer_count, gain):
     update = train_member(0, 1.4 * STEP, step_count=9, rate=0.3, gain=gain)
-    assert_rejected([update], train_peers(peer_count, step_count=9, rate=0.1, gain=0.1), "outlier_distance")
+    assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 1 / 2
 
 
-@pytest.mark.parametrize(("ratio", "rate", "expected"), [(1.1, 0.003, 1), (1.6, 0.1, 1 / 2), (4, 0.1, 0)])
+def test_a_high_rate_that_replaces_the_base_is_rejected_only_if_no_discount_can_bound_it():
+    update = train_member(0, 8 * STEP, step_count=9, rate=0.8, gain=0.1)
+    peers = train_peers(3, step_count=9, rate=0.1, gain=0.1)
+    assert get_weight_factor(update, peers) == 2**-20
+    assert_rejected([update], peers[:2], "outlier_distance")
+
+
+@pytest.mark.parametrize(
+    ("ratio", "rate", "expected"), [(1.1, 0.003, 1), (1.6, 0.1, 1 / 2), (4, 0.1, 1 / 64)]
+)
 def test_a_high_rate_is_accepted_with_a_typical_change_or_as_that_of_another_optimizer(ratio, rate, expected):
     update = train_member(0, ratio * STEP, step_count=9, rate=rate)
     assert get_weight_factor(update, train_peers(4, step_count=9, rate=0.001)) == expected
 
 
-def test_a_start_from_an_older_model_is_rejected_but_weight_decay_is_only_discounted():
+def test_a_start_from_an_older_model_is_discounted_far_more_than_weight_decay():
     schedule = {"step_count": 9, "rate": 0.1}
     base = train_member(50, 3 * STEP).tensors
-    peers = train_peers(2, start=base, **schedule)
-    assert_rejected([train_member(0, **schedule)], peers, "outlier_distance", base_model=base)
-    decayed = train_member(0, start={name: 0.6 * array for name, array in base.items()}, **schedule)
-    result = merge_members([decayed, *peers], base_model=base)
-    assert result.input_reports[decayed.digest].weight_factor == 1 / 4
+    peers, update = train_peers(3, start=base, **schedule), train_member(0, **schedule)
+    assert 0 < get_weight_factor(update, peers, base_model=base) <= 1 / 512
+    decayed = train_member(0, STEP / 4, start={name: 0.6 * a for name, a in base.items()}, **schedule)
+    assert get_weight_factor(decayed, peers, base_model=base) == 1 / 16
+    assert get_weight_factor(decayed, peers[:2], base_model=base) == 1 / 8
+
+
+@pytest.mark.parametrize("evidence", [{}, {"gain": 0.9, "step_count": 600, "rate": 0.001}])
+@pytest.mark.parametrize("peer_count", [2, 5])
+def test_a_single_class_member_that_lost_the_base_to_weight_decay_keeps_its_weight(evidence, peer_count):
+    decayed = {name: 0.01 * array for name, array in BASE.items()}
+    update = train_member(0, start=decayed, classes=[3], **evidence)
+    assert_none_is_discounted([update, *train_peers(peer_count, step=6 * STEP, **evidence)])
+
+
+@pytest.mark.parametrize(
+    ("initial_scale", "final_scale", "step"), [(0, 0, 3 * STEP), (1e-4, 0, 3 * STEP), (1e-3, 0.1, STEP / 10)]
+)
+def test_training_may_outgrow_a_small_base_by_any_factor(initial_scale, final_scale, step):
+    base, start = ({name: s * array for name, array in BASE.items()} for s in (initial_scale, final_scale))
+    peers = train_peers(4, step=step, start=start, sample_count=16_000)
+    assert_none_is_discounted([train_member(0, STEP / 1000, 130, base), *peers], base_model=base)
+
+
+def test_a_late_input_may_have_the_large_features_of_its_own_base():
+    """Untrained BatchNorm statistics give version 0 features on the scale of the raw inputs."""
+    late = train_member(0, class_means=60 * CLASS_MEANS)
+    assert_none_is_discounted([late, *train_peers(3, base_version=1)], old_bases={0: OldBase(1, BASE)})
+
+
+def test_large_coefficients_of_a_feature_map_are_no_fault_if_the_features_are_usual():
+    update, *peers = (scale_arrays(item, 1e-3, "class_statistics/means") for item in train_peers(3))
+    assert_none_is_discounted([scale_arrays(update, 1e3, "feature_map/slopes"), *peers])
+
+
+def test_discounted_class_means_hardly_move_the_classifier():
+    update, peers = scale_arrays(train_member(0), 25, "class_statistics/means"), train_peers(4)
+    weight, expected = (merge_members(u).tensors["layers.1.weight"] for u in ([update, *peers], peers))
+    bias = merge_members([update, *peers]).tensors["layers.1.bias"]
+    assert np.linalg.norm(weight - expected) < 0.2 * np.linalg.norm(expected)
+    assert (CLASS_MEANS @ weight.T + bias).argmax(axis=1).tolist() == list(range(12))
+
+
+def test_a_class_that_only_a_discounted_input_holds_is_still_recognised():
+    update, peers = train_member(0, 5 * STEP, gain=0.1), train_peers(4, classes=range(9), gain=0.1)
+    result = merge_members([update, *peers])
+    logits = CLASS_MEANS @ result.tensors["layers.1.weight"].T + result.tensors["layers.1.bias"]
+    assert result.input_reports[update.digest].weight_factor <= 1 / 128
+    assert logits.argmax(axis=1).tolist() == list(range(12))
+
+
+def test_a_scaled_classifier_of_a_diagonal_update_is_discounted():
+    update, *peers = train_peers(5, importance="diagonal")
+    assert 0 < get_weight_factor(scale_arrays(update, 20, "weight/layers.1"), peers) <= 1 / 256
+
+
+def test_an_exploded_overconfidence_curve_is_rejected():
+    update, *peers = train_peers(3, overconfidence=TRAINED_OVERCONFIDENCE)
+    assert_rejected([scale_arrays(update, 900, OVERCONFIDENCE_KEY)], peers, "outlier_norm")
+
+
+@pytest.mark.parametrize("factor", [50, 100])
+def test_exploded_normalisation_gains_are_rejected_without_an_honest_majority(factor):
+    base = perturb_model(NETWORK_SPEC, None, 0.1, np.random.default_rng(0))
+    updates = train_peers(5, step=0.1, start=base, spec=NETWORK_SPEC)
+    for layer in NETWORK_SPEC.layers:
+        if layer.kind in ("batch_norm", "normalization"):
+            updates[:3] = [scale_arrays(update, factor, f"weight/{layer.weight}") for update in updates[:3]]
+    assert_rejected(updates[:3], updates[3:], "outlier_norm", spec=NETWORK_SPEC, base_model=base)
+
+
+def test_small_changes_that_lose_accuracy_are_merged():
+    """A drift correction moves each member's model toward the other members' data."""
+    assert_none_is_discounted(train_peers(4, gain=-0.3))
 
 
 def test_inputs_that_damage_their_base_are_rejected_without_an_honest_majority():
-    diverged = [train_member(seed, 2 * STEP, gain=-0.3) for seed in range(3)]
-    diverged.append(train_member(3, 1.64 * STEP, gain=-0.15))  # Just within the limit.
+    diverged = [train_member(seed, 3 * STEP, gain=-0.3) for seed in range(3)]
+    diverged.append(train_member(3, 2.46 * STEP, gain=-0.15))  # Just within the limit.
     assert_rejected(diverged, train_peers(1, gain=0.1), "outlier_distance")
     with pytest.raises(InvalidInputError, match="Training diverged") as error:
         merge_members(diverged)
@@ -301,7 +388,7 @@ def test_a_late_input_is_compared_with_its_own_base():
     peers = train_peers(3, base_version=3, step_count=9)
     assert_none_is_discounted([late, *peers], old_bases={0: OldBase(3, old_model)})
     misdeclared = train_member(0, start=old_model, base_version=3, step_count=9)
-    assert_rejected([misdeclared], peers, "outlier_distance")
+    assert 0 < get_weight_factor(misdeclared, peers) <= 1 / 256
 
 
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
@@ -334,7 +421,7 @@ def test_sampling_noise_is_never_a_label_conflict():
             counts = generator.choice([0.2, 5.0, 16.0], rows.size)
             noise = generator.normal(size=(rows.size, feature_count)) / np.sqrt(counts)[:, None]
             samples[index] = ClassSample(rows, counts, means[rows] + noise, feature_count, rows.size)
-        assert find_mislabelled_inputs(samples, OutlierParameters()) == []
+        assert find_mislabelled_inputs(samples, OutlierParameters()) == {}
 
 
 def test_a_label_order_is_found_in_class_means_with_as_much_noise_as_signal():
@@ -344,7 +431,7 @@ def test_a_label_order_is_found_in_class_means_with_as_much_noise_as_signal():
         index: ClassSample(rows, np.ones(60), means[order] + generator.normal(size=means.shape), 50, 60)
         for index, order in enumerate([rows[::-1], rows, rows])
     }
-    assert find_mislabelled_inputs(samples, OutlierParameters()) == [0]
+    assert list(find_mislabelled_inputs(samples, OutlierParameters())) == [0]
 
 
 def test_the_feature_offsets_of_two_peers_are_no_label_conflict():
@@ -367,4 +454,4 @@ def test_members_that_all_see_the_classes_differently_are_not_mislabelled():
         for index, scale in enumerate([0.8] * 7 + [1.8])
     }
     assert compute_conflicts(samples, OutlierParameters())[7] > OutlierParameters().max_label_conflict
-    assert find_mislabelled_inputs(samples, OutlierParameters()) == []
+    assert find_mislabelled_inputs(samples, OutlierParameters()) == {}

@@ -6,6 +6,8 @@ from collections.abc import Sequence
 
 from fedmerge.merge.graph import MergePlan
 
+MAX_SIZE_WEIGHT = 4.0
+
 
 def get_size_class(sample_count: int) -> int:
     """Return ⌊log₄ sample_count⌋. The boundaries are fixed, so no member can move them to find a count."""
@@ -20,7 +22,7 @@ def weigh_sample_counts(sample_counts: Sequence[int]) -> list[float]:
     """Return each input's weight: 1, 2 or 4 for a size class below, at or above the median one."""
     size_classes = list(map(get_size_class, sample_counts))
     median = statistics.median_low(size_classes)
-    return [1.0 if size < median else 2.0 if size == median else 4.0 for size in size_classes]
+    return [1.0 if size < median else 2.0 if size == median else MAX_SIZE_WEIGHT for size in size_classes]
 
 
 def normalize_weights(weights: Sequence[float]) -> tuple[float, ...]:

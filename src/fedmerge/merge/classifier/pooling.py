@@ -23,7 +23,7 @@ from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
-from fedmerge.merge.shares import normalize_weights
+from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
 
 _FACTOR_BATCH_SIZE = 8
 
@@ -88,7 +88,22 @@ def read_statistics(
             counts = np.minimum(counts, parameters.max_sample_count)
             has_feature_map = FEATURE_MAP_KEYS.slopes in summaries[index].keys
             members.append(InputStatistics(index, inputs.shares[index], counts, statistics, has_feature_map))
-    return members
+    return _discount_counts(members, inputs.plan.spec.class_count)
+
+
+def _discount_counts(members: Sequence[InputStatistics], class_count: int) -> list[InputStatistics]:
+    """Lower a discounted input's counts in the classes that an input with a larger share describes too.
+
+    Size weights alone change no count. A class that only discounted inputs hold keeps its samples.
+    """
+    max_shares = np.zeros(class_count)
+    for member in members:
+        np.maximum.at(max_shares, member.statistics.classes, member.share)
+    ratios = (MAX_SIZE_WEIGHT * item.share / max_shares[item.statistics.classes] for item in members)
+    return [
+        member._replace(counts=member.counts * np.minimum(ratio, 1))
+        for member, ratio in zip(members, ratios, strict=True)
+    ]
 
 
 def average_means(members: Sequence[InputStatistics], shape: Sequence[int]) -> ClassMeans:

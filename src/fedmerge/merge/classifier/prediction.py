@@ -19,7 +19,7 @@ from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats
 from fedmerge.merge.permutation import compute_column_index
-from fedmerge.merge.shares import normalize_weights
+from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
 
 
 def predict_classes(
@@ -47,9 +47,8 @@ def predict_classes(
     holder_errors = np.zeros(len(shifts))
     if len(shifts) <= parameters.small_sample_size:
         changes = _follow_holders(inputs, weight, members, base, (matrix, offset))
-        shifts += changes
         changes = whitening.whiten_features(changes)
-        # The move is uncertain, so the class's bias gains its squared norm.
+        # The move's direction is unreliable, so only its squared norm is used, in the class's bias.
         holder_errors = dot_rows(changes, changes) / parameters.uncertainty_bias
     means = whitening.whiten_features(multiply_matrices(base.means, root, add_to=shifts))
     contraction = dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
@@ -70,7 +69,7 @@ def _follow_holders(
 ) -> Array:
     """Return each class's float32 move (C, D) from ``mean_map`` toward the maps of its holders.
 
-    The merged backbone follows a member on inputs that only it has. This ridge regression does the same. Its
+    The merged backbone follows a member on inputs that only it has. This ridge regression estimates that. Its
     result vanishes with many classes, because no class then has a direction of its own. It is
     reduced on scarce data, where the maps are overfitted.
     """
@@ -124,7 +123,9 @@ def _read_residuals(
     index, size, keys = member.input_index, weight.shape[1], FEATURE_MAP_KEYS
     columns, step = compute_column_index(weight, inputs.permutations[index]), _get_step(inputs, index)
     scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32)
-    scales *= np.float32(parameters.residual_weight * step)
+    # The merged backbone does not follow a discounted input, even on classes that only it holds.
+    discount = min(MAX_SIZE_WEIGHT * member.share / max(inputs.shares), 1)
+    scales *= np.float32(parameters.residual_weight * step * discount)
 
     def read_means(selection: slice | Array) -> Array:
         rows = member.statistics.stored_rows[selection]

@@ -61,19 +61,24 @@ def read_class_sample(inputs: AlignedInputs, layer: LayerSpec, index: int, max_c
     )
 
 
-def find_mislabelled_inputs(samples: Mapping[int, ClassSample], parameters: OutlierParameters) -> list[int]:
-    """Return the keys of the ``samples``, all of one base, that conflict with others that agree."""
+def find_mislabelled_inputs(
+    samples: Mapping[int, ClassSample], parameters: OutlierParameters
+) -> dict[int, float]:
+    """Return conflict / ``max_label_conflict`` for the ``samples`` that conflict with others that agree.
+
+    All samples must be of one base.
+    """
     conflicts = compute_conflicts(samples, parameters)
     # A poor base, such as a random one, lets the members' cameras cause some conflict for everyone.
     limit = parameters.max_label_conflict + max(statistics.median_low(conflicts.values()), 0)
-    return [key for key, conflict in conflicts.items() if conflict > limit]
+    return {key: value / parameters.max_label_conflict for key, value in conflicts.items() if value > limit}
 
 
 def compute_conflicts(samples: Mapping[int, ClassSample], parameters: OutlierParameters) -> dict[int, float]:
     """Compare each sample with the peers that share the most classes with it.
 
     A conflict counts only as far as it is significant over all peers, and remains without any one of them.
-    One peer suffices if the base recognises its classes, but not the sample's.
+    If the base recognises the peers' classes but not the sample's, it counts twice, and one peer suffices.
     """
     items, conflicts = list(samples.values()), dict.fromkeys(samples, 0.0)
     is_held = np.zeros((1 + max(item.rows.max(initial=0) for item in items), len(items)), bool)
@@ -91,7 +96,7 @@ def compute_conflicts(samples: Mapping[int, ClassSample], parameters: OutlierPar
         conflict = _estimate_conflict(total, z_score=2)
         min_accuracy = parameters.fault_ratio * sample.base_accuracy + parameters.significant_gain
         if all(peer.base_accuracy > min_accuracy for peer in peers):
-            conflicts[key] = conflict
+            conflicts[key] = 2 * conflict
         elif len(peers) > 1:
             conflicts[key] = min(conflict, *(_estimate_conflict(total - pair, z_score=0) for pair in pairs))
     return conflicts

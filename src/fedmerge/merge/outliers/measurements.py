@@ -17,6 +17,7 @@ from fedmerge.merge.averaging.factors import read_factors
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads, list_parameter_names
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_floats
 from fedmerge.merge.omission import is_omitted
 from fedmerge.merge.outliers.distances import (
@@ -26,11 +27,17 @@ from fedmerge.merge.outliers.distances import (
     measure_in_nearer_order,
     measure_running_statistics,
 )
-from fedmerge.merge.outliers.labels import ClassSample, find_mislabelled_inputs, read_class_sample
+from fedmerge.merge.outliers.labels import (
+    ClassSample,
+    find_mislabelled_inputs,
+    read_base_accuracy,
+    read_class_sample,
+)
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.outliers.weight_factors import MAX_MAGNITUDE
 
-_MAP_KEYS = tuple(key for key in FEATURE_MAP_KEYS if not key.endswith(("base_units", "residual_codes")))
+_MAP_KEYS = tuple(key for key in FEATURE_MAP_KEYS if key != FEATURE_MAP_KEYS.residual_codes)
+_MAPPED_CLASS_COUNT = 16
 
 
 def list_measurement_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
@@ -61,18 +68,18 @@ def list_class_measurement_reads(plan: MergePlan, layer: LayerSpec) -> list[Tens
 def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
     """Return these arrays, in which the last axis has the columns of ``distances.py``.
 
-    ``layers`` (N, K, 4), and ``sizes``, ``is_classifier`` and ``has_matrix`` (N,), describe each layer.
-    ``magnitudes`` (M, K, 2) describes activations and buffers. A layer with class statistics has those of its
-    inputs in ``measure_class_statistics``.
+    ``layers`` (N, K, 4), and ``sizes``, ``is_classifier`` and ``matrix_row_counts`` (N,), describe each
+    layer. ``magnitudes`` (M, K, 2) describes activations, and ``buffers`` (B, K, 2) buffers. A layer with
+    class statistics has the magnitudes of its inputs in ``measure_class_statistics``.
     """
     plan, input_count = inputs.plan, len(inputs.indices)
-    layers, sizes, is_classifier, has_matrix, magnitudes = [], [], [], [], []
+    layers, sizes, is_classifier, row_counts, magnitudes, buffers = [], [], [], [], [], []
     for layer in component.layers:
         tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
         if names := [tensor.name for tensor in tensors if tensor.element_count]:
             layers.append(measure_in_nearer_order(inputs, names)[0])
             sizes.append(sum(tensor.element_count for tensor in tensors))
-            has_matrix.append(any(len(tensor.shape) > 1 for tensor in tensors))
+            row_counts.append(sum(tensor.shape[0] for tensor in tensors if len(tensor.shape) > 1))
             is_classifier.append(layer.name == plan.spec.classifier)
             if has_kronecker_factors(plan, layer) and not list_classifier_reads(plan, layer):
                 magnitudes.append(_measure_layer_inputs(inputs, layer))
@@ -81,12 +88,13 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
     for tensor in map(inputs.get_tensor_spec, component.tensor_names):
         if tensor.role == "buffer" and not is_discrete(tensor):
             # A mask may hold the least float, and buffers take no part in products.
-            magnitudes.append(np.minimum(_measure_buffer(inputs, tensor.name), MAX_MAGNITUDE))
+            buffers.append(np.minimum(_measure_buffer(inputs, tensor.name), MAX_MAGNITUDE))
     return {
         "layers": np.array(layers).reshape(-1, input_count, 4),
         "sizes": np.array(sizes, np.float64),
         "is_classifier": np.array(is_classifier, bool),
-        "has_matrix": np.array(has_matrix, bool),
+        "matrix_row_counts": np.array(row_counts, np.float64),
+        "buffers": np.array(buffers).reshape(-1, input_count, 2),
         "magnitudes": np.array(magnitudes).reshape(-1, input_count, 2),
     }
 
@@ -102,19 +110,23 @@ def _measure_layer_inputs(inputs: AlignedInputs, layer: LayerSpec) -> Array:
     return magnitudes
 
 
-def _measure_feature_maps(inputs: AlignedInputs) -> Array:
-    """Return the largest root mean square of the floating-point arrays of each input's feature map."""
+def _measure_feature_map(inputs: AlignedInputs, index: int, sample: ClassSample) -> float:
+    """Return the root mean square of the features that an input's map predicts, including its residuals.
 
-    def measure_array(index: int, key: str) -> float:
-        values = inputs.context.read_tensor(index, key).astype(np.float64)
-        is_variance = key == FEATURE_MAP_KEYS.residual_diagonal
-        return math.sqrt((sum_floats(values) if is_variance else dot_all(values, values)) / values.size)
-
-    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
-    for index in inputs.indices:
-        if FEATURE_MAP_KEYS.slopes in inputs.plan.inputs[index].keys:
-            magnitudes[index, NORM] = max(measure_array(index, key) for key in _MAP_KEYS)
-    return magnitudes
+    The coefficients themselves are arbitrarily large if the base's features hardly vary.
+    """
+    keys, means = FEATURE_MAP_KEYS, sample.means[:_MAPPED_CLASS_COUNT]
+    arrays = {key: inputs.context.read_tensor(index, key).astype(np.float64) for key in _MAP_KEYS}
+    if any(np.abs(array).max(initial=0) > MAX_MAGNITUDE for array in arrays.values()):
+        return math.inf
+    variances, scales = arrays[keys.residual_diagonal], arrays[keys.residual_scales]
+    mean_square = sum_floats(variances) / variances.size + dot_all(scales, scales) / scales.size
+    if means.size:
+        features = arrays[keys.slopes] * means.take(arrays[keys.base_units].astype(int), 1)
+        projections = multiply_matrices(means, arrays[keys.input_basis].T)
+        features += multiply_matrices(projections, arrays[keys.output_basis]) + arrays[keys.offset]
+        mean_square += dot_all(features, features) / features.size
+    return math.sqrt(mean_square)
 
 
 def _measure_buffer(inputs: AlignedInputs, name: str) -> Array:
@@ -129,26 +141,33 @@ def _measure_buffer(inputs: AlignedInputs, name: str) -> Array:
 def measure_class_statistics(
     inputs: AlignedInputs, layer: LayerSpec, parameters: OutlierParameters
 ) -> Arrays:
-    """Return the ``magnitudes`` of the features, and ``is_mislabelled`` and ``has_single_class`` (K,).
+    """Return the ``magnitudes`` of the statistics, and three arrays (K,) of ``Measurements``.
 
     Only the statistics that come with a feature map are those of the base, in its unit order.
     """
-    plan, unaligned = inputs.plan, replace(inputs, permutations=[{}] * len(inputs.indices))
-    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
-    is_mislabelled, has_single_class = np.zeros((2, len(inputs.indices)), bool)
+    plan, input_count = inputs.plan, len(inputs.indices)
+    unaligned = replace(inputs, permutations=[{}] * input_count)
+    features, mapped_features, curves = magnitudes = np.full((3, input_count, 2), (np.nan, 0.0))
+    label_excesses, has_single_class = np.zeros(input_count), np.zeros(input_count, bool)
     samples_by_base: dict[int, dict[int, ClassSample]] = defaultdict(dict)
     for index in sorted({read.input_index for read in list_classifier_reads(plan, layer)}):
         sample = read_class_sample(unaligned, layer, index, parameters.max_tested_class_count)
-        magnitudes[index, NORM] = sample.compute_magnitude()
+        features[index, NORM] = sample.compute_magnitude()
         has_single_class[index] = sample.stocked_class_count == 1
-        base_index = plan.get_base_index(index)
-        if base_index is not None and FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys:
-            samples_by_base[base_index][index] = sample
+        if FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys:
+            mapped_features[index, NORM] = _measure_feature_map(inputs, index, sample)
+            if (base_index := plan.get_base_index(index)) is not None:
+                samples_by_base[base_index][index] = sample
+    for index in inputs.indices:
+        if OVERCONFIDENCE_KEY in plan.inputs[index].keys:
+            curves[index, NORM] = np.abs(inputs.context.read_tensor(index, OVERCONFIDENCE_KEY)).max()
     for samples in samples_by_base.values():
-        is_mislabelled[find_mislabelled_inputs(samples, parameters)] = True
+        for index, excess in find_mislabelled_inputs(samples, parameters).items():
+            label_excesses[index] = excess
     factor_magnitudes = [_measure_layer_inputs(inputs, layer)] if has_kronecker_factors(plan, layer) else []
     return {
-        "magnitudes": np.array([*factor_magnitudes, magnitudes, _measure_feature_maps(inputs)]),
-        "is_mislabelled": is_mislabelled,
+        "magnitudes": np.array([*factor_magnitudes, *magnitudes]),
+        "base_accuracies": np.array([read_base_accuracy(plan, inputs.context, i) for i in inputs.indices]),
+        "label_excesses": label_excesses,
         "has_single_class": has_single_class,
     }

@@ -10,9 +10,9 @@ class OutlierParameters:
     min_typical_change: float = 0.02
     """The lower bound of the median change, relative to the base's norm."""
     fault_ratio: float = 2.5
-    """A learning rate, base scale or change per gain that is off by this factor indicates a fault."""
+    """A learning rate, base scale, change or magnitude that is off by this factor is evidence of a fault."""
     max_excess: float = 10.0
-    """A change of more than this multiple of its limit is rejected without other evidence."""
+    """Without an ``accuracy_gain``, this multiple of the limit rejects a change that replaced the base."""
     significant_gain: float = 0.2
     """A difference in ``accuracy_gain`` that neither noise nor a member's class mix explains."""
     min_private_weight_factor: float = 1 / 4
@@ -22,5 +22,6 @@ class OutlierParameters:
     """For the scale of a layer's parameters or activations, or of a buffer, over the round's median."""
 
     max_label_conflict: float = 1 / 3
+    """A larger conflict is discounted, and twice this value is rejected."""
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6

@@ -1,5 +1,6 @@
 """The tasks of the outlier stage:  align/*  ->  outliers/<component>  ->  outliers"""
 
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -115,37 +116,46 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         items = enumerate(plan.inputs)
         return np.array([float(context.read_tensor(i, key)) if key in s.keys else np.nan for i, s in items])
 
-    def read_flags(name: str) -> Array:
-        return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), bool))
+    def read_class_result(name: str, dtype: type) -> Array:
+        return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), dtype))
 
     results = [context.get_result(key) for key in keys]
-    layers, sizes, is_classifier, has_matrix, magnitudes = (
+    layers, sizes, is_classifier, row_counts, activations, buffers = (
         np.concatenate([result[name] for result in results if name in result])
-        for name in ("layers", "sizes", "is_classifier", "has_matrix", "magnitudes")
+        for name in ("layers", "sizes", "is_classifier", "matrix_row_counts", "magnitudes", "buffers")
     )
-    squares = np.square(layers) * sizes[:, None, None]
-    model_squares = sum_rows(squares[..., NORM]), sum_rows(squares[..., BASE_NORM])
-    # Without a base, or with one of zeros, a parameter is compared with 1.
-    squared_growths = divide_or_default(*model_squares, model_squares[0] / max(sum_floats(sizes), 1))
+    squares, has_matrix = np.square(layers) * sizes[:, None, None], row_counts > 0
     # The classifier's change depends on the number of classes that a member stocks.
     is_hidden = ~is_classifier | is_classifier.all()
     # The gains of normalisation layers are near 1 even in unrelated models.
     hidden, matrices = squares[is_hidden], squares[is_hidden & has_matrix]
-    products = sum_rows(matrices[..., NORM] + matrices[..., BASE_NORM] - matrices[..., DISTANCE]) / 2
-    backbone = squares[~is_classifier & has_matrix]
-    magnitudes = np.concatenate([layers[..., [NORM, BASE_NORM]], magnitudes])
+    matrix_squares, base_squares = sum_rows(matrices[..., NORM]), sum_rows(matrices[..., BASE_NORM])
+    products = (matrix_squares + base_squares - sum_rows(matrices[..., DISTANCE])) / 2
+    base_scales = divide_or_default(products, base_squares, 1.0)
+    magnitudes = np.concatenate([layers[..., [NORM, BASE_NORM]], activations, buffers])
+    layer_floors = np.where(has_matrix, np.sqrt(row_counts / sizes), 1)
+    ages = np.array([summary.age for summary in plan.inputs])
     return Measurements(
         magnitudes=magnitudes[..., NORM],
         base_magnitudes=magnitudes[..., BASE_NORM],
-        growths=np.sqrt(squared_growths),
-        squared_distances=hidden[..., DISTANCE] / np.square([1 + summary.age for summary in plan.inputs]),
+        magnitude_floors=np.r_[layer_floors, np.ones(len(activations)), np.full(len(buffers), np.inf)],
+        norms=np.sqrt(sum_rows(squares[..., NORM])),
+        base_norms=np.sqrt(sum_rows(squares[..., BASE_NORM])),
+        hidden_norms=np.sqrt(sum_rows(hidden[..., NORM])),
+        parameter_count=sum_floats(sizes),
+        # PyTorch's default initialisation gives each row the squared norm 1/3.
+        standard_norm=math.sqrt(sum_floats(row_counts[~is_classifier]) / 3),
+        squared_distances=hidden[..., DISTANCE] / np.square(1 + ages),
         squared_base_norms=hidden[..., BASE_NORM],
-        base_scales=divide_or_default(products, sum_rows(matrices[..., BASE_NORM]), 1.0),
-        matrix_base_norms=np.sqrt(sum_rows(backbone[..., BASE_NORM])),
-        is_mislabelled=read_flags("is_mislabelled"),
-        has_single_class=read_flags("has_single_class"),
+        base_scales=base_scales,
+        matrix_base_norms=np.sqrt(base_squares),
+        orthogonal_norms=np.sqrt(np.maximum(matrix_squares - base_scales * products, 0)),
+        label_excesses=read_class_result("label_excesses", float),
+        has_single_class=read_class_result("has_single_class", bool),
+        base_accuracies=np.fmax(read_class_result("base_accuracies", float), 0),
+        ages=ages,
         sample_counts=np.array([summary.sample_count for summary in plan.inputs], np.float64),
         step_counts=read_scalars(STEP_COUNT_KEY),
         learning_rates=read_scalars(LEARNING_RATE_KEY),
-        accuracy_gains=read_scalars(ACCURACY_GAIN_KEY),
+        accuracy_gains=np.clip(read_scalars(ACCURACY_GAIN_KEY), -1, 1),
     )

@@ -1,7 +1,12 @@
-"""From the measurements of a round to each input's weight factor and report."""
+"""From the measurements of a round to each input's weight factor and report.
+
+Another optimizer, weight decay or a longer round can cause a change of any size, so size alone is only
+discounted. A rejection needs values that training does not produce, or evidence that the training failed.
+"""
 
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,6 +19,9 @@ from fedmerge.merge.outliers.parameters import OutlierParameters
 
 MAX_MAGNITUDE = 1e15
 """Larger values can overflow the float32 products of the merge."""
+
+_MAX_DISCOUNTED_EXCESS = 32.0
+"""It gives the factor 2⁻²⁰. A smaller share would vanish in float32 sums."""
 
 
 class Fault(IntEnum):
@@ -57,8 +65,16 @@ class Measurements:
     """(M, K): the scale of each layer's parameters and activations, and of each buffer."""
     base_magnitudes: Array
     """(M, K): the same for the input's base, or 0."""
-    growths: Array
-    """‖w‖ / ‖base‖."""
+    magnitude_floors: Array
+    """(M,): the lower bound of a typical magnitude for a discount. A buffer's is infinite."""
+    norms: Array
+    """‖w‖ over all parameters."""
+    base_norms: Array
+    hidden_norms: Array
+    """‖w‖ over the hidden layers."""
+    parameter_count: float
+    standard_norm: float
+    """The norm of the hidden matrices at a default initialisation; 0 if only the classifier has a matrix."""
     squared_distances: Array
     """(L, K): ‖w - base‖² of each hidden layer, as the merge will apply it."""
     squared_base_norms: Array
@@ -66,13 +82,48 @@ class Measurements:
     base_scales: Array
     """⟨w, base⟩ / ‖base‖² over the hidden layers with weight matrices."""
     matrix_base_norms: Array
-    """‖base‖ over the same layers; 0 if only the classifier has a matrix."""
-    is_mislabelled: Array
+    """‖base‖ over the same layers."""
+    orthogonal_norms: Array
+    """‖w - base_scale · base‖ over the same layers: what neither weight decay nor scaling explains."""
+    label_excesses: Array
+    """The result of ``find_mislabelled_inputs``, or 0."""
     has_single_class: Array
+    base_accuracies: Array
+    """A lower bound of the base's accuracy on each input's classes."""
+    ages: Array
     sample_counts: Array
     step_counts: Array
     learning_rates: Array
     accuracy_gains: Array
+
+    @property
+    def changes(self) -> Array:
+        return np.asarray(np.sqrt(sum_rows(self.squared_distances)))
+
+    @property
+    def parallel_norms(self) -> Array:
+        return np.asarray(self.base_scales * self.matrix_base_norms)
+
+    @property
+    def relative_changes(self) -> Array:
+        """``orthogonal_norms`` over the base's norm. Training outgrows a small base by any factor."""
+        return divide_or_default(
+            self.orthogonal_norms, np.maximum(self.matrix_base_norms, self.standard_norm), 0.0
+        )
+
+
+class _Comparison(NamedTuple):
+    """Each input's limit of the change, the factors by which its length and gain raise it, and evidence."""
+
+    limits: Array
+    """It includes ``length_factors``, but not ``gain_factors``."""
+    length_factors: Array
+    gain_factors: Array
+    lacks_base: Array
+    has_other_start: Array
+    has_high_rate: Array
+    has_failed: Array
+    """The input's model is far less accurate on its own samples than the median one."""
 
 
 def create_report(weight_factor: float, fault: int) -> InputReport:
@@ -86,32 +137,65 @@ def create_report(weight_factor: float, fault: int) -> InputReport:
 def compute_weight_factors(measured: Measurements, parameters: OutlierParameters) -> tuple[Array, Array]:
     """Return each input's float64 weight factor, and the ``Fault`` that set it as int8."""
     is_exploded = _find_exploded_inputs(measured, parameters)
-    is_diverged = _find_diverged_inputs(measured, parameters)
-    is_valid = ~(is_exploded | is_diverged | measured.is_mislabelled)
-    min_scale = 1 / parameters.fault_ratio
-    # Weight decay can remove most of the base, but then it does so in most inputs.
-    median_scale = _compute_median(measured.base_scales[is_valid], is_high=False)
-    is_unrelated = (measured.base_scales < min_scale) & (median_scale >= min_scale)
-    is_scaled = measured.base_scales > parameters.fault_ratio
-    # The base tells which inputs are typical, even if most are scaled.
-    is_reference = is_valid & ~is_unrelated & ~is_scaled
-    if not is_reference.any():
-        is_reference = is_valid
-    excesses, is_faulty, is_unexplained = _compare_with_reference(is_reference, measured, parameters)
-    is_valid = is_valid & ~is_faulty
-    # The factor is excess⁻⁴, rounded up to a power of 2.
-    powers = np.square(np.square(np.clip(excesses, 1, parameters.max_excess)))
-    factors = np.ldexp(1.0, 1 - np.frexp(powers)[1])
+    typical_magnitudes = _compute_typical_magnitudes(~is_exploded, measured, parameters)
+    max_ratios = parameters.max_magnitude_ratio * _compute_length_factors(~is_exploded, measured)
+    # Honest inputs differ by any ratio in a layer that starts at 0 or is nearly dead.
+    is_exploded |= (measured.magnitudes > max_ratios * np.maximum(typical_magnitudes, 1)).any(axis=0)
+    is_diverged, is_mislabelled = _find_diverged_inputs(measured, parameters), measured.label_excesses > 2
+    is_valid = ~(is_exploded | is_diverged | is_mislabelled)
+    comparison = _compare_inputs(is_valid, measured, parameters)
+    is_unrelated = _find_unrelated_inputs(measured, comparison, parameters)
+
+    change_excesses = divide_or_default(measured.changes, comparison.limits * comparison.gain_factors, 0.0)
+    is_replaced = parameters.max_change_ratio * measured.relative_changes > 1
+    # A classifier's norm follows the scale of its inputs, so only hidden matrices can be replaced.
+    is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
+    is_unexplained = np.isnan(measured.accuracy_gains) & (change_excesses > parameters.max_excess)
+    is_valid &= ~(is_unrelated | (is_replaced & (comparison.has_failed | is_unexplained)))
+
+    kinds = np.array([Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS])
+    by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
+    excesses = np.max(by_kind, axis=0)
+    factors = _invert_to_power_of_two(np.square(np.square(np.minimum(excesses, _MAX_DISCOUNTED_EXCESS))))
     indices = np.argsort(np.where(is_valid, excesses, np.inf), kind="stable")[:MIN_CONTRIBUTOR_COUNT]
-    factors[indices] = np.maximum(factors[indices], parameters.min_private_weight_factor)
-    is_valid[indices] &= ~is_unexplained[indices]  # That factor is too large to protect the others.
+    factors[indices] = np.maximum(factors, _compute_private_factors(is_valid, measured, parameters))[indices]
+    is_valid[indices] &= ~(is_replaced & comparison.has_high_rate)[indices]  # That factor cannot bound it.
     factors[~is_valid] = 0
     faults = np.select(
-        [factors == 1, is_exploded | is_scaled, measured.is_mislabelled, is_unrelated, is_diverged],
+        [factors == 1, is_exploded, is_mislabelled, is_unrelated, is_diverged],
         [Fault.NONE, Fault.NORM, Fault.LABELS, Fault.RANDOM, Fault.DIVERGENCE],
-        Fault.DISTANCE,
+        kinds[np.argmax(by_kind, axis=0)],
     )
     return factors, faults.astype(np.int8)
+
+
+def _list_other_excesses(
+    measured: Measurements, typical_magnitudes: Array, comparison: _Comparison, parameters: OutlierParameters
+) -> list[Array]:
+    """Return the excess of a change with evidence of a fault, of the magnitudes, and of the labels."""
+    is_suspect = comparison.has_high_rate | comparison.has_other_start
+    ratios = measured.magnitudes / np.maximum(typical_magnitudes, measured.magnitude_floors[:, None])
+    max_ratios = parameters.fault_ratio * comparison.length_factors * comparison.gain_factors
+    return [
+        np.square(is_suspect * divide_or_default(measured.changes, comparison.limits, 0.0)),
+        np.fmax.reduce(ratios, initial=0) / max_ratios,
+        np.square(measured.label_excesses),
+    ]
+
+
+def _invert_to_power_of_two(values: Array) -> Array:
+    """Return min(1, 1 / ``values``), rounded up to a power of 2."""
+    inverses: Array = np.ldexp(1.0, 1 - np.frexp(np.maximum(values, 1))[1])
+    return inverses
+
+
+def _compute_private_factors(is_valid: Array, measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the least factor at which each input hides the others' changes, in every layer that changed."""
+    squares = measured.squared_distances
+    medians = np.array([_compute_median(row[is_valid]) for row in squares])
+    ratios = np.sqrt(squares[medians > 0] / medians[medians > 0, None]) / parameters.max_change_ratio
+    least_ratios = ratios.min(axis=0) if ratios.size else np.ones(is_valid.size)
+    return parameters.min_private_weight_factor * _invert_to_power_of_two(least_ratios)
 
 
 def _compute_median(values: Array, is_high: bool = True) -> float:
@@ -120,37 +204,85 @@ def _compute_median(values: Array, is_high: bool = True) -> float:
     return float(ordered[(ordered.size - 1 + is_high) // 2]) if ordered.size else np.nan
 
 
+def _find_scaled_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs that grew along their base, far beyond it and beyond a default initialisation."""
+    is_scaled: Array = measured.base_scales > parameters.fault_ratio
+    is_scaled &= 2 * measured.parallel_norms > measured.orthogonal_norms
+    is_scaled &= measured.hidden_norms > parameters.fault_ratio * measured.standard_norm
+    return is_scaled
+
+
 def _find_exploded_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
-    magnitudes = measured.magnitudes
-    is_exploded: Array = measured.growths > parameters.fault_ratio * parameters.max_magnitude_ratio
-    # Training can grow small initial weights this much too, but not mostly in their own direction.
-    is_exploded |= measured.base_scales > np.maximum(np.square(parameters.fault_ratio), measured.growths / 2)
-    is_exploded |= (magnitudes > MAX_MAGNITUDE).any(axis=0)
-    medians = np.array([_compute_median(row[~is_exploded], is_high=False) for row in magnitudes])
-    # Honest inputs differ by any ratio in a layer that starts at 0 or is nearly dead.
-    typical = np.fmax(np.fmax(medians, 1)[:, None], measured.base_magnitudes)
-    is_exploded |= (magnitudes > parameters.max_magnitude_ratio * typical).any(axis=0)
+    """Return the inputs that are too large for their own base, whatever the other inputs are."""
+    ratio, max_ratio = parameters.fault_ratio, parameters.max_magnitude_ratio
+    unit_norm, standard_norm = np.sqrt(measured.parameter_count), measured.standard_norm
+    is_exploded: Array = measured.norms > ratio * max_ratio * np.maximum(measured.base_norms, unit_norm)
+    is_exploded |= (measured.magnitudes > MAX_MAGNITUDE).any(axis=0)
+    is_multiple = measured.base_scales > max_ratio
+    if (
+        standard_norm
+    ):  # Further training of a classifier can keep its direction, but not that of other layers.
+        is_multiple |= measured.parallel_norms > 2 * measured.orthogonal_norms
+    is_exploded |= is_multiple & _find_scaled_inputs(measured, parameters)
+    # Training does not grow normalisation gains or biases far more than it moves the matrices.
+    explained_norms = np.sqrt(sum_rows(measured.squared_base_norms)) + measured.orthogonal_norms
+    is_exploded |= measured.changes > max_ratio * np.maximum(explained_norms, standard_norm or unit_norm)
     return is_exploded
+
+
+def _compute_typical_magnitudes(
+    is_valid: Array, measured: Measurements, parameters: OutlierParameters
+) -> Array:
+    """Return (M, K) the largest of the base's magnitude, the round's median, and that of comparable inputs.
+
+    Those have the same base, and neither left it untrained nor lost it to weight decay. An input may be the
+    only comparable one, so their median is bounded by that of the round.
+    """
+
+    def compute_medians(is_selected: Array) -> Array:
+        return np.array([_compute_median(row[is_selected], False) for row in measured.magnitudes])[:, None]
+
+    medians = compute_medians(is_valid)
+    typical: Array = np.fmax(medians, measured.base_magnitudes)
+    is_trained = is_valid & ~measured.has_single_class & (parameters.fault_ratio * measured.base_scales >= 1)
+    for age in np.unique(measured.ages):
+        has_age = measured.ages == age
+        comparable = compute_medians(has_age & (is_trained if is_trained[has_age].any() else is_valid))
+        comparable = np.minimum(comparable, parameters.max_magnitude_ratio * np.fmax(medians, 1))
+        typical[:, has_age] = np.fmax(typical[:, has_age], comparable)
+    return typical
 
 
 def _find_diverged_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
     """Return the inputs that are far less accurate than their base, if the median is one of them."""
     gains = measured.accuracy_gains
+    # A drift correction or lagging running statistics can cost as much accuracy, but with a small change.
     is_diverged: Array = gains < -parameters.significant_gain
+    is_diverged &= parameters.fault_ratio * measured.relative_changes > 1
     if 2 * is_diverged.sum() <= is_diverged.size:
         return np.zeros_like(is_diverged)
     # The same mistake can leave some inputs just within that limit.
-    changes = np.sqrt(sum_rows(measured.squared_distances))
+    changes = measured.changes
     is_similar = parameters.max_change_ratio * changes > _compute_median(changes[is_diverged])
     is_diverged |= is_similar & (gains < _compute_median(gains[is_diverged]) + parameters.significant_gain)
     return is_diverged
 
 
-def _compute_count_ratios(counts: Array, is_reference: Array) -> Array:
-    """Return max(1, count / median). The median is rounded up to a power of 2, so no factor reveals it."""
-    median = _compute_median(counts[is_reference])
-    ratios: Array = np.maximum(np.ldexp(counts, -np.frexp(median)[1]), 1.0 if median > 0 else np.nan)
-    return ratios
+def _compute_length_factors(is_reference: Array, measured: Measurements) -> Array:
+    """Return √max(1, count / median) of the step counts, or of the sample counts where those are unknown.
+
+    The median is rounded up to a power of 2, so no factor reveals it.
+    """
+
+    def compute_ratios(counts: Array) -> Array:
+        median = _compute_median(counts[is_reference])
+        ratios: Array = np.maximum(np.ldexp(counts, -np.frexp(median)[1]), 1.0 if median > 0 else np.nan)
+        return ratios
+
+    step_ratios = compute_ratios(measured.step_counts)
+    has_steps = ~np.isnan(step_ratios)
+    has_steps &= 2 * has_steps[is_reference].sum() > is_reference.sum()  # Else their median is not typical.
+    return np.sqrt(np.fmax(np.where(has_steps, step_ratios, compute_ratios(measured.sample_counts)), 1))
 
 
 def _compute_typical_changes(
@@ -167,50 +299,41 @@ def _compute_typical_changes(
     return changes
 
 
-def _compare_with_reference(
-    is_reference: Array, measured: Measurements, parameters: OutlierParameters
-) -> tuple[Array, Array, Array]:
-    """Return each change over its limit, whether evidence shows a fault, and whether none shows its cause.
-
-    A change usually grows with the square root of the step count at most, and never faster than the count.
-    """
-    step_ratios = _compute_count_ratios(measured.step_counts, is_reference)
-    has_steps = ~np.isnan(step_ratios)
-    has_steps &= 2 * has_steps[is_reference].sum() > is_reference.sum()  # Else their median is not typical.
-    size_ratios = _compute_count_ratios(measured.sample_counts, is_reference)
-    length_factors = np.sqrt(np.where(has_steps, step_ratios, size_ratios))
-    typical_changes = _compute_typical_changes(is_reference, measured, parameters)
-    changes = np.sqrt(sum_rows(measured.squared_distances))
-    limits = parameters.max_change_ratio * length_factors * typical_changes
-
+def _compare_inputs(is_valid: Array, measured: Measurements, parameters: OutlierParameters) -> _Comparison:
+    ratio, significant = parameters.fault_ratio, parameters.significant_gain
     rates, gains, scales = measured.learning_rates, measured.accuracy_gains, measured.base_scales
-    median_rate, median_gain, median_scale = (
-        _compute_median(values[is_reference]) for values in (rates, gains, scales)
+    # The base tells which inputs are typical, even if most are scaled.
+    is_reference = is_valid & ~(_find_scaled_inputs(measured, parameters) & (measured.standard_norm > 0))
+    is_reference = is_reference if is_reference.any() else is_valid
+    # Weight decay can remove most of the base from most inputs.
+    lacks_base = (ratio * scales < 1) & (ratio * _compute_median(scales[is_reference], is_high=False) >= 1)
+    is_reference, accuracies = is_reference & ~lacks_base, measured.base_accuracies + gains
+    median_rate, median_gain, median_accuracy, median_scale = (
+        _compute_median(values[is_reference]) for values in (rates, gains, accuracies, scales)
     )
-    extra_gains = (gains - median_gain) / parameters.significant_gain
-    gain_factors = 1 + np.square(np.fmax(extra_gains, 0))
-    excesses = divide_or_default(changes, limits * gain_factors, 0.0)
-
-    # A rate beyond max_excess times the median may be that of another optimizer.
-    has_rate = has_steps & (rates <= parameters.max_excess * median_rate)
-    has_high_rate = has_rate & (rates > parameters.fault_ratio * median_rate) & (changes > limits)
-
+    length_factors = _compute_length_factors(is_reference, measured)
+    typical_changes = _compute_typical_changes(is_reference, measured, parameters)
+    limits = parameters.max_change_ratio * length_factors * typical_changes
     # Another start removes a part of the base and adds other weights. Weight decay does only the former.
-    removed_norms = (median_scale - scales) * measured.matrix_base_norms
-    has_other_start = has_steps & (removed_norms > limits)
-    has_other_start &= np.square(changes) - np.square(removed_norms) > np.square(limits)
-    # If training moves very far, unrelated or scaled weights are no further away than trained ones.
-    ratio = parameters.fault_ratio
-    has_other_scale = ~is_reference & ((ratio * scales < median_scale) | (scales > ratio * median_scale))
-    has_other_scale &= (ratio * np.abs(removed_norms) > changes) | (extra_gains < -1)
-    has_other_start |= has_other_scale & ~np.where(has_steps, step_ratios > ratio, extra_gains > 0)
+    has_other_start = lacks_base | ((median_scale - scales) * measured.matrix_base_norms > limits)
+    has_other_start &= ratio * measured.orthogonal_norms > np.minimum(limits, measured.matrix_base_norms)
+    return _Comparison(
+        limits=limits,
+        length_factors=length_factors,
+        gain_factors=1 + np.square(np.fmax((gains - median_gain) / significant, 0)),
+        lacks_base=lacks_base,
+        has_other_start=has_other_start,
+        # A still higher rate may be that of another optimizer.
+        has_high_rate=(rates > ratio * median_rate) & (rates < ratio * parameters.max_excess * median_rate),
+        has_failed=(gains < np.minimum(median_gain - significant, significant))
+        & (ratio * accuracies < median_accuracy),
+    )
 
-    # At the usual rate, a large drift correction or the small changes of late peers explain a large change.
-    gain_ratios = divide_or_default(gains, np.maximum(median_gain, 0), np.where(gains > 0, np.inf, gains))
-    efforts = np.fmax(gain_ratios, np.where(has_steps, length_factors, np.nan))
-    is_unexplained = changes > parameters.fault_ratio * np.fmax(efforts, gain_factors) * limits
-    is_usual_training = has_rate & ~(ratio * gains < median_gain)
-    is_unexplained &= ~(is_usual_training | np.isnan(efforts))
-    is_faulty = has_high_rate | has_other_start | (has_steps & is_unexplained)
-    is_faulty |= excesses > parameters.max_excess
-    return excesses, is_faulty, is_unexplained
+
+def _find_unrelated_inputs(
+    measured: Measurements, comparison: _Comparison, parameters: OutlierParameters
+) -> Array:
+    """Return the inputs that lack the base, and whose other weights show no sign of training."""
+    is_far = (measured.orthogonal_norms > parameters.fault_ratio * comparison.limits) | (measured.norms == 0)
+    has_failed = comparison.has_other_start & comparison.has_failed
+    return np.asarray(comparison.lacks_base & np.where(np.isnan(measured.accuracy_gains), is_far, has_failed))
