@@ -1,6 +1,7 @@
 """``Member`` reports on each version, loads the approved one, and recovers from a withdrawal."""
 
 import threading
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -37,11 +38,8 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
     member, model = create_member(0, create_batches(0))
     deployed = member.load_version()
     assert alliance.operator.get_version(good).status == "approved"
-    # The task is so easy that the refitted initial model beats version 1 on the validation samples.
-    assert deployed == member.client.get_best_version() and (deployed.number, deployed.is_refitted) == (
-        0,
-        True,
-    )
+    assert deployed == member.client.get_best_version()
+    assert (deployed.number, deployed.is_refitted) == (good.number, False)
     np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(deployed))
     inputs, labels = map(torch.cat, zip(*create_batches(7, sample_count=4000), strict=True))
     assert (model(inputs).argmax(dim=1) == labels).float().mean() > 0.95
@@ -56,7 +54,7 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
     assert [upload_update(index)[0] for index in range(3)] == [starts[3]] * 3
     recovered = alliance.clients[3].wait_for_version(receipts[3], DEFAULT_TIMEOUT_SECONDS)
     loaded = [create_member(index, create_batches(index))[0].load_version() for index in range(4)]
-    assert loaded == [deployed] * 3 + [recovered]
+    assert loaded == [replace(starts[3], is_refitted=True)] * 3 + [recovered]
 
 
 def test_training_outlasts_an_outage_and_ends_when_its_base_is_withdrawn(
