@@ -7,13 +7,13 @@ train for a tenth of the usual steps or for ten times as many.
 """
 
 import argparse
-import itertools
 import random
 from collections import Counter
 from dataclasses import replace
 
 import torch
 
+from benchmarks.accidents import remove_schedule
 from benchmarks.quality import training
 from benchmarks.quality.datasets import FederatedData, Samples
 from benchmarks.quality.merging import MergeStrategy
@@ -43,7 +43,7 @@ def create_federation(seed, generator):
     return Federation(run, task, data, MergeStrategy)
 
 
-def iterate_reports(seed):
+def iterate_reports(seed, has_schedule=True):
     """Yield the merge's report on each update of one federation."""
     generator = random.Random(seed)
     federation = create_federation(seed, generator)
@@ -58,7 +58,8 @@ def iterate_reports(seed):
             (step_count,) = generator.choices([3, 30, 300], [1, 8, 1])
             member.start_round(model, federation.versions, max(number - age, 0))
             training.train_model(run, task, model, member, samples, step_count, generator.getrandbits(32))
-            updates[index] = member.create_update(model)
+            update = member.create_update(model)
+            updates[index] = update if has_schedule else remove_schedule(update)
         yield from federation.publish_version(number + 1, updates).server_state.reports.values()
 
 
@@ -66,12 +67,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--first-seed", type=int, default=100)
     parser.add_argument("--seed-count", type=int, default=100)
+    parser.add_argument("--without-schedule", action="store_true", help=remove_schedule.__doc__)
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     outcomes = Counter(
         report.rejection_code or ("large discount" if report.weight_factor <= LARGE_DISCOUNT else "accepted")
-        for report in itertools.chain.from_iterable(map(iterate_reports, seeds))
+        for seed in seeds
+        for report in iterate_reports(seed, has_schedule=not arguments.without_schedule)
     )
     print(dict(outcomes))
 

@@ -53,6 +53,9 @@ CASES = {
 }
 CASES["int16-solver"] = cases.Case(create_mlp_spec((256, 256, 4)), cases.create_inputs(86))
 CASES["no-base-comparison"] = cases.NAMED_CASES["gain-None"]
+CASES["distant-first"] = cases.Case(
+    cases.MLP_SPEC, cases.create_inputs(3, cases.Input(sample_count=20_000, step=3), is_permuted=True)
+)
 CASES["realigned"] = cases.Case(
     cases.MLP_SPEC,
     cases.create_inputs(3, cases.Input(step=1.2, gain=None, is_permuted=True), step=1.2, gain=None),

@@ -23,6 +23,7 @@ CASE_NAMES = sorted(CASES, key=lambda name: sum(tensor.element_count for tensor 
 FIRST_CASES = {
     "quantize_products": ["int16-solver"],
     "align_reordered_tensors": ["common-permutation"],
+    "replace_distant_references": ["distant-first"],
     "min_noise_rank": ["rare-classes"],
     "rare_class_variance": ["rare-classes"],
     "rare_row_variance": ["untrained-majority"],

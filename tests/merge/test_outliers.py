@@ -382,6 +382,19 @@ def test_reordered_units_are_measured_after_alignment():
     assert_none_is_discounted([train_member(0, STEP, 2000, start), *train_peers(2)])
 
 
+def test_a_discounted_first_input_does_not_change_the_alignment_of_the_others():
+    permutations = create_permutations(SPEC, np.random.default_rng(0))
+    start = {tensor.name: permute_tensor(BASE[tensor.name], tensor, permutations) for tensor in SPEC.tensors}
+    peers = [train_member(1, STEP, 1001, start, gain=0.1), *train_peers(4, gain=0.1)]
+    update = train_member(0, 100 * STEP, 1002, gain=0.1)
+    result, expected = merge_members([update, *peers]), merge_members(peers)
+    assert [result.input_reports[item.digest].weight_factor for item in (update, *peers)] == [
+        2**-20,
+        *[1] * 5,
+    ]
+    np.testing.assert_allclose(*(item.tensors["layers.0.weight"] for item in (result, expected)), atol=0.01)
+
+
 def test_a_late_input_is_compared_with_its_own_base():
     old_model = train_member(50, 6 * STEP).tensors
     late = train_member(0, 2 * STEP, start=old_model, class_means=CLASS_MEANS[::-1], step_count=9)

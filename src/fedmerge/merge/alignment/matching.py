@@ -60,6 +60,14 @@ class InputReader:
         return self._importance[name]
 
 
+class BaseReader(InputReader):
+    """A base has no importance, so F̂ is 0."""
+
+    def read_importance(self, layer: LayerSpec, name: str) -> TensorImportance:
+        shape = self._plan.spec.tensors_by_name[name].shape
+        return FactoredImportance(np.zeros(shape[0]), np.zeros(math.prod(shape[1:])))
+
+
 def match_group(
     step: Step,
     reader: InputReader,

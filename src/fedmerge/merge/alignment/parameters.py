@@ -19,6 +19,9 @@ class AlignmentParameters:
     align_reordered_tensors: bool = True
     """A tensor that all inputs share pins nothing if it holds the base's values in another order."""
 
+    replace_distant_references: bool = True
+    """In a reference, the base replaces an input that is more than twice the median distance from it."""
+
     defer_refinement: bool = False
     """Without a base, and with realignment, only one last sweep runs the refinement pass.
 

@@ -27,7 +27,7 @@ from fedmerge.merge.alignment.certificate import (
 )
 from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.alignment.pinning import get_anchor_index, inspect_tensors
-from fedmerge.merge.alignment.tasks import DECISION_KEY, MOVABLE_KEY, MOVED_KEY, Locations
+from fedmerge.merge.alignment.tasks import DECISION_KEY, DISTANT_KEY, MOVABLE_KEY, MOVED_KEY, Locations
 from fedmerge.merge.fusion import MAX_BATCH_SIZE, MAX_TINY_ELEMENT_COUNT
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
@@ -112,6 +112,7 @@ class _Schedule:
         self._locations: list[dict[str, tuple[str, int]]] = [{} for _ in plan.inputs]
         self._read_keys: dict[str, list[str]] = {}
         self._is_realigning = False
+        self._distant_keys: tuple[str, ...] = ()
         # One input of a small model takes less than a task, so its tasks are not split by layer.
         self._is_small = 2 * sum(step.cost_seconds for step in refinement_steps) < _TASK_SECONDS
         layers: dict[str, _LayerTensors] = {}
@@ -145,6 +146,11 @@ class _Schedule:
                 inspection_keys.setdefault(group, []).append(key)
         keys = tuple(self._add_certificate(step, inputs, inspection_keys[step.group]) for step in steps)
         self.tasks.append(Task(MOVABLE_KEY, partial(functions.merge_results, keys), dependencies=keys))
+        if plan.has_base and parameters.replace_distant_references:
+            keys = tuple(dict.fromkeys(chain(*inspection_keys.values())))
+            task = Task(DISTANT_KEY, partial(functions.find_distant_inputs, keys), (), (MOVABLE_KEY, *keys))
+            self._add_conditional_task(task, MOVABLE_KEY)
+            self._distant_keys = (DISTANT_KEY,)
 
     def _add_certificate(self, step: Step, inputs: Sequence[int], inspection_keys: Sequence[str]) -> str:
         """Return the key of the task that lists the group's movable inputs. ``inputs[0]`` is the anchor."""
@@ -260,12 +266,12 @@ class _Schedule:
 
     def _add_reference_task(self, key: str, tensors: _LayerTensors, inputs: Sequence[int]) -> None:
         groups = get_tensor_groups(tensor for _, tensor in tensors)
-        locations = self._get_locations(inputs, groups)
+        locations, bases = self._get_locations(inputs, groups), [BASE_INDEX] if self._distant_keys else []
         task = Task(
             key,
-            functions.AverageInputs(self._plan, tensors, locations, self._shares, groups),
-            self._list_input_reads(inputs, tensors),
-            self._list_dependencies(locations, [MOVABLE_KEY]),
+            functions.AverageInputs(self._plan, tensors, locations, self._shares, groups, bool(bases)),
+            self._list_input_reads(inputs, tensors) + _list_weight_reads(bases, (t for _, t in tensors)),
+            self._list_dependencies(locations, [MOVABLE_KEY, *self._distant_keys]),
             cost_seconds=len(inputs) * _estimate_streaming_seconds(tensor for _, tensor in tensors),
         )
         self._add_conditional_task(task, MOVABLE_KEY)

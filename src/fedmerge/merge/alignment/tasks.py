@@ -10,14 +10,18 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
-from fedmerge.merge.alignment.matching import InputReader, compute_references, match_group
+from fedmerge.merge.alignment.matching import BaseReader, InputReader, compute_references, match_group
 from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
+from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
-from fedmerge.merge.permutation import create_identity, is_identity
+from fedmerge.merge.permutation import Permutations, create_identity, is_identity
 
 MOVABLE_KEY = "align/movable"
 """The task whose result says, by group, which inputs need matching. It is empty if none does."""
+
+DISTANT_KEY = "align/distant"
+"""The task whose result ``is_distant`` (inputs,) marks the inputs that the base replaces in references."""
 
 DECISION_KEY = "align/decision"
 """The task whose result is empty unless realignment runs."""
@@ -87,20 +91,28 @@ class AverageInputs:
     inputs: Mapping[int, Locations]
     shares: Sequence[float]
     groups: Sequence[str]
+    replaces_distant_inputs: bool
 
     def __call__(self, context: TaskContext) -> Arrays:
         keys = (get_movable_key(self.plan, group) for group in self.groups)
         if context.get_result(MOVABLE_KEY).keys().isdisjoint(keys):
             return {}
-        inputs = (
-            (
-                InputReader(context, self.plan, index),
-                self.shares[index],
-                read_permutations(context, locations),
-            )
-            for index, locations in self.inputs.items()
-        )
-        return compute_references(self.tensors, inputs)
+
+        def read_input(index: int) -> tuple[InputReader, float, Permutations]:
+            if self.replaces_distant_inputs and context.get_result(DISTANT_KEY)["is_distant"][index]:
+                return BaseReader(context, self.plan, BASE_INDEX), self.shares[index], {}
+            permutations = read_permutations(context, self.inputs[index])
+            return InputReader(context, self.plan, index), self.shares[index], permutations
+
+        return compute_references(self.tensors, map(read_input, self.inputs))
+
+
+def find_distant_inputs(inspection_keys: Sequence[str], context: TaskContext) -> Arrays:
+    """Weight factors depend on the alignment, so they cannot keep an outlier out of its references."""
+    items = (item for key in inspection_keys for item in sorted(context.get_result(key).items()))
+    parts = [array.T for name, array in items if name.startswith("distances/")]
+    squares = sum_rows(np.concatenate(parts).astype(np.float64, order="C"))
+    return {"is_distant": squares > 4 * np.sort(squares)[squares.size // 2]}
 
 
 def stack_permutations(group: str, size: int, inputs: Sequence[Locations], context: TaskContext) -> Arrays:

@@ -16,6 +16,7 @@ def create_alignment_parameters(align_equal_units: bool = True) -> AlignmentPara
         min_moved_fraction=0.25,
         align_equal_units=align_equal_units,
         align_reordered_tensors=False,
+        replace_distant_references=False,
         defer_refinement=False,
     )
 
