@@ -170,7 +170,7 @@ def score_model(federation, arrays):
 def remove_schedule(update):
     """Return ``update`` without the step count and the learning rate, which ``create_update`` cannot know."""
     arrays = {key: a for key, a in update.arrays.items() if key not in (STEP_COUNT_KEY, LEARNING_RATE_KEY)}
-    return Update(arrays, update.sample_count, update.base_version)
+    return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 
 def score_scenario(score, others, own_updates, is_honest):

@@ -226,8 +226,9 @@ def test_one_of_three_inputs_that_moved_and_gained_twice_as_much_is_only_discoun
     assert get_weight_factor(update, train_peers(2, step_count=9, gain=peer_gain)) in (1 / 4, 1 / 2)
 
 
-def test_random_weights_are_rejected_even_if_training_moves_further():
-    update = train_member(0, 0, start=OTHER_MODEL, gain=0)
+@pytest.mark.parametrize("scale", [1, 0.15])
+def test_random_weights_are_rejected_even_if_training_moves_further(scale):
+    update = scale_arrays(train_member(0, 0, start=OTHER_MODEL, gain=0), scale)
     assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
 
 

@@ -335,5 +335,7 @@ def _find_unrelated_inputs(
 ) -> Array:
     """Return the inputs that lack the base, and whose other weights show no sign of training."""
     is_far = (measured.orthogonal_norms > parameters.fault_ratio * comparison.limits) | (measured.norms == 0)
-    has_failed = comparison.has_other_start & comparison.has_failed
+    # A new initialisation can be small beside a trained base.
+    is_initialized = parameters.fault_ratio * measured.orthogonal_norms > (measured.standard_norm or np.inf)
+    has_failed = (comparison.has_other_start | is_initialized) & comparison.has_failed
     return np.asarray(comparison.lacks_base & np.where(np.isnan(measured.accuracy_gains), is_far, has_failed))
