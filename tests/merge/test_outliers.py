@@ -204,6 +204,20 @@ def test_members_that_train_different_layers_keep_their_weight():
     assert_none_is_discounted([train_member(0, **options), *peers], spec=NETWORK_SPEC, base_model=base)
 
 
+@pytest.mark.parametrize("widths", [(64, 1000), (16, 32, 1000)])
+@pytest.mark.parametrize("class_counts", [[20, *[1000] * 5], [*[20] * 5, 1000]], ids=["few", "all"])
+def test_the_number_of_catalog_rows_in_an_update_discounts_nobody(widths, class_counts):
+    names = [f"class-{index}" for index in range(1000)]
+    spec, updates = create_mlp_spec(widths, class_names=names), []
+    base = create_model(spec, np.random.default_rng(99))
+    for seed, count in enumerate(class_counts):
+        tensors = perturb_model(spec, base, STEP, np.random.default_rng(seed))
+        tensors |= {name: tensors[name][:count] for name in spec.class_tensor_names}
+        fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+        updates.append(Update.from_arrays(tensors, fisher, 1000, class_names=names[:count]))
+    assert_none_is_discounted(updates, spec=spec, base_model=base)
+
+
 def test_members_that_all_have_one_class_keep_their_weight():
     assert_none_is_discounted([train_member(label, classes=[label], step_count=9) for label in range(4)])
 

@@ -68,16 +68,17 @@ def list_class_measurement_reads(plan: MergePlan, layer: LayerSpec) -> list[Tens
 def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
     """Return these arrays, in which the last axis has the columns of ``distances.py``.
 
-    ``layers`` (N, K, 4), and ``sizes``, ``is_classifier`` and ``matrix_row_counts`` (N,), describe each
-    layer. ``magnitudes`` (M, K, 2) describes activations, and ``buffers`` (B, K, 2) buffers. A layer with
-    class statistics has the magnitudes of its inputs in ``measure_class_statistics``.
+    ``layers`` (N, K, 4), ``row_fractions`` (N, K), and ``sizes``, ``is_classifier`` and ``matrix_row_counts``
+    (N,), describe each layer. ``magnitudes`` (M, K, 2) describes activations, and ``buffers`` (B, K, 2)
+    buffers. A layer with class statistics has the magnitudes of its inputs in ``measure_class_statistics``.
     """
     plan, input_count = inputs.plan, len(inputs.indices)
-    layers, sizes, is_classifier, row_counts, magnitudes, buffers = [], [], [], [], [], []
+    layers, sizes, is_classifier, row_counts, fractions, magnitudes, buffers = [], [], [], [], [], [], []
     for layer in component.layers:
         tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
         if names := [tensor.name for tensor in tensors if tensor.element_count]:
             layers.append(measure_in_nearer_order(inputs, names)[0])
+            fractions.append([_measure_row_fraction(inputs, index, names[0]) for index in inputs.indices])
             sizes.append(sum(tensor.element_count for tensor in tensors))
             row_counts.append(sum(tensor.shape[0] for tensor in tensors if len(tensor.shape) > 1))
             is_classifier.append(layer.name == plan.spec.classifier)
@@ -94,9 +95,16 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
         "sizes": np.array(sizes, np.float64),
         "is_classifier": np.array(is_classifier, bool),
         "matrix_row_counts": np.array(row_counts, np.float64),
+        "row_fractions": np.array(fractions).reshape(-1, input_count),
         "buffers": np.array(buffers).reshape(-1, input_count, 2),
         "magnitudes": np.array(magnitudes).reshape(-1, input_count, 2),
     }
+
+
+def _measure_row_fraction(inputs: AlignedInputs, index: int, name: str) -> float:
+    """Return the fraction of the rows of tensor ``name`` that an input holds. It may lack classes."""
+    weights = inputs.read_row_weights(index, name, slice(None))
+    return 1.0 if weights is None else int(np.count_nonzero(weights == 1)) / weights.size
 
 
 def _measure_layer_inputs(inputs: AlignedInputs, layer: LayerSpec) -> Array:

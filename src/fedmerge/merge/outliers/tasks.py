@@ -119,11 +119,13 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
     def read_class_result(name: str, dtype: type) -> Array:
         return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), dtype))
 
+    def concatenate_results(name: str) -> Array:
+        return np.concatenate([result[name] for result in results if name in result])
+
     results = [context.get_result(key) for key in keys]
-    layers, sizes, is_classifier, row_counts, activations, buffers = (
-        np.concatenate([result[name] for result in results if name in result])
-        for name in ("layers", "sizes", "is_classifier", "matrix_row_counts", "magnitudes", "buffers")
-    )
+    layers, sizes, is_classifier = map(concatenate_results, ("layers", "sizes", "is_classifier"))
+    row_counts, row_fractions = map(concatenate_results, ("matrix_row_counts", "row_fractions"))
+    activations, buffers = map(concatenate_results, ("magnitudes", "buffers"))
     squares, has_matrix = np.square(layers) * sizes[:, None, None], row_counts > 0
     # The classifier's change depends on the number of classes that a member stocks.
     is_hidden = ~is_classifier | is_classifier.all()
@@ -145,7 +147,8 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         parameter_count=sum_floats(sizes),
         # PyTorch's default initialisation gives each row the squared norm 1/3.
         standard_norm=math.sqrt(sum_floats(row_counts[~is_classifier]) / 3),
-        squared_distances=hidden[..., DISTANCE] / np.square(1 + ages),
+        squared_distances=divide_or_default(hidden[..., DISTANCE], row_fractions[is_hidden], 0.0)
+        / np.square(1 + ages),
         squared_base_norms=hidden[..., BASE_NORM],
         base_scales=base_scales,
         matrix_base_norms=np.sqrt(base_squares),
