@@ -283,6 +283,19 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
         assert get_error(response) == (409, code)
 
 
+@pytest.mark.xfail(reason="Without an id, a delayed attempt is identical to a new request.", strict=True)
+def test_delayed_attempt_without_an_id_changes_nothing(create_federation):
+    federation, recorder = create_federation(), AttemptRecorder(True, True)
+    with recorder.record_attempt():
+        federation.operator.remove_member("c")
+    federation.operator.add_member("c", federation.directory)
+    del recorder.attempt["headers"][REQUEST_ID_HEADER]
+
+    recorder.deliver_attempt(federation)
+
+    assert "c" in federation.operator.get_federation().members
+
+
 def test_refused_request_stays_refused(create_federation):
     federation, recorder = create_federation(), AttemptRecorder(True, True)
     with pytest.raises(NotFoundError), recorder.record_attempt():
