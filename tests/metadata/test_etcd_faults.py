@@ -7,9 +7,10 @@ from functools import partial
 import pytest
 from yarl import URL
 
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.etcd import INTERNAL_PREFIX, EtcdStore
-from fedmerge.metadata.etcd_gateway import MAX_CONCURRENT_CALLS, EtcdGateway
+from fedmerge.metadata.etcd_gateway import MAX_CONCURRENT_CALLS, MAX_CONCURRENT_HANDSHAKES, EtcdGateway
 from fedmerge.metadata.store import KeyUnchanged, OutcomeUnknownError, Put
 from tests.support.etcd import find_leader, run_voters, wait_for_voters
 
@@ -91,6 +92,26 @@ async def test_burst_of_commits_is_queued(cluster):
             await asyncio.gather(*(store.commit([], [Put(f"key/{index}", b"")]) for index in range(500)))
         )
         assert len((await store.list_prefix(INTERNAL_PREFIX + "slots/")).entries) <= MAX_CONCURRENT_CALLS
+
+
+async def test_burst_of_calls_starts_few_handshakes_with_a_slow_voter(cluster):
+    config, writers = cluster.nodes["node-1"].config, []
+    server = await asyncio.start_server(lambda _, writer: writers.append(writer), config.address, 0)
+    url = f"https://{config.address}:{server.sockets[0].getsockname()[1]}"
+    connection_counts = asyncio.Queue()
+
+    def get_urls():
+        """The gateway calls this before each further attempt. No call has timed out at the first one."""
+        connection_counts.put_nowait(len(writers))
+        return [url]
+
+    async with EtcdStore(EtcdGateway(config.tls.create_client_context(), get_urls, url)) as store:
+        calls = [asyncio.create_task(store.get("key")) for _ in range(MAX_CONCURRENT_CALLS)]
+        connection_count = await connection_counts.get()
+        await cancel_tasks(calls)
+    for resource in (*writers, server):
+        resource.close()
+    assert connection_count <= MAX_CONCURRENT_HANDSHAKES
 
 
 async def test_queued_commits_fail_unsent_when_an_outage_is_detected(cluster):

@@ -11,8 +11,9 @@ import json
 import logging
 import random
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from typing import Any, Self
 
 import aiohttp
@@ -27,6 +28,8 @@ _HEDGE_DELAY_SECONDS = 0.4
 _RETRY_DELAY_SECONDS = 0.1
 # Each concurrent call needs a connection, and a burst of TLS handshakes would block the event loop.
 MAX_CONCURRENT_CALLS = 32
+# Per voter. Slow handshakes cause more attempts, whose own handshakes would slow all of them further.
+MAX_CONCURRENT_HANDSHAKES = 4
 # Makes a member without a leader refuse at once.
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 # The gRPC codes INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse.
@@ -63,6 +66,21 @@ def _verify_record(item: dict[str, Any]) -> dict[str, Any]:
     return item
 
 
+def _create_handshake_hooks() -> aiohttp.TraceConfig:
+    """While a request opens a connection, its context's ``stack`` holds one of its ``permits``."""
+
+    async def acquire_permit(session: object, context: Any, parameters: object) -> None:
+        await context.trace_request_ctx["stack"].enter_async_context(context.trace_request_ctx["permits"])
+
+    async def release_permit(session: object, context: Any, parameters: object) -> None:
+        await context.trace_request_ctx["stack"].aclose()
+
+    hooks = aiohttp.TraceConfig()
+    hooks.on_connection_create_start.append(acquire_permit)
+    hooks.on_connection_create_end.append(release_permit)
+    return hooks
+
+
 class EtcdGateway:
     def __init__(
         self, ssl_context: ssl.SSLContext, get_urls: Callable[[], Sequence[str]], first_url: str | None = None
@@ -72,6 +90,10 @@ class EtcdGateway:
             connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
             headers=_HEADERS,
             timeout=aiohttp.ClientTimeout(),
+            trace_configs=[_create_handshake_hooks()],
+        )
+        self._handshake_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
         )
         self._get_urls = get_urls
         self._preferred_url = first_url or random.choice(get_urls())  # Spreads the other nodes' load.
@@ -158,7 +180,14 @@ class EtcdGateway:
 
     async def _post_request(self, url: str, path: str, body: bytes) -> Any:
         try:
-            async with self._session.post(url + path, data=body) as response:
+            async with (
+                AsyncExitStack() as stack,
+                self._session.post(
+                    url + path,
+                    data=body,
+                    trace_request_ctx={"stack": stack, "permits": self._handshake_permits[url]},
+                ) as response,
+            ):
                 document = json.loads(await response.read(), object_hook=_verify_record)
         except IntegrityError as error:  # The call continues with the other voters' copies.
             logger.error("The etcd database of %s is damaged. %s", url, error)
