@@ -66,13 +66,13 @@ def test_other_cpu_target_gives_the_same_result():
     assert run_on_other_target(compute_merge_summary, CASES) == list(map(compute_merge_summary, CASES))
 
 
-def summarize_signed_zero_buffer(dtype):
+def summarize_signed_zero_buffer(dtype, algorithm_version=3):
     """Return the model's digest, and how many zeros of its buffer are negative."""
     spec = create_linear_spec(extra_tensors=[create_tensor_spec("levels", (64, 64), "buffer", dtype)])
     members = create_members(spec, "diagonal", member_count=5)
     for member in members:
         member["weight/levels"] = np.rint(member["weight/levels"])
-    result = merge_members(spec, members, [100] * 5, algorithm_version=3)
+    result = merge_members(spec, members, [100] * 5, algorithm_version=algorithm_version)
     levels = result.tensors["levels"]
     return [result.model_digest, int(np.signbit(levels[levels == 0]).sum())]
 
@@ -82,6 +82,16 @@ def test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target():
     summaries = list(map(summarize_signed_zero_buffer, dtypes))
     assert run_on_other_target(summarize_signed_zero_buffer, dtypes) == summaries
     assert [count for _, count in summaries] == [0] * len(dtypes)
+
+
+def summarize_released_signed_zero_buffer(dtype):
+    return summarize_signed_zero_buffer(dtype, algorithm_version=2)
+
+
+@pytest.mark.xfail(reason="Algorithm 2 votes with a sort that differs on AVX-512.", strict=False)
+def test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target():
+    expected = [summarize_released_signed_zero_buffer("F16")]
+    assert run_on_other_target(summarize_released_signed_zero_buffer, ["F16"]) == expected
 
 
 def test_no_kernel_is_left_to_compile_after_compile_kernels():

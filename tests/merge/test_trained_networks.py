@@ -104,3 +104,30 @@ def test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_ra
     spec = fedmerge.torch.derive_spec(model, inputs[:4])
     fedmerge.torch.load_model(model, merge_updates(spec, updates, base_model=base, thread_count=1).tensors)
     assert (model.eval()(inputs).argmax(dim=1) == labels).float().mean() > 0.9
+
+
+@pytest.mark.xfail(reason="No member can measure the class means of the first merged backbone.", strict=True)
+def test_first_version_from_independent_starts_beats_most_members_of_a_deep_network():
+    torch.manual_seed(0)
+    centers, test_labels = torch.randn(12, 32), torch.arange(1200) % 12
+    test_inputs, updates, accuracies = centers[test_labels] + torch.randn(1200, 32), [], []
+
+    def compute_accuracy(model):
+        return (model.eval()(test_inputs).argmax(dim=1) == test_labels).float().mean().item()
+
+    for index in range(6):
+        hidden = [layer for _ in range(8) for layer in (nn.Linear(32, 32), nn.BatchNorm1d(32), nn.ReLU())]
+        model, labels = nn.Sequential(*hidden, nn.Linear(32, 12)), (2 * index + torch.randint(8, (600,))) % 12
+        inputs, optimizer = (
+            centers[labels] + torch.randn(600, 32),
+            torch.optim.AdamW(model.parameters(), 0.005),
+        )
+        for rows in torch.randint(len(labels), (100, 64)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs[rows]), labels[rows]).backward()
+            optimizer.step()
+        accuracies.append(compute_accuracy(model))
+        updates.append(fedmerge.torch.create_update(model, [(inputs, labels)]))
+    spec = fedmerge.torch.derive_spec(model, test_inputs[:4])
+    fedmerge.torch.load_model(model, merge_updates(spec, updates, thread_count=1).tensors)
+    assert compute_accuracy(model) > np.median(accuracies)

@@ -94,20 +94,32 @@ def test_member_has_no_weight_in_a_row_that_it_lacks(importance, weight_change):
         np.testing.assert_allclose(tensors[name][6], base[name][6], atol=1e-7)
 
 
-def test_solution_beyond_the_members_spread_is_shrunk_and_not_discarded():
+def test_batch_norm_layer_keeps_a_part_of_a_solution_beyond_the_members_spread():
     """Each member changes the weights of inputs that only it sees, so the minimum adds their changes."""
-    spec, generator, count = create_linear_spec((8, 120), has_bias=False), np.random.default_rng(0), 6
+    spec, generator, count = create_batch_norm_spec(), np.random.default_rng(0), 6
     template, base = create_round(spec)
-    directions = np.linalg.qr(generator.standard_normal((120, count)))[0].T.astype(np.float32)
+    rows = np.vstack([base["weight"].reshape(6, 36), generator.standard_normal((count, 36), np.float32)])
+    directions = np.linalg.qr(rows.T)[0].T[6:]  # Orthogonal to the base's rows and to each other.
     members = [
         template[0]
         | {
-            "weight/weight": base["weight"] + direction,
-            "kronecker/layer/input_mean": np.zeros(120, np.float32),
-            "kronecker/layer/input_basis": direction[None].copy(),
-            "kronecker/layer/input_diagonal": np.zeros(120, np.float32),
+            "weight/weight": base["weight"] + 0.1 * direction.reshape(4, 3, 3),
+            "kronecker/layer/input_mean": np.zeros(36, np.float32),
+            "kronecker/layer/input_basis": 10 * direction[None],
+            "kronecker/layer/input_diagonal": np.full(36, 0.1, np.float32),
         }
         for direction in directions
     ]
-    change = merge_members(spec, members, [100] * count, base, 3).tensors["weight"] - base["weight"]
-    assert (change @ directions.T > 3 / count).all()
+    weight = merge_members(spec, members, [100] * count, base, 3, activation_scale=False).tensors["weight"]
+    assert (weight.reshape(6, 36) @ directions.T > 3 * 0.1 / count).all()
+
+
+@pytest.mark.xfail(reason="J is minimised for the inputs with their privacy noise.", strict=True)
+def test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs():
+    spec = create_linear_spec(has_bias=False)
+    members, base = create_round(spec, "diagonal")
+    for member in members[1:]:
+        member["weight/weight"][0] = base["weight"][0]
+    fisher, values = (stack_arrays(members, f"{prefix}/weight") for prefix in ("fisher", "weight"))
+    expected = np.average(values, axis=0, weights=fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01)
+    np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-5)
