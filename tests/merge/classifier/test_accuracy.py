@@ -143,7 +143,7 @@ def test_the_logits_do_not_grow_while_the_base_makes_no_error():
     assert federation.evaluate_classifier(federation.base) == pytest.approx((1, 1), abs=0.02)
 
 
-@pytest.mark.parametrize("old_count", [2, 4])
+@pytest.mark.parametrize("old_count", [1, 2, 4])
 def test_updates_without_a_feature_map_are_merged(old_count):
     federation = GaussianFederation()
     updates = federation.create_updates()
@@ -155,7 +155,7 @@ def test_updates_without_a_feature_map_are_merged(old_count):
     ]
     result = federation.merge_updates(updates)
     assert federation.compute_accuracy_gap(result.tensors) < 0.02
-    assert (result.refitted_classifier is None) == (old_count == 4)
+    assert (result.refitted_classifier is None) == (old_count > 1)
 
 
 @pytest.mark.parametrize("scales_logits", [True, False])

@@ -61,14 +61,14 @@ def group_statistics(
 ) -> list[list[InputStatistics]]:
     """Return the inputs' statistics by the features that they describe. The others are mapped to the first.
 
-    Unless at least half have a feature map, all are converted to the features of earlier SDKs. Return none
+    Unless three quarters have a feature map, all are converted to the features of earlier SDKs. Return none
     if the weight is frozen, or if too few inputs from the round's base describe too few classes.
     """
     if inputs.has_frozen_weight:
         return []
     members, weight = read_statistics(inputs, layer, parameters), inputs.get_tensor_spec(str(layer.weight))
     groups = _group_by_features(inputs.plan, members)
-    if groups and 2 * sum(member.has_feature_map for member in members) >= len(members):
+    if groups and 4 * sum(member.has_feature_map for member in members) >= 3 * len(members):
         return groups
     return _group_by_features(inputs.plan, [mix_statistics(inputs, weight, member) for member in members])
 
