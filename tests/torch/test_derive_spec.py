@@ -178,6 +178,11 @@ class Prediction:
         self.logits, self.other = logits, other
 
 
+class PredictionWithSlots:
+    __slots__ = ("logits", "other")
+    __init__ = Prediction.__init__
+
+
 def create_model_with_outputs(create_output, **members):
     """Return ``create_output(model, logits, maps, hidden)``, with 5 maps of 2 x 2 and 7 hidden units."""
 
@@ -199,6 +204,10 @@ def create_model_with_outputs(create_output, **members):
         dict,
         SimpleNamespace,
         Prediction,
+        PredictionWithSlots,
+        lambda logits, other: (logits, other, torch.eye(3).to_sparse()),
+        lambda logits, other: (logits, other.masked_fill(torch.arange(9) == 0, -torch.inf)),
+        lambda logits, other: (logits, other + torch.randn_like(other)),
         make_dataclass("Output", ["logits", "other"], slots=True),
     ],
 )
@@ -216,6 +225,24 @@ def test_units_that_are_an_output_only_in_training_mode_keep_their_order():
         return (logits, hidden) if model.training else logits
 
     assert derive_spec(create_model_with_outputs(create_output), IMAGES[:1]).group_sizes == {"convolution": 5}
+
+
+def test_training_mode_output_of_the_same_size_keeps_its_order():
+    def create_output(model, logits, maps, hidden):
+        other = model.other_head(maps.flatten(1))
+        return logits, hidden if model.training else other
+
+    model = create_model_with_outputs(create_output, other_head=nn.Linear(20, 7))
+    assert derive_spec(model, IMAGES).group_sizes == {"convolution": 5}
+
+
+def test_key_value_cache_freezes_no_units():
+    import transformers
+
+    sizes = {"vocab_size": 9, "hidden_size": 16, "intermediate_size": 24}
+    config = transformers.LlamaConfig(**sizes, num_hidden_layers=1, num_attention_heads=2)
+    model, inputs = transformers.LlamaForSequenceClassification(config), {"input_ids": torch.arange(5)[None]}
+    assert derive_spec(model, inputs).groups == derive_spec(model, inputs | {"use_cache": False}).groups
 
 
 def test_channels_that_a_training_only_head_flattens_keep_their_order():

@@ -5,7 +5,6 @@ split or regrouped.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import is_dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -70,7 +69,7 @@ def collect_outputs(function: Callable[..., Any], model: nn.Module, /, *args: An
     outputs: list[Any] = []
     with model.register_forward_hook(lambda _module, _args, output: outputs.append(output)):
         outputs.append(function(model, *args, **kwargs))
-    return torch.cat([tensor.flatten() for tensor in _find_tensors(outputs, {})])
+    return torch.cat([tensor.to_dense().flatten() for tensor in _find_tensors(outputs, {})])
 
 
 def _find_tensors(output: Any, visited: dict[int, Any]) -> Iterator[Tensor]:
@@ -81,14 +80,14 @@ def _find_tensors(output: Any, visited: dict[int, Any]) -> Iterator[Tensor]:
     if isinstance(output, Tensor):
         yield output
         return
+    if any(item.__module__ == "transformers.cache_utils" for item in type(output).__mro__):
+        return  # Only the model itself reads its key-value cache.
     if isinstance(output, Mapping):
         fields = list(output.values())
     elif isinstance(output, tuple | list):
         fields = list(output)
-    elif is_dataclass(output):
-        fields = [getattr(output, name, None) for name in output.__dataclass_fields__]
     else:
-        fields = list(getattr(output, "__dict__", {}).values())
+        fields = [object.__getstate__(output)]  # The contents of __dict__ and __slots__.
     for field in fields:
         yield from _find_tensors(field, visited)
 

@@ -97,7 +97,11 @@ def _add_training_pass(flow: UnitFlow, trace: Trace, training_trace: Trace | Non
     if training_trace is None:
         return
     names = sorted({*training_trace.reached_names} - {*trace.reached_names})
-    if names or training_trace.logits.shape != trace.logits.shape:
+    skips_layers = training_trace.reached_names != trace.reached_names
+    has_other_sources = (
+        not skips_layers and training_trace.list_output_sources() != trace.list_output_sources()
+    )
+    if names or has_other_sources or training_trace.logits.shape != trace.logits.shape:
         flow.add_trace(training_trace)
     for name in names:
         flow.freeze_axes(flow.state_axes[name], f"{name!r} reads these units only in training mode")

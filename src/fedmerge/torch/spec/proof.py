@@ -13,12 +13,14 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map, tree_map_only
 
 from fedmerge.formats.spec import ModelSpec, TensorSpec
+from fedmerge.torch.data.fingerprints import use_fixed_seeds
 from fedmerge.torch.model.inference import ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model.operations import Call, OperationMode
 from fedmerge.torch.model.state import get_first_parameter
 
 # Reordered float64 sums differ by about 1e-15, and a wrong permutation by more than 1e-6.
 RELATIVE_TOLERANCE = 1e-10
+_MAX_OUTPUT_SCALE = 1e3  # A mask value or an id in one output must not set the tolerance of the others.
 
 
 class _Float64Mode(OperationMode):
@@ -117,7 +119,8 @@ def find_invalid_groups(
             name: permute_tensor(specs[name], tensor, permutations) if name in specs else tensor
             for name, tensor in tensors.items()
         }
-        return run_model(model, _map_tensors(torch.clone, arguments), _Float64Mode(), permuted, function)
+        with use_fixed_seeds():  # An output may be sampled in eval mode too.
+            return run_model(model, _map_tensors(torch.clone, arguments), _Float64Mode(), permuted, function)
 
     try:
         expected = compute_output(())
@@ -125,10 +128,10 @@ def find_invalid_groups(
         raise
     except RuntimeError as error:  # For example, fake quantization exists only in float32.
         return dict.fromkeys(spec.group_sizes, f"the numerical check cannot run in float64: {error}")
-    tolerance = RELATIVE_TOLERANCE * expected.abs().max()
+    tolerance = RELATIVE_TOLERANCE * min(_MAX_OUTPUT_SCALE, float(expected.abs().max()))
 
     def find_failures(groups: Sequence[str]) -> set[str]:
-        if not groups or (compute_output(groups) - expected).abs().max() <= tolerance:
+        if not groups or torch.allclose(compute_output(groups), expected, RELATIVE_TOLERANCE, tolerance):
             return set()
         if len(groups) == 1:
             return set(groups)

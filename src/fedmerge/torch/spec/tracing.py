@@ -60,6 +60,15 @@ class Trace:
     def reached_names(self) -> list[str]:
         return [name for name, value in self.state_values.items() if value.consumers]
 
+    def list_output_sources(self) -> list[set[str]]:
+        """Return the names of the state tensors behind each output that ``collect_outputs`` concatenated."""
+        sources = {value: {name} for name, value in self.state_values.items()}
+        for operation in self.operations:
+            names = set[str]().union(*(sources.get(value, ()) for value in operation.inputs))
+            sources.update(dict.fromkeys(operation.outputs, names))
+        assert self.logits.producer is not None
+        return [sources.get(value, set()) for value in self.logits.producer.inputs]
+
 
 class _Recorder(OperationMode):
     def __init__(self, tensors: Mapping[str, Tensor]) -> None:
