@@ -219,3 +219,22 @@ def test_loss_of_one_logit_accepts_soft_binary_labels():
     trainer.start_round(StartingPoint(fedmerge.torch.derive_spec(model, INPUTS)))
     expected = nn.functional.binary_cross_entropy_with_logits(model(INPUTS[:3])[:, 0], labels[:3])
     torch.testing.assert_close(trainer.compute_loss(model(INPUTS[:4]), labels), expected)
+
+
+def test_correction_of_bfloat16_parameters_depends_only_on_the_saved_progress():
+    def apply_correction(restart_step):
+        model, trainer, start = create_trainer(torch.bfloat16)
+        trainer.state = create_state(model, 0.01, 0.1 * STEP_COUNT)
+        trainer.start_round(start)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        trainer.attach_optimizer(optimizer)
+        for step in range(STEP_COUNT):
+            if step == restart_step:
+                weights, rate_sums = copy.deepcopy(model.state_dict()), trainer.hooks.schedule.rate_sums
+                trainer.start_round(start)
+                model.load_state_dict(weights)
+                trainer.hooks.schedule.rate_sums = rate_sums
+            optimizer.step()
+        return model.state_dict()
+
+    torch.testing.assert_close(apply_correction(13), apply_correction(None), rtol=0, atol=0)
