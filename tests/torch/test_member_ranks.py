@@ -193,7 +193,8 @@ class SampleStream(torch.utils.data.IterableDataset):
         self.samples = list(dataset)
 
     def __iter__(self):
-        return iter(self.samples)
+        generator = torch.Generator().manual_seed(torch.distributed.get_rank())  # Ranks augment differently.
+        return ((x + 0.1 * torch.randn(x.shape, generator=generator), label) for x, label in self.samples)
 
 
 def train_with_prepared_loaders(rank, directory, config):

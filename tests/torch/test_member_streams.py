@@ -193,7 +193,27 @@ def test_inputs_are_recorded_before_the_model_normalizes_them_in_place(paths):
     assert read_update(member).arrays["kronecker/0/input_mean"] == pytest.approx(expected, abs=0.01)
 
 
-def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(paths):
+class CustomLoader(data.DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
+
+
+@pytest.mark.parametrize(
+    ("loader_type", "draw_count", "epoch_count"),
+    [
+        (data.DataLoader, 5001, 1),
+        (data.DataLoader, 2, 100),
+        pytest.param(
+            CustomLoader,
+            5001,
+            1,
+            marks=pytest.mark.xfail(reason="A custom __iter__ hides the index of each sample.", strict=True),
+        ),
+    ],
+)
+def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(
+    paths, loader_type, draw_count, epoch_count
+):
     labels = torch.cat([torch.arange(5000) % 3, torch.tensor([3])])
 
     class AugmentedDataset(data.Dataset):
@@ -203,9 +223,10 @@ def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(paths):
         def __getitem__(self, index):
             return CENTERS[labels[index]] + torch.randn(6), labels[index]
 
-    sampler = data.WeightedRandomSampler(1 / labels.bincount()[labels], len(labels))
-    loader = data.DataLoader(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
-    update = TrainingProcess(paths[0], loader).train_batches(loader).finish_round()
+    sampler = data.WeightedRandomSampler(1 / labels.bincount()[labels], draw_count)
+    loader = loader_type(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
+    batches = itertools.chain(*[loader] * epoch_count)
+    update = TrainingProcess(paths[0], loader).train_batches(batches).finish_round()
     assert update.arrays[KEYS.counts][3] == pytest.approx(1 / 5)
 
 
@@ -224,3 +245,9 @@ def test_load_version_checks_the_validation_inputs_although_the_counts_are_given
     member = fedmerge.torch.Member(paths[0], create_model(), batches, class_names=CLASS_NAMES, **options)
     with pytest.raises(fedmerge.InvalidInputError, match="same normalisation"):
         member.load_version()
+
+
+def test_load_version_reports_without_training_samples_if_the_counts_are_given(paths):
+    options = {"class_counts": [250] * 4, "validation_loader": list(Stream([[0, 1, 2, 3]]))}
+    member = fedmerge.torch.Member(paths[0], create_model(), [], class_names=CLASS_NAMES, **options)
+    assert member.load_version().number == 0

@@ -17,6 +17,7 @@ from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     has_index_batches,
     include_last_batch,
+    is_oversampled,
     is_sharded_by_rank,
     list_drawn_indices,
     list_sample_indices,
@@ -77,9 +78,11 @@ def _summarize_indexed_loader(
     with use_fixed_seeds():  # Ranks seed their augmentations differently.
         checksum = is_sharded_by_rank(loader) or compute_checksum(list(rebuild_loader(loader, indices[:4])))
     # Among recorded samples, the augmented copies of an oversampled image would count as distinct images.
-    draw_counts = Counter(drawn_indices).values()
-    is_oversampled = max(draw_counts) > min(draw_counts) + 1
-    is_searchable = labels is not None or len(indices) <= read_limit or is_oversampled
+    is_searchable = (
+        labels is not None
+        or len(indices) <= read_limit
+        or is_oversampled(loader, drawn_indices, len(indices))
+    )
     return LoaderSummary(
         Counter(drawn_labels.tolist()), len(indices), (len(indices), checksum), is_searchable
     )

@@ -1,6 +1,7 @@
 """The samples behind a ``DataLoader``. Sharding, oversampling and ``drop_last`` do not change that set."""
 
 import sys
+from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import Any, TypeGuard
@@ -46,6 +47,18 @@ def list_drawn_indices(loader: data.DataLoader[Any]) -> list[Any]:
     return list(_draw_indices(sampler if yields_batches else sampler.sampler, yields_batches, dataset_size))
 
 
+def is_oversampled(loader: data.DataLoader[Any], drawn_indices: Sequence[Any], sample_count: int) -> bool:
+    """Return whether some of the ``sample_count`` indices are drawn more often than others.
+
+    ``drawn_indices`` is one pass. A pass much shorter than the data set repeats indices only in later ones.
+    """
+    counts = Counter(drawn_indices)
+    pass_count = 1 if is_sharded_by_rank(loader) else sample_count // len(drawn_indices)
+    for _ in range(1, min(pass_count, _MAX_PASS_COUNT)):
+        counts.update(list_drawn_indices(loader))
+    return max(counts.values()) > min(counts.values()) + 1
+
+
 def _draw_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Iterator[Any]:
     """A sampler may be endless, so a pass has a limit."""
     indices = chain.from_iterable(sampler) if yields_batches else sampler
@@ -56,6 +69,12 @@ def _draw_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Iter
 def is_sharded_by_rank(loader: Any) -> bool:
     sampler = _get_outer_sampler(loader)
     return _is_accelerate_shard(sampler) or _is_distributed(sampler)
+
+
+def is_dispatched_loader(loader: Any) -> bool:
+    """Return whether accelerate reads ``loader`` on rank 0 alone, and splits its batches among the ranks."""
+    accelerate = sys.modules.get("accelerate.data_loader")
+    return accelerate is not None and isinstance(loader, accelerate.DataLoaderDispatcher)
 
 
 def unwrap_loader(loader: Any, keeps_device: bool) -> Any:

@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import partial
+from operator import length_hint
 from typing import Any, NamedTuple
 
 from numpy.typing import ArrayLike
@@ -88,7 +89,6 @@ class Member:
         if score_function is not None and loss_function is None:
             raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
         check_reiterable(validation_loader, "validation_loader")
-        loader = unwrap_loader(loader, keeps_device=loss_function is not None)
         validation_loader = unwrap_loader(validation_loader, keeps_device=loss_function is not None)
         self._model, self._ranks = model, RankGroup()
         self._training = LocalTraining(
@@ -97,7 +97,7 @@ class Member:
         self._trainer, self._source = self._training.trainer, self._training.source
         if validation_loader is not None and loss_function is None:
             validation_loader = align_validation_labels(
-                model, loader, validation_loader, self._source.class_names, unpack_batch
+                model, self._source.loader, validation_loader, self._source.class_names, unpack_batch
             )
         self.client = config if isinstance(config, Client) else Client(config)
         self._reviewer = VersionReviewer(
@@ -175,8 +175,11 @@ class Member:
             refuse_classifier_options(personalize=personalize)
         self._training.end_round()
         is_scored = version is None and self._reviewer.validation_loader is not None
+        needs_counts = self._source.has_labels and self._source.class_counts is None
+        # A machine that only deploys may have an empty loader.
+        can_check_inputs = self._source.check_inputs and length_hint(self._source.loader, 1) > 0
         with unshard_model(self._model):
-            if personalize or is_scored:
+            if personalize or (is_scored and (needs_counts or can_check_inputs)):
                 self._inspect_data()
             fetch_model = partial(self._fetch_model, version, personalize)
             loaded, spec, arrays = self._ranks.run_on_first_rank(fetch_model)

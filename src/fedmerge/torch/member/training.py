@@ -23,6 +23,7 @@ from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.class_mapping import ClassMapping
+from fedmerge.torch.data.samplers import is_dispatched_loader, unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt, attach_progress
 from fedmerge.torch.member.drift import DriftState
@@ -110,12 +111,14 @@ class LocalTraining:
                 class_names=class_names, class_counts=class_counts, unpack_batch=unpack_batch
             )
         check_reiterable(loader, "loader")
+        is_dispatched = is_dispatched_loader(loader)
+        loader = unwrap_loader(loader, keeps_device=loss_function is not None)
         counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
         self.trainer = RoundTrainer(
             model, loader, self._count_labels, class_names, loss_function=loss_function
         )
         self.source = DataSource(
-            loader, unpack_batch, self.trainer.class_names, counts, loss_function, check_inputs
+            loader, unpack_batch, self.trainer.class_names, counts, loss_function, check_inputs, is_dispatched
         )
         self._model, self._ranks = model, ranks
         self._data: TrainingData

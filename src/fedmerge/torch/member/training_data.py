@@ -59,6 +59,7 @@ class DataSource:
     class_counts: Array | None
     loss_function: LossFunction | None
     check_inputs: bool
+    is_dispatched: bool
 
     @property
     def has_labels(self) -> bool:
@@ -104,7 +105,8 @@ class TrainingData:
         )
         self._previous_counts = np.zeros(label_count)
         # Ranks with equal identities share one data set, and the others hold shards.
-        self._shards: list[LoaderSummary] = [*{summary.identity: summary for summary in summaries}.values()]
+        distinct_summaries = [*{summary.identity: summary for summary in summaries}.values()]
+        self._shards: list[LoaderSummary] = summaries[:1] if source.is_dispatched else distinct_summaries
         self._own_counts, self._trained_counts = np.zeros((2, label_count))
         self._recorder: SampleRecorder | None = None
         self._monitor: LoopMonitor | None = None
