@@ -10,7 +10,8 @@ were checked on the held-out samples, and the final run, on other batches, was k
 plain prior, where personalisation adds one with 4% spread over the catalog.
 
 **Fix.** The final run must pass the same check, or else its trial is kept. The test adds the documented prior, and
-still allows no further error. Every stage now ensures that assertion for any seed, so the seed stays secret.
+still allows no further error. Every stage now ensures that assertion for any seed. The comparison with FedAvg has no
+such guarantee, so the test also fixes the noise seeds.
 
 **Cost.** One more pass over at most 2,048 held-out samples, and one more copy of the trainable parameters.
 

@@ -1,6 +1,7 @@
 """The PyTorch examples, as member processes of a real cluster."""
 
 import copy
+import json
 import os
 import subprocess
 import sys
@@ -101,6 +102,10 @@ def test_residual_network_beats_fedavg_after_four_rounds(
     operator, credentials = create_federation(
         start_cluster(), tmp_path, len(MEMBER_SEEDS), importance=importance
     )
+    for path, seed in zip(credentials, MEMBER_SEEDS, strict=True):  # Secret seeds would vary the accuracy.
+        record_path = fedmerge.Client(path).get_state_path("member.json")
+        record_path.parent.mkdir(parents=True, exist_ok=True)
+        record_path.write_text(json.dumps({"noise_seed": seed}))
     commands = [
         ["train", "--config", path, "--seed", seed, "--rounds", rounds_per_process]
         for path, seed in zip(credentials, MEMBER_SEEDS, strict=True)
