@@ -1,5 +1,6 @@
 """``MergeStrategy`` and ``Member`` under Flower's own round loop, with the nodes in this process."""
 
+import random
 import subprocess
 import sys
 from functools import partial
@@ -30,6 +31,13 @@ def task_identity(monkeypatch):
 @pytest.fixture(autouse=True)
 def single_epoch(monkeypatch):
     monkeypatch.setattr(task, "EPOCH_COUNT", 1)
+
+
+@pytest.fixture(autouse=True)
+def seed_noise_generator(monkeypatch):
+    generator = random.Random(0)
+    seeded_secrets = SimpleNamespace(token_hex=lambda size: generator.randbytes(size).hex())
+    monkeypatch.setattr("fedmerge.flower.member.secrets", seeded_secrets)
 
 
 class LocalGrid:
@@ -281,3 +289,11 @@ def test_wrapped_model_gets_the_plain_models_result_under_its_own_keys(wrap, mon
         grid.run_rounds(2)
     assert list(wrapped.models[2]) == list(wrapped.model.state_dict()) != list(plain.models[2])
     assert all(map(np.array_equal, wrapped.models[2].values(), plain.models[2].values()))
+
+
+@pytest.mark.xfail(reason="The noise seed is in context.state, which lasts for one run.", strict=True)
+def test_noise_of_rare_classes_repeats_in_a_new_run():
+    first, second = LocalGrid(), LocalGrid()
+    for grid in (first, second):
+        grid.run_rounds(1)
+    assert first.updates[1, 0].digest == second.updates[1, 0].digest

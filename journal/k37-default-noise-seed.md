@@ -1,0 +1,17 @@
+# K37: the default noise of `create_update` could be averaged away
+
+**Found by.** The project's records.
+
+**Symptom.** Without `noise_seed`, the mean of a rare class got independent noise in every round.
+
+**Cause.** The default seed was a hash of the features, which change.
+
+**Fix.** If `base_model` is a path in the client's state directory, as in the documented loop, the seed is a secret file
+of that directory. A seed per operating-system user was rejected, because members on one machine would add equal noise.
+So was a hash of the class's images, with which the operator could confirm a guess.
+
+**Open.** Any other `base_model`, and `ClassStatistics` itself, identify no member and need `noise_seed`. Flower's
+`context.state` keeps a seed for one run only.
+
+**Test.** tests/torch/test_noise_seed.py, whose case with arrays is expected to fail, like
+`test_noise_of_rare_classes_repeats_in_a_new_run` in tests/flower/test_strategy.py.
