@@ -44,6 +44,7 @@ def create_command(shared_cluster, model, tmp_path, monkeypatch):
         'sep=;\nid;Member;notes\n1;north;"a;\nb"\n;;\n2;south;\n3;west',
         ",name\n0,north\n1,south\n2,west\n",
         "north\tsouth\twest",
+        "north, south,\nwest",
         "# Members\nnorth,,\nsouth\u00a0,,\nwest,,\n",
     ],
 )
@@ -60,6 +61,9 @@ def test_a_members_file_gives_the_same_members_in_any_layout(create_command, tex
         (b"Kette\nnorth\nsouth\nwest", "'Kette', which may be a header"),
         (b"export\nname\nnorth\nsouth\nwest", "in the first row"),
         (b"1,north\n2,south\n3,west", "table without a known header"),
+        (b"north,oslo\nsouth,\nwest,", "table without a known header"),
+        (b"north,oslo\nsouth\nwest,porto", "table without a known header"),
+        (b"north;oslo;120\nsouth;rome;45\nwest;porto;80", "table without a known header"),
         (b"name\nnorth,south\nwest\neast", "row 'north,south'"),
         (b"name,city\nnorth,a\n,b\nwest,c", "row ',b'"),
         (b"\n\n", "no name"),

@@ -14,7 +14,7 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from fedmerge.cli.output import print_error
+from fedmerge.cli.output import print_error, print_json
 from fedmerge.errors import FedmergeError
 
 _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
@@ -30,6 +30,7 @@ _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
     "cluster": ("cluster", "node"),
 }
 
+_USAGE_EXIT_CODE = 2
 _INTERRUPTED_EXIT_CODE = 130
 
 
@@ -64,6 +65,14 @@ def _exit_with_error(code: str, message: str, arguments: Sequence[str]) -> NoRet
     sys.exit(1)
 
 
+def _print_exit_document(exit_code: object, cause: BaseException | None, arguments: Sequence[str]) -> None:
+    """Print the ``--json`` document of an exit that Typer reports only on standard error."""
+    if "--json" in arguments and exit_code == _INTERRUPTED_EXIT_CODE:
+        print_json({"error": {"code": "interrupted", "message": "The command was interrupted."}})
+    elif "--json" in arguments and exit_code == _USAGE_EXIT_CODE:
+        print_json({"error": {"code": "invalid_arguments", "message": str(cause)}})
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run one command. An expected failure prints one message and exits with status 1."""
     if arguments is None:
@@ -76,5 +85,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
     except OSError as error:
         message = f"{error.filename}: {error.strerror}" if error.filename else str(error)
         _exit_with_error("os_error", message, arguments)
+    except SystemExit as error:
+        _print_exit_document(error.code, error.__context__, arguments)
+        raise
     except KeyboardInterrupt:
+        _print_exit_document(_INTERRUPTED_EXIT_CODE, None, arguments)
         sys.exit(_INTERRUPTED_EXIT_CODE)

@@ -35,13 +35,14 @@ def _select_names(rows: list[list[str]], source: str) -> list[str]:
     header_row = next((index for index, row in enumerate(rows) if _find_name_columns(row)), None)
     if header_row is not None:
         return _select_column(rows, header_row, source)
+    is_table = _resembles_table(rows)
     rows = [[cell for cell in row if cell] for row in rows]
     if len(rows) > 1 and _resembles_header(rows):
         raise InvalidInputError(
             "invalid_members_file",
             f"{source} starts with {rows[0][0]!r:.80}, which may be a header. {_ADVICE}",
         )
-    if len(rows) > 2 and all(1 < len(row) < len(rows) for row in rows):
+    if is_table:
         raise InvalidInputError(
             "invalid_members_file", f"{source} is a table without a known header. {_ADVICE}"
         )
@@ -78,6 +79,14 @@ def _select_column(rows: list[list[str]], header_row: int, source: str) -> list[
                 f"{header[columns[0]]!r}.",
             )
     return [row[columns[0]] for row in rows[1:]]
+
+
+def _resembles_table(rows: list[list[str]]) -> bool:
+    """Whether the rows have several columns. A short typed list, such as ``a,b`` and ``c``, has none."""
+    column_count = len({index for row in rows for index, cell in enumerate(row) if cell})
+    is_rectangular = len(rows) > 1 and len({*map(len, rows)}) == 1
+    wide_row_count = sum(len([*filter(None, row)]) > 1 for row in rows)
+    return (is_rectangular and column_count > 1) or (len(rows) > 2 and wide_row_count > 1)
 
 
 def _resembles_header(rows: list[list[str]]) -> bool:

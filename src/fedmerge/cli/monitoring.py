@@ -1,7 +1,6 @@
 """The operator's commands for alerts, Prometheus and webhooks."""
 
 import json
-import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import urlsplit
@@ -56,6 +55,8 @@ def write_prometheus_config(
 ) -> None:
     """Write the files with which Prometheus scrapes the nodes: token, CA certificate and targets."""
     from fedmerge.client.monitoring import MonitoringClient
+    from fedmerge.formats.files import write_file_durably
+    from fedmerge.formats.output_paths import prepare_output_path
 
     operator = create_operator_client(config_path)
     nodes = [node for node in operator.get_cluster_status().nodes if node.state not in ("lost", "removed")]
@@ -65,12 +66,10 @@ def write_prometheus_config(
         "ca.crt": operator.credentials.ca_certificate,
         "targets.json": json.dumps(targets, indent=2),
     }
-    output_directory.mkdir(parents=True, exist_ok=True)
+    for name in contents:
+        prepare_output_path(output_directory / name)
     for name, content in contents.items():
-        with open(
-            output_directory / name, "w", opener=lambda path, flags: os.open(path, flags, 0o600)
-        ) as file:
-            file.write(content)
+        write_file_durably(output_directory / name, content.encode())
     print_result({"files": [str(output_directory / name) for name in contents]}, as_json)
 
 

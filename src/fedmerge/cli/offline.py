@@ -20,6 +20,7 @@ from fedmerge.cli.options import (
 )
 from fedmerge.cli.output import print_result, show_progress
 from fedmerge.errors import InvalidInputError, NotFoundError
+from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.system import raise_open_file_limit
 
@@ -41,9 +42,7 @@ def _check_output_path(output: Path, input_paths: list[Path]) -> None:
     """Refuse, before the merge, an output that cannot be written or that would destroy an input."""
     if output.is_dir():
         raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), str(output))
-    if output.exists() and any(output.samefile(path) for path in input_paths):
-        raise InvalidInputError("invalid_output", f"--output {output} is also an input of the merge.")
-    output.parent.mkdir(parents=True, exist_ok=True)
+    prepare_output_path(output, input_paths)
 
 
 def _parse_old_base(text: str) -> tuple[int, "OldBase"]:
@@ -99,25 +98,28 @@ def merge_files(
     from fedmerge.merge.api import merge_updates
 
     raise_open_file_limit()
-    _check_output_path(output, [spec_path, *update_paths])
+    old_bases_by_version = dict(map(_parse_old_base, old_bases or ()))
+    base_models = [base_model, *(base.model for base in old_bases_by_version.values())]
+    input_paths = [spec_path, *update_paths, *(Path(str(model)) for model in base_models if model)]
+    _check_output_path(output, input_paths)
     if refitted_output is not None:
         if base_model is None or refitted_output.resolve() == output.resolve():
             message = "--refitted-output needs --base-model, and must differ from --output."
             raise InvalidInputError("invalid_arguments", message)
-        _check_output_path(refitted_output, [spec_path, base_model, *update_paths])
+        _check_output_path(refitted_output, input_paths)
     spec = ModelSpec.load(spec_path)
     with show_progress("Merging") as on_progress:
         result = merge_updates(
             spec,
             update_paths,
             base_model=base_model,
-            old_bases=dict(map(_parse_old_base, old_bases or ())),
+            old_bases=old_bases_by_version,
             noise_variance=noise_variance,
             thread_count=thread_count,
             realignment_count=realignment_count,
             on_progress=on_progress,
         )
-        if refitted_output is not None and base_model is not None:  # First, as --output may be the base.
+        if refitted_output is not None and base_model is not None:
             if result.refitted_classifier is None:
                 message = "No update holds class statistics of --base-model; omit --refitted-output."
                 raise NotFoundError("no_refitted_classifier", message)

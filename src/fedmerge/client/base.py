@@ -1,25 +1,26 @@
 """The calls that members and the operator share: status, versions and downloads."""
 
-import hashlib
-import math
 import operator
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Self
 
 from fedmerge.client.evidence import EvidenceStore, write_evidence
-from fedmerge.client.files import STATE_DIRECTORY_VARIABLE, translate_state_errors
+from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
+from fedmerge.client.state import FederationState, find_operator_directory, select_state_directory
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     LONG_POLL_SECONDS,
     Document,
-    RetryTimer,
+    Query,
     Transport,
     logger,
+    wait_for_result,
 )
 from fedmerge.client.version_files import VersionFiles
 from fedmerge.client.versions import Version, VersionHistory
@@ -28,10 +29,10 @@ from fedmerge.errors import (
     InvalidInputError,
     NotFoundError,
     PermissionDeniedError,
-    UnavailableError,
 )
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol import messages
@@ -39,14 +40,9 @@ from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
 
 
-def iterate_long_polls(timeout: float | None, subject: str) -> Iterator[tuple[float, RetryTimer]]:
-    """Yield the ``wait`` parameter and the retry timer of each poll. An outage ends only a timed wait."""
-    deadline = math.inf if timeout is None else time.monotonic() + timeout
-    while True:
-        remaining_seconds = max(deadline - time.monotonic(), 0)
-        yield round(min(remaining_seconds, LONG_POLL_SECONDS), 3), RetryTimer(remaining_seconds)
-        if time.monotonic() >= deadline:
-            raise UnavailableError("wait_timeout", f"Timed out after {timeout:g} s waiting for {subject}.")
+def _create_poll_query(deadline: float, **parameters: int) -> Query:
+    """Return the query of a long poll that ends by the ``time.monotonic()`` value ``deadline``."""
+    return {**parameters, "wait": round(min(max(deadline - time.monotonic(), 0), LONG_POLL_SECONDS), 3)}
 
 
 def _warn_if_withdrawn(version: Version) -> None:
@@ -89,7 +85,7 @@ class BaseClient:
         self._state_root = Path(
             state_directory or os.environ.get(STATE_DIRECTORY_VARIABLE) or Path(config).parent / ".fedmerge"
         ).absolute()
-        self._federation_info: messages.FederationInfo | None = None
+        self._cached_state: FederationState | None = None
         self._specs: dict[str, ModelSpec] = {}
 
     def __enter__(self) -> Self:
@@ -121,8 +117,7 @@ class BaseClient:
 
     def get_federation(self) -> messages.FederationInfo:
         """Return the members and the settings, including the importance kind that updates must hold."""
-        info = self._federation_info = self._fetch("get_federation", messages.FederationInfo)
-        return info
+        return self._fetch("get_federation", messages.FederationInfo)
 
     def get_spec(self, digest: str | None = None) -> ModelSpec:
         """Return the federation's current spec, or the one with ``digest``."""
@@ -142,47 +137,56 @@ class BaseClient:
         return self._fetch("get_catalog", Catalog)
 
     def get_status(self) -> messages.RoundStatus:
-        highest_version = self._history.get_highest_version()
-        status = self._fetch("get_status", messages.RoundStatus)
-        self._history.check_not_older(status.latest_version, highest_version)
-        return status
+        return self._fetch_monotonic(
+            lambda: self._fetch("get_status", messages.RoundStatus), lambda status: status.latest_version
+        )
 
     def wait_for_open_round(self, timeout: float | None = None) -> messages.RoundStatus:
         """Block until the current round accepts uploads, for at most ``timeout`` seconds."""
-        polls = iterate_long_polls(timeout, "a round to open")
-        while True:
-            status = self._poll("get_status", messages.RoundStatus, *next(polls))
-            if status.state in ("open", "delayed"):
-                return status
+
+        def poll_status(deadline: float) -> messages.RoundStatus | None:
+            status = self._fetch_monotonic(
+                lambda: self._poll("get_status", messages.RoundStatus, deadline),
+                lambda status: status.latest_version,
+            )
+            return status if status.state in ("open", "delayed") else None
+
+        return wait_for_result(poll_status, timeout, "a round to open")
 
     def get_latest_version(self) -> Version | None:
         """Return the latest version, or None until one exists. It is never older than an earlier result."""
-        return self._poll_latest_version(-1, 0, None)
+        return self._poll_latest_version(-1, time.monotonic())
 
     def get_approved_version(self) -> Version | None:
         """Return the latest approved version, or None. A withdrawal can lower its number."""
         info = self._fetch("get_approved_version", messages.LatestVersion).version
+        self.get_latest_version()  # Distinguishes a withdrawal from a regressed or forked history.
         return None if info is None else self._accept_version(info, info.number)
 
     def get_best_version(self) -> Version | None:
         """Return the approved version that the members' reports rank highest, or None. Deploy this one."""
         best = self._fetch("get_best_version", messages.BestVersion)
+        self.get_latest_version()  # Distinguishes a withdrawal from a regressed or forked history.
         if best.version is None:
             return None
         return replace(self._accept_version(best.version, best.version.number), is_refitted=best.is_refitted)
 
     def list_versions(self) -> tuple[VersionOverview, ...]:
         """Return a summary and the status of every version, the oldest first."""
-        return self._fetch("list_versions", VersionList).versions
+        return self._fetch_monotonic(
+            lambda: self._fetch("list_versions", VersionList),
+            lambda response: max((item.version for item in response.versions), default=None),
+        ).versions
 
     def wait_for_newer_version(self, version: Version | int | None, timeout: float | None = None) -> Version:
         """Block until the latest version is above ``version`` (exists, for None), and return it."""
         number = -1 if version is None else operator.index(version)
-        polls = iterate_long_polls(timeout, f"version {max(number + 1, 1)}")
-        while True:
-            latest = self._poll_latest_version(number, *next(polls))
-            if latest is not None and latest.number > number:
-                return latest
+
+        def poll_version(deadline: float) -> Version | None:
+            latest = self._poll_latest_version(number, deadline)
+            return latest if latest is not None and latest.number > number else None
+
+        return wait_for_result(poll_version, timeout, f"version {max(number + 1, 1)}")
 
     def get_version(self, version: Version | int | None = None) -> Version:
         """Return one version, by default the latest. Raises ``NotFoundError`` if it does not exist."""
@@ -232,7 +236,7 @@ class BaseClient:
 
     def get_state_path(self, name: str) -> Path:
         """Return the path of a file in the part of the state directory that belongs to these credentials."""
-        return self._state_directory / name
+        return self._state.directory / name
 
     def verify_model(self, path: str | os.PathLike[str], version: Version | int | None = None) -> Version:
         """Check the whole manifest chain, and return the newest version whose model is the file at ``path``.
@@ -263,57 +267,76 @@ class BaseClient:
     @property
     def evidence_directory(self) -> Path:
         """Holds each signed manifest and receipt that this client has seen, and the CA certificate."""
-        return self._state_directory / "evidence"
+        return self._evidence.path
 
     def export_evidence(self, output_path: str | os.PathLike[str], *, offline: bool = False) -> int:
         """Write the evidence directory to one file for ``verify_evidence``, and return its statement count.
 
         Unless ``offline``, it first adds the cluster's whole manifest chain, even one that has forked.
         """
-        if not offline and (latest := self._fetch("get_latest_version", messages.LatestVersion).version):
-            self._evidence.fetch_chain(latest.number, 0)
-        with translate_state_errors():
-            statements = self._evidence.list_statements()
+        prepare_output_path(Path(output_path))
+        if not offline:
+            evidence = self._refresh_state().evidence
+            if latest := self._fetch("get_latest_version", messages.LatestVersion).version:
+                evidence.fetch_chain(latest.number, 0)
+        elif self.credentials.member is None and self._cached_state is None:
+            self._federation, directory = find_operator_directory(
+                self._state_root, self.credentials, self._federation
+            )
+            self._cached_state = self._open_state(directory, None)
+        statements = self._evidence.list_statements()
         write_evidence(Path(output_path), statements)
         return len(statements)
 
     @property
-    def _successor_id(self) -> str | None:
-        """The federation's id, if a deleted one had its name. A member trusts only its credentials for it."""
-        if self.credentials.member is not None:
-            return self.credentials.federation_id
-        info = self._federation_info or self.get_federation()
-        return info.id if info.generation else None
-
-    @property
-    def _state_directory(self) -> Path:
-        # Names can recur in another cluster, so the certificate authority is part of the key.
-        cluster_id = hashlib.sha256("".join(self.credentials.ca_certificate.split()).encode()).hexdigest()[
-            :16
-        ]
-        suffix = f"@{successor_id[:16]}" if (successor_id := self._successor_id) else ""
-        return (
-            self._state_root
-            / f"{cluster_id}-{self.federation}{suffix}"
-            / (self.credentials.member or "_operator")
-        )
+    def _state(self) -> FederationState:
+        return self._cached_state or self._refresh_state()
 
     @property
     def _evidence(self) -> EvidenceStore:
-        return EvidenceStore(
-            self.evidence_directory,
-            self.credentials.ca_certificate,
-            self.transport,
-            self.federation,
-        )
+        return self._state.evidence
 
     @property
     def _files(self) -> VersionFiles:
-        return VersionFiles(self.transport, self._state_directory, lambda n: self._fetch_version(n)[0])
+        return VersionFiles(self.transport, self._state.directory, lambda n: self._fetch_version(n)[0])
 
-    @property
-    def _history(self) -> VersionHistory:
-        return VersionHistory(self._state_directory / "versions.json", self._evidence.fetch_chain)
+    def _refresh_state(self) -> FederationState:
+        """Return the state of the federation that has the name now. A member trusts only its credentials."""
+        credentials, state = self.credentials, self._cached_state
+        select_directory = partial(select_state_directory, self._state_root, credentials, self.federation)
+        if credentials.member is None:
+            info = self.get_federation()
+            if state is None or state.federation_id != info.id:
+                state = self._open_state(select_directory(info.id, info.generation > 0), info.id)
+        elif state is None:
+            federation_id = credentials.federation_id or credentials.issuing_federation_id
+            state = self._open_state(select_directory(federation_id, bool(credentials.federation_id)), None)
+        self._cached_state = state
+        return state
+
+    def _open_state(self, directory: Path, federation_id: str | None) -> FederationState:
+        certificate = self.credentials.unlabeled_certificate
+        evidence = EvidenceStore(
+            directory / "evidence", certificate, self.transport, self.federation, federation_id
+        )
+        history = VersionHistory(directory / "versions.json", evidence.fetch_chain)
+        return FederationState(federation_id, directory, evidence, history)
+
+    def _fetch_monotonic(
+        self, fetch_response: Callable[[], Document], get_latest_number: Callable[[Document], int | None]
+    ) -> Document:
+        """Return a response whose latest version is not below any seen earlier, and record that number."""
+        while True:
+            state = self._state
+            highest_number = state.history.get_highest_version()
+            response = fetch_response()
+            if (number := get_latest_number(response)) == highest_number:
+                return response
+            if self._refresh_state().federation_id == state.federation_id:
+                state.history.check_not_older(number, highest_number)
+                if number is not None and not isinstance(response, messages.LatestVersion):
+                    state.history.record_number(number)  # The caller records a response's manifest.
+                return response
 
     def _fetch(
         self, route_name: str, response_type: type[Document], request: Schema | None = None, **path: str | int
@@ -328,33 +351,21 @@ class BaseClient:
         return info, self._accept_version(info, number)
 
     def _poll(
-        self,
-        route_name: str,
-        response_type: type[Document],
-        wait: float,
-        timer: RetryTimer,
-        **path: str | int,
+        self, route_name: str, response_type: type[Document], deadline: float, **path: str | int
     ) -> Document:
+        query = partial(_create_poll_query, deadline)
         return self.transport.fetch_document(
-            route_name,
-            response_type,
-            None,
-            query={"wait": wait},
-            timer=timer,
-            federation=self.federation,
-            **path,
+            route_name, response_type, None, query=query, timer=None, federation=self.federation, **path
         )
 
-    def _poll_latest_version(self, newer_than: int, wait: float, timer: RetryTimer | None) -> Version | None:
-        highest_version = self._history.get_highest_version()
-        info = self.transport.fetch_document(
-            "get_latest_version",
-            messages.LatestVersion,
-            query={"newer_than": newer_than, "wait": wait},
-            timer=timer,
-            federation=self.federation,
+    def _poll_latest_version(self, newer_than: int, deadline: float) -> Version | None:
+        query = partial(_create_poll_query, deadline, newer_than=newer_than)
+        info = self._fetch_monotonic(
+            lambda: self.transport.fetch_document(
+                "get_latest_version", messages.LatestVersion, query=query, federation=self.federation
+            ),
+            lambda response: None if response.version is None else response.version.number,
         ).version
-        self._history.check_not_older(None if info is None else info.number, highest_version)
         return None if info is None else self._accept_version(info, info.number)
 
     def _list_chain(self, newest: Version, lowest_number: int) -> list[Version]:
@@ -362,7 +373,7 @@ class BaseClient:
         if not newest.manifest.parent_digest or newest.manifest.parent_version < lowest_number:
             return [newest]
         chain = [newest, *self._evidence.fetch_chain(newest.manifest.parent_version, lowest_number)]
-        self._history.record_chain([version.manifest for version in chain])
+        self._state.history.record_chain([version.manifest for version in chain])
         return chain
 
     def _accept_version(self, info: messages.VersionInfo, number: int) -> Version:
@@ -370,6 +381,12 @@ class BaseClient:
         actual = (manifest.federation, manifest.version, info.number, manifest.model_digest)
         if actual != (self.federation, number, number, info.model_digest):
             raise IntegrityError("unexpected_response", f"The manifest does not describe version {number}.")
-        self._evidence.keep_manifest(manifest)  # First, so that a forked manifest is kept too.
-        self._history.record_manifest(manifest)
+        state = self._state
+        if not state.history.has_manifest(manifest):
+            state = self._refresh_state()
+        state.evidence.keep_manifest(manifest)  # First, so that a forked manifest is kept too.
+        if not state.history.has_manifest(manifest):
+            if number < (state.history.get_highest_version() or 0):
+                self.get_latest_version()  # Its chain removes the versions that a restore lost.
+            state.history.record_manifest(manifest)
         return Version(number, manifest.model_digest, manifest, info.status, info.refitted_by)

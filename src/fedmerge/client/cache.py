@@ -1,6 +1,5 @@
 """The models in the state directory. The cluster keeps every model, so a deleted one costs one download."""
 
-import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -29,10 +28,12 @@ def write_cached_file(directory: Path, digest: str, write_file: Callable[[Path],
 
 
 def reserve_model_path(directory: Path, model_digest: str) -> Path:
-    """Return the model's path, and record its use as the modification time."""
+    """Return the model's path, and record its use without changing the file, which a merge would refuse."""
     path = get_model_path(directory, model_digest)
-    with suppress(FileNotFoundError, PermissionError):  # The file may belong to another user.
-        os.utime(path)
+    if path.exists():
+        with suppress(PermissionError):  # The directory may belong to another user.
+            _get_use_marker_path(path).parent.mkdir(exist_ok=True)
+            _get_use_marker_path(path).touch()
     return path
 
 
@@ -51,10 +52,19 @@ def evict_unused_models(directory: Path) -> None:
             with lock_partial_file(path):
                 if _get_use_time(path) < expiry_time:  # Another process may have used it meanwhile.
                     path.unlink(missing_ok=True)
+                    _get_use_marker_path(path).unlink(missing_ok=True)
                 get_partial_path(path).unlink()
 
 
+def _get_use_marker_path(path: Path) -> Path:
+    return path.parents[1] / "use-times" / f"{path.parent.name}-{path.stem}"
+
+
 def _get_use_time(path: Path) -> float:
+    return max(_get_modification_time(path), _get_modification_time(_get_use_marker_path(path)))
+
+
+def _get_modification_time(path: Path) -> float:
     try:
         return path.stat().st_mtime
     except FileNotFoundError:

@@ -20,9 +20,11 @@ from fedmerge.client.transfer import (
     transfer_parts,
 )
 from fedmerge.client.transport import RetryTimer, Transport
-from fedmerge.errors import FedmergeError, IntegrityError, InvalidInputError
+from fedmerge.errors import FedmergeError, IntegrityError
 from fedmerge.formats.digest import compute_chunk_digest, compute_file_digest
+from fedmerge.formats.files import commit_file
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.protocol.messages import ModelRange, VersionInfo
 
@@ -132,12 +134,6 @@ class _PublishedFile:
         )
 
 
-def prepare_output_path(path: Path) -> None:
-    if path.exists() and not path.is_file():
-        raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
-    path.parent.mkdir(parents=True, exist_ok=True)
-
-
 def download_file(
     transport: Transport,
     info: VersionInfo,
@@ -176,7 +172,7 @@ def download_file(
                 f"The {file} has the SHA-256 {digest}, but its manifest has "
                 f"{file.kind}_digest {file.digest}.",
             )
-        partial_path.replace(path)
+        commit_file(descriptor, partial_path, path)
 
 
 def _download_parts(

@@ -4,19 +4,27 @@ Most calls verify nothing new, so ``cryptography`` is imported on first use.
 """
 
 import os
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from fedmerge.client.transport import Transport, logger
+from fedmerge.client.files import translate_state_errors
+from fedmerge.client.transport import Transport
 from fedmerge.client.versions import Version
-from fedmerge.errors import IntegrityError
+from fedmerge.errors import IntegrityError, NotFoundError
 from fedmerge.formats.evidence import EvidenceReport, compare_statements
-from fedmerge.formats.files import read_text_file, write_file_durably
+from fedmerge.formats.files import create_directory, read_text_file, write_file_durably
 from fedmerge.formats.manifest import Manifest, compute_document_digest
-from fedmerge.formats.statements import Evidence, ManifestStatement, ReceiptStatement, SignedStatement
+from fedmerge.formats.statements import (
+    Evidence,
+    ManifestStatement,
+    ReceiptStatement,
+    SignedStatement,
+    Statement,
+)
 from fedmerge.protocol.messages import ChainPage, Receipt
 
 if TYPE_CHECKING:
@@ -25,16 +33,26 @@ if TYPE_CHECKING:
 Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
 
 _WRITER_THREAD_COUNT = 32  # The file system commits concurrent fsyncs together.
+_FEDERATION_ID = re.compile(rb"federation_id\W+([0-9a-f]{64})")  # A damaged file must not fail every call.
 
 
 class EvidenceStore:
     """A directory with one evidence file per statement, and the CA certificate that verifies them.
 
-    A file is named by a digest and is never replaced, so both sides of a fork stay.
+    A file is named by a digest and is never replaced, so both sides of a fork stay. With ``federation_id``,
+    a statement of a later federation with the same name is refused.
     """
 
-    def __init__(self, path: Path, ca_certificate: str, transport: Transport, federation: str) -> None:
+    def __init__(
+        self,
+        path: Path,
+        ca_certificate: str,
+        transport: Transport,
+        federation: str,
+        federation_id: str | None,
+    ) -> None:
         self.path = path
+        self._federation_id = federation_id
         self._ca_certificate = ca_certificate
         self._fetch = partial(transport.fetch_document, federation=federation)
 
@@ -58,6 +76,7 @@ class EvidenceStore:
             self._save_statements(statements)
         return chain
 
+    @translate_state_errors()
     def keep_manifest(self, manifest: Manifest) -> None:
         if not self._get_manifest_path(manifest).exists():
             signed = self._fetch("get_signed_manifest", SignedStatement, version=manifest.version)
@@ -65,6 +84,7 @@ class EvidenceStore:
             self._save_statements({self._get_manifest_path(signed_manifest): signed})
             _check_signed(f"version {manifest.version}", signed_manifest.digest, manifest.digest)
 
+    @translate_state_errors()
     def keep_receipt(
         self, receipt: Receipt, member: str | None, signed: SignedStatement | None = None
     ) -> None:
@@ -80,6 +100,19 @@ class EvidenceStore:
             )
             self._save_statements({path: signed})
 
+    @translate_state_errors()
+    def find_last_receipt(self) -> ReceiptStatement | None:
+        """Return the kept receipt of the latest round, and of several the one that was kept last."""
+        paths = sorted(self.path.glob("receipt-*.json"), key=os.path.getmtime, reverse=True)
+        subjects = (
+            Statement.parse_document(signed.statement, "invalid_evidence", str(path), is_stored=True).subject
+            for path in paths
+            for signed in _read_statements(path)
+        )
+        receipts = (subject for subject in subjects if isinstance(subject, ReceiptStatement))
+        return max(receipts, key=lambda receipt: (receipt.epoch, receipt.round), default=None)
+
+    @translate_state_errors()
     def list_statements(self) -> list[SignedStatement]:
         return [signed for path in _list_evidence_files(self.path) for signed in _read_statements(path)]
 
@@ -97,22 +130,31 @@ class EvidenceStore:
         subject = Verifier([self._ca_certificate]).verify_statement(signed, "The response")
         if not isinstance(subject, subject_type):
             raise IntegrityError("unexpected_response", f"The cluster signed a {subject.kind!r} instead.")
+        if self._federation_id not in (None, subject.federation_id):
+            message = f"The federation with the id {self._federation_id} was deleted during the call."
+            raise NotFoundError("federation_not_found", message)
         return subject
 
+    @translate_state_errors()
     def _save_statements(self, statements: Mapping[Path, SignedStatement]) -> None:
-        """A failure does not fail the call, because its upload is already accepted."""
-        try:
-            if not (self.path / "ca.crt").exists():
-                self.path.mkdir(parents=True, exist_ok=True)
-                write_file_durably(self.path / "ca.crt", self._ca_certificate.encode())
-            paths = [path for path in statements if not path.exists()]
-            with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as pool:
-                map_paths = pool.map if len(paths) > 1 else map
-                list(map_paths(lambda path: write_evidence(path, [statements[path]]), paths))
-        except OSError as error:
-            logger.warning(
-                "A signed statement is not kept, because the state directory is unusable: %s", error
-            )
+        if not (self.path / "ca.crt").exists():
+            create_directory(self.path)
+            write_file_durably(self.path / "ca.crt", self._ca_certificate.encode())
+        paths = [path for path in statements if not path.exists()]
+        with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as pool:
+            map_paths = pool.map if len(paths) > 1 else map
+            list(map_paths(lambda path: write_evidence(path, [statements[path]]), paths))
+
+
+def is_foreign_evidence(directory: Path, federation_id: str) -> bool:
+    """Whether ``directory`` holds statements, and none of them is of ``federation_id``."""
+    has_statements = False
+    for path in _list_evidence_files(directory):
+        if match := _FEDERATION_ID.search(path.read_bytes()):
+            if match[1].decode() == federation_id:
+                return False
+            has_statements = True
+    return has_statements
 
 
 def write_evidence(path: Path, statements: Sequence[SignedStatement]) -> None:

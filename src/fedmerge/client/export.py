@@ -1,14 +1,16 @@
 """The operator's download of the updates that a version merged."""
 
+import os
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 
 from fedmerge.client.download import MAX_STREAM_COUNT, RangeWriter
-from fedmerge.client.files import get_partial_path
+from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, transfer_parts
 from fedmerge.client.transport import Transport
 from fedmerge.errors import FedmergeError, IntegrityError
+from fedmerge.formats.files import commit_file
 from fedmerge.formats.update import Update
 from fedmerge.protocol.operator_messages import VersionInput
 
@@ -33,11 +35,12 @@ def download_updates(
 
         if not _has_update(path, item.digest):
             # An update's digest covers no byte range, so only the attempts of one call share a partial file.
-            with partial_path.open("wb") as file:
+            with lock_partial_file(path) as descriptor:
+                os.ftruncate(descriptor, 0)
                 parameters = {"federation": federation, "upload_id": item.upload_id}
-                writer = RangeWriter(transport, timer, "download_update", parameters, file.fileno())
+                writer = RangeWriter(transport, timer, "download_update", parameters, descriptor)
                 timer.retry(lambda: writer.write_range(lambda _: timer.check_cancelled(), verify_update))
-            partial_path.replace(path)
+                commit_file(descriptor, partial_path, path)
         report_amount(1)
 
     attempts = [partial(download_update, path) for path in inputs_by_path]

@@ -10,6 +10,17 @@ from fedmerge.errors import FedmergeError
 
 STATE_DIRECTORY_VARIABLE = "FEDMERGE_STATE_DIRECTORY"
 
+_lock_descriptors: set[int] = set()
+
+
+def _close_inherited_locks() -> None:
+    """A forked child, such as a data loader's worker, would hold its parent's locks until it exits."""
+    while _lock_descriptors:
+        os.close(_lock_descriptors.pop())
+
+
+os.register_at_fork(after_in_child=_close_inherited_locks)
+
 
 @contextmanager
 def translate_state_errors() -> Iterator[None]:
@@ -38,6 +49,7 @@ def lock_partial_file(path: Path) -> Iterator[int]:
     partial_path = get_partial_path(path)
     while True:
         descriptor = os.open(partial_path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+        _lock_descriptors.add(descriptor)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
             is_current = False
@@ -47,4 +59,7 @@ def lock_partial_file(path: Path) -> Iterator[int]:
                 yield descriptor
                 return
         finally:
-            os.close(descriptor)
+            if descriptor in _lock_descriptors:
+                fcntl.flock(descriptor, fcntl.LOCK_UN)  # A fork can precede the descriptor's registration.
+                _lock_descriptors.remove(descriptor)
+                os.close(descriptor)

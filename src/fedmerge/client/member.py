@@ -1,31 +1,32 @@
 """The member's client."""
 
-import math
 import operator
 import os
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fedmerge.client.base import BaseClient, iterate_long_polls
+from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import ProgressCallback
-from fedmerge.client.transport import RetryTimer, logger
+from fedmerge.client.transport import logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
     ConflictError,
+    FedmergeError,
     IntegrityError,
     InvalidInputError,
     NotFoundError,
     UnavailableError,
     UploadRejectedError,
 )
+from fedmerge.formats.manifest import Manifest
 from fedmerge.protocol.messages import (
     Evaluation,
     Receipt,
-    RejectedUpload,
     RoundStatus,
     UploadStatus,
 )
@@ -97,7 +98,13 @@ class Client(BaseClient):
             if round_number == refused_round_number:  # A new member is refused until the next round.
                 time.sleep(_STATUS_POLL_SECONDS)
             refused_round_number = round_number
-        self._evidence.keep_receipt(receipt, self.credentials.member, signed)
+        try:
+            self._evidence.keep_receipt(receipt, self.credentials.member, signed)
+        except FedmergeError as error:
+            if error.code != "state_directory_unusable":
+                raise
+            message = f"Round {receipt.round} accepted the update; repeat the upload to keep its receipt."
+            raise FedmergeError(error.code, f"{error} {message}") from error
         # The cluster accepts a base that is one version behind, so it cannot refuse an omitted base_version.
         if update.is_base_omitted and receipt.round > 1:
             logger.warning(
@@ -119,44 +126,32 @@ class Client(BaseClient):
                 f"receipt is a {type(receipt).__name__}; expected the Receipt that upload returned. "
                 "To wait without an upload, call wait_for_newer_version.",
             )
-        polls = iterate_long_polls(timeout, f"the publication of round {receipt.round}")
-        while True:
-            status = self._poll("get_upload", UploadStatus, *next(polls), upload_id=receipt.upload_id)
-            status.raise_if_rejected()
-            if status.version is not None:
-                version = self.get_version(status.version)
-                self._check_inclusion(receipt, version)
-                return version
+
+        def poll_upload(deadline: float) -> Version | None:
+            status = self._poll("get_upload", UploadStatus, deadline, upload_id=receipt.upload_id)
+            self._keep_receipt(status)
+            if status.raise_if_rejected().version is None:
+                return None
+            version = self.get_version(status.version)
+            self._check_inclusion(receipt, version)
+            return version
+
+        return wait_for_result(poll_upload, timeout, f"the publication of round {receipt.round}")
 
     def get_upload(self, receipt: Receipt) -> UploadStatus:
         """Return the state of an upload, with the reason of a rejection or a discount."""
-        return self._fetch("get_upload", UploadStatus, upload_id=receipt.upload_id)
+        status = self._fetch("get_upload", UploadStatus, upload_id=receipt.upload_id)
+        self._keep_receipt(status)
+        return status
 
     def wait_for_pending_version(self) -> Version:
         """Return the latest version once one exists and none is pending, for callers without a receipt.
 
-        A version is pending while its round is sealed or holds an accepted upload of this member.
+        A version is pending while its round is sealed or holds an accepted upload of this member. Raises
+        ``UploadRejectedError`` if the member's last accepted upload was rejected, also before the call,
+        unless a later round has a version.
         """
-        member = self.credentials.member
-        status = self.get_status()
-        if member not in status.accepted_members:
-            return self.wait_for_newer_version(status.latest_version if status.state == "sealed" else None)
-        known_number = -1 if status.latest_version is None else status.latest_version
-        timer = RetryTimer(math.inf)
-        while member in status.accepted_members and status.latest_version in (None, known_number):
-            self._poll_latest_version(known_number, _STATUS_POLL_SECONDS, timer)
-            status = self._poll("get_status", RoundStatus, 0, timer)
-        rejections = [rejection for rejection in status.rejected_uploads if rejection.member == member]
-        if status.latest_version is not None and status.latest_version > known_number:
-            manifest = self._list_chain(self.get_version(), max(known_number + 1, 1))[-1].manifest
-            if any(item.member == member for item in manifest.inputs):
-                return self.get_version()
-            codes = [item.code for item in manifest.rejected_uploads if item.member == member]
-            rejections = [RejectedUpload(member=member, code=code) for code in codes]
-        code, message = (
-            (rejections[-1].code, rejections[-1].message) if rejections else ("round_cancelled", None)
-        )
-        raise UploadRejectedError(code, message or f"The upload of member {member!r} was rejected: {code}.")
+        return wait_for_result(lambda _: self._poll_pending_version(), None, "the pending version")
 
     def report_evaluation(
         self,
@@ -258,6 +253,72 @@ class Client(BaseClient):
             federation=self.federation,
             version=operator.index(version),
         )
+
+    def _keep_receipt(self, status: UploadStatus) -> None:
+        receipt = Receipt(upload_id=status.upload_id, round=status.round, digest=status.digest)
+        with suppress(ConflictError):  # The cluster signs only an upload whose acceptance it has recorded.
+            self._evidence.keep_receipt(receipt, status.member)
+
+    def _poll_pending_version(self) -> Version | None:
+        """Return None if the current round is not pending and no version exists yet."""
+        status = self.get_status()
+        known_number = -1 if status.latest_version is None else status.latest_version
+        had_upload = self._wait_while_pending(status, known_number)
+        latest = deciding = self.get_latest_version()
+        if had_upload and latest is not None:
+            is_newer = latest.number > known_number
+            deciding = self._list_chain(latest, max(known_number + 1, 1))[-1] if is_newer else None
+        self._check_last_upload(
+            None if deciding is None else deciding.manifest, status.round if had_upload else None
+        )
+        if latest is None:
+            self._poll_latest_version(-1, time.monotonic() + _STATUS_POLL_SECONDS)
+        return latest
+
+    def _wait_while_pending(self, initial: RoundStatus, known_number: int) -> bool:
+        """Return whether the round of ``initial`` ended after it held an upload of this member."""
+        member, status, had_upload = self.credentials.member, initial, False
+        while (status.round, status.latest_version) == (initial.round, initial.latest_version):
+            if member in status.accepted_members:
+                had_upload = True
+            else:
+                rejections = [item for item in status.rejected_uploads if item.member == member]
+                revocations = [item for item in rejections if item.had_receipt]
+                for item in reversed(revocations or (rejections if had_upload else [])):
+                    raise self._create_rejection_error(item.code, item.message)
+                if status.state != "sealed":
+                    break
+            self._poll_latest_version(known_number, time.monotonic() + _STATUS_POLL_SECONDS)
+            status = self.get_status()
+        return had_upload
+
+    def _check_last_upload(self, manifest: Manifest | None, upload_round: int | None) -> None:
+        """Raise if the member's last upload, in the round of ``manifest`` or a later one, does not count.
+
+        ``upload_round`` is a round that is known to have held an upload, possibly from another machine.
+        """
+        member, published_round = self.credentials.member, manifest.round if manifest else 0
+        is_included = manifest is not None and any(item.member == member for item in manifest.inputs)
+        if is_included and upload_round:
+            return
+        if (receipt := self._evidence.find_last_receipt()) and receipt.round >= (
+            upload_round or (published_round + 1 if is_included else published_round)
+        ):
+            try:
+                self._fetch("get_upload", UploadStatus, upload_id=receipt.upload_id).raise_if_rejected()
+            except NotFoundError:  # The receipt precedes a restore, or is an earlier member's of this name.
+                if manifest is not None and manifest.first_lost_version and not manifest.inputs:
+                    message = f"A restore of the cluster lost the upload of round {receipt.round}."
+                    raise self._create_rejection_error("round_cancelled", message) from None
+        for item in reversed(manifest.rejected_uploads if manifest and not is_included else ()):
+            if item.member == member and item.digests != ():
+                raise self._create_rejection_error(item.code)
+        if upload_round:
+            raise self._create_rejection_error("round_cancelled")
+
+    def _create_rejection_error(self, code: str, message: str | None = None) -> UploadRejectedError:
+        default_message = f"The upload of member {self.credentials.member!r} was rejected: {code}."
+        return UploadRejectedError(code, message or default_message)
 
     def _check_inclusion(self, receipt: Receipt, version: Version) -> None:
         if all(item.digest != receipt.digest for item in version.manifest.inputs):

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from fedmerge.errors import REFUSAL_TYPES, ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
+from fedmerge.formats.files import create_directory
+from fedmerge.protocol.messages import FederationInfo
 from fedmerge.protocol.operator_messages import NewMember
 from fedmerge.protocol.request_ids import EXPIRED_CODE
 from fedmerge.protocol.tokens import generate_token, hash_token
@@ -16,6 +18,7 @@ class NewCredentials:
 
     A call with an unknown outcome leaves its tokens in pending files. With ``reuses_pending_tokens``, the
     next call sends the same ones, so that it succeeds whether or not the cluster has registered them.
+    ``federation_id`` is None for a federation that does not exist yet.
     """
 
     def __init__(
@@ -25,9 +28,11 @@ class NewCredentials:
         members: Iterable[str],
         directory: Path,
         *,
+        federation_id: str | None = None,
         reuses_pending_tokens: bool = True,
     ) -> None:
         self._template = operator_credentials.model_copy(update={"federation": federation})
+        self._federation_id = federation_id
         self._directory = directory
         self._tokens = {member: generate_token() for member in members}
         self.describe_members()  # Validates the names before they become paths.
@@ -35,7 +40,7 @@ class NewCredentials:
         self._reused_members: set[str] = set()
         for member in self._tokens if reuses_pending_tokens else ():
             pending = self._load_own_file(self._get_pending_path(member), member)
-            if pending is not None and pending.ca_certificate == operator_credentials.ca_certificate:
+            if pending is not None and pending.has_same_authority(operator_credentials):
                 self._tokens[member] = pending.token
                 self._reused_members.add(member)
 
@@ -55,17 +60,18 @@ class NewCredentials:
 
         So an unwritable directory registers no token, and a refused request replaces no working file.
         """
-        for member, path in self.paths.items():
-            if path.exists() and self._load_own_file(path, member) is None:
-                raise ConflictError(
-                    "output_exists",
-                    f"{path} exists and does not belong to member {member!r} of federation "
-                    f"{self._template.federation!r}; choose another output directory.",
-                )
-        self._directory.mkdir(parents=True, exist_ok=True)
+        for member, final_path in self.paths.items():
+            for path in (final_path, self._get_pending_path(member)):
+                if path.exists() and self._load_own_file(path, member) is None:
+                    raise ConflictError(
+                        "output_exists",
+                        f"{path} exists and does not belong to member {member!r} of federation "
+                        f"{self._template.federation!r} in this cluster; choose another output directory.",
+                    )
+        create_directory(self._directory)
         new_members = self._tokens.keys() - self._reused_members
         for member in new_members:
-            self._save_file(self._get_pending_path(member), member, None)
+            self._save_file(self._get_pending_path(member), member, self._template)
         try:
             yield
         except tuple(REFUSAL_TYPES.values()) as error:
@@ -73,19 +79,19 @@ class NewCredentials:
                 self._get_pending_path(member).unlink(missing_ok=True)
             raise
 
-    def publish_files(self, federation_id: str | None) -> None:
+    def publish_files(self, info: FederationInfo) -> None:
         """Write the files at ``paths``. The pending ones stay until all exist, so a crash loses no token."""
+        template = self._template.bind_federation(info.id, is_name_reused=info.generation > 0)
         for member, path in self.paths.items():
-            self._save_file(path, member, federation_id)
+            self._save_file(path, member, template)
         for member in self.paths:
             self._get_pending_path(member).unlink(missing_ok=True)
 
     def _get_pending_path(self, member: str) -> Path:
         return self._directory / f".{member}.pending"
 
-    def _save_file(self, path: Path, member: str, federation_id: str | None) -> None:
-        fields = {"federation_id": federation_id, "member": member, "token": self._tokens[member]}
-        self._template.model_copy(update=fields).save(path)
+    def _save_file(self, path: Path, member: str, template: Credentials) -> None:
+        template.model_copy(update={"member": member, "token": self._tokens[member]}).save(path)
 
     def _load_own_file(self, path: Path, member: str) -> Credentials | None:
         try:
@@ -93,4 +99,14 @@ class NewCredentials:
         except (InvalidInputError, FileNotFoundError):
             return None
         is_own = (credentials.federation, credentials.member) == (self._template.federation, member)
-        return credentials if is_own else None
+        return credentials if is_own and self._is_same_cluster(credentials) else None
+
+    def _is_same_cluster(self, credentials: Credentials) -> bool:
+        """After ``cluster replace-authority``, the files of an existing federation have the earlier CA."""
+        if credentials.has_same_authority(self._template):
+            return True
+        if self._federation_id is None:
+            return False
+        if file_id := credentials.federation_id or credentials.issuing_federation_id:
+            return file_id == self._federation_id
+        return not set(credentials.endpoints).isdisjoint(self._template.endpoints)

@@ -14,7 +14,7 @@ from fedmerge.client.base import BaseClient
 from fedmerge.client.new_credentials import NewCredentials
 from fedmerge.client.round_selection import check_unambiguous_round, check_unambiguous_uploads
 from fedmerge.client.transfer import ProgressCallback
-from fedmerge.client.transport import Document, RetryTimer
+from fedmerge.client.transport import Document
 from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError, NotFoundError
 from fedmerge.formats.catalog import parse_class_names
@@ -86,6 +86,7 @@ class OperatorClient(BaseClient):
         for member, count in Counter(members).items():
             if count > 1:
                 raise InvalidInputError("duplicate_member", f"members lists {member!r} {count} times.")
+        spec = spec.normalize_class_names()
         credentials = NewCredentials(self.credentials, name, members, Path(output_directory))
         settings: dict[str, Any] = {"importance": importance}
         if realignment_count is not None:
@@ -108,11 +109,9 @@ class OperatorClient(BaseClient):
 
                 model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
                 request = request.model_copy(update={"initial_model_id": model_id})
-            self._federation_info = self.transport.fetch_document(
-                "create_federation", FederationInfo, request
-            )
-        self._federation = name
-        credentials.publish_files(self._successor_id)
+            info = self.transport.fetch_document("create_federation", FederationInfo, request)
+        self._federation, self._cached_state = name, None
+        credentials.publish_files(info)
         return credentials.paths
 
     def delete_federation(
@@ -128,7 +127,6 @@ class OperatorClient(BaseClient):
             self.transport.send_request(
                 "delete_federation", query={"id": federation_id}, federation=self.federation
             )
-        self._federation_info = None
         return self._wait_for_deletion(federation_id, wait_seconds)
 
     def erase_member(
@@ -186,12 +184,16 @@ class OperatorClient(BaseClient):
 
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Add a member from the next round on, and return its credentials file."""
-        credentials = NewCredentials(self.credentials, self.federation, [member], Path(output_directory))
+        credentials = NewCredentials(
+            self.credentials,
+            self.federation,
+            [member],
+            Path(output_directory),
+            federation_id=self.get_federation().id,
+        )
         with credentials.stage_files():
-            self._federation_info = self._fetch(
-                "add_member", FederationInfo, credentials.describe_members()[0]
-            )
-        credentials.publish_files(self._successor_id)
+            info = self._fetch("add_member", FederationInfo, credentials.describe_members()[0])
+        credentials.publish_files(info)
         return credentials.paths[member]
 
     def remove_member(self, member: str) -> FederationInfo:
@@ -200,14 +202,19 @@ class OperatorClient(BaseClient):
 
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Revoke a member's token now, and return a credentials file with a new one."""
-        self.get_federation()  # The file can need its id, and no request may follow the registration.
+        info = self.get_federation()  # The file needs its id, and no request may follow the registration.
         credentials = NewCredentials(
-            self.credentials, self.federation, [member], Path(output_directory), reuses_pending_tokens=False
+            self.credentials,
+            self.federation,
+            [member],
+            Path(output_directory),
+            federation_id=info.id,
+            reuses_pending_tokens=False,
         )
         request = messages.ReplaceToken(token_hash=credentials.describe_members()[0].token_hash)
         with credentials.stage_files():
             self.transport.send_request("replace_token", request, federation=self.federation, member=member)
-        credentials.publish_files(self._successor_id)
+        credentials.publish_files(info)
         return credentials.paths[member]
 
     def change_round(
@@ -277,10 +284,8 @@ class OperatorClient(BaseClient):
         while status.state == "running":
             if on_progress is not None and status.progress is not None:
                 on_progress(status.progress.completed_task_count, status.progress.task_count)
-            timer = RetryTimer(self.transport.retry_timeout_seconds)
-            status = self._poll(
-                "get_replay", messages.ReplayStatus, _REPLAY_POLL_SECONDS, timer, version=version
-            )
+            poll_deadline = time.monotonic() + _REPLAY_POLL_SECONDS
+            status = self._poll("get_replay", messages.ReplayStatus, poll_deadline, version=version)
         if status.model_digest is None:
             code, message = (
                 (status.error.code, status.error.message) if status.error else ("replay_failed", "")

@@ -1,11 +1,13 @@
 """Authenticated API calls that are retried across nodes. All attempts of a call share one request id."""
 
 import logging
+import math
 import os
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import CancelledError
 from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -22,21 +24,29 @@ from fedmerge.protocol.request_ids import REQUEST_ID_HEADER, SUPERSEDED_CODE, Ne
 from fedmerge.protocol.routes import ROUTES, Route
 
 Document = TypeVar("Document", bound=Schema)
+Query = Mapping[str, float | str]
 
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
 LONG_POLL_SECONDS = MAX_WAIT_SECONDS / 2
 _STALL_TIMEOUT_SECONDS = 120.0  # For a node that answers health probes but not the request.
 _MIN_UNANSWERED_SECONDS = 3.0  # Exceeds the probe interval, so a short retry timeout ends no long poll.
 _MAX_SERVER_ERROR_COUNT = 3
+_MIN_FAILOVER_SECONDS = 5.0  # Exceeds the time in which health probes detect a paused node.
+
+_wait_deadline: ContextVar[float | None] = ContextVar("wait_deadline", default=None)
 
 logger = logging.getLogger("fedmerge")
 
 
 class RetryTimer:
-    """Limits the time since the first failure that no progress followed. There is no total timeout."""
+    """Limits the time since the first failure that no progress followed. There is no total timeout.
 
-    def __init__(self, timeout_seconds: float) -> None:
+    The timer does not expire before the ``time.monotonic()`` value ``earliest_expiry_time``.
+    """
+
+    def __init__(self, timeout_seconds: float, earliest_expiry_time: float = -math.inf) -> None:
         self.timeout_seconds = timeout_seconds
+        self.earliest_expiry_time = earliest_expiry_time
         self.is_cancelled = False
         self._first_failure_time: float | None = None
 
@@ -54,8 +64,10 @@ class RetryTimer:
 
     def record_failure(self, error: UnavailableError) -> None:
         self.check_cancelled()
-        if time.monotonic() - self.start() >= self.timeout_seconds:
-            message = f"No node completed the request within {self.timeout_seconds:g} s. {error}"
+        start_time = self.start()
+        timeout_seconds = max(self.timeout_seconds, round(self.earliest_expiry_time - start_time, 1))
+        if time.monotonic() - start_time >= timeout_seconds:
+            message = f"No node completed the request within {timeout_seconds:g} s. {error}"
             raise RetryTimeoutError(error.code, message)
 
     def retry(self, attempt: Callable[[], Result]) -> Result:
@@ -78,6 +90,24 @@ class RetryTimeoutError(UnavailableError):
     """The cluster stayed unavailable for the whole retry timeout."""
 
 
+def wait_for_result(poll: Callable[[float], Result | None], timeout: float | None, subject: str) -> Result:
+    """Call ``poll`` with the wait's ``time.monotonic()`` deadline until it returns a result.
+
+    Every request that ``poll`` sends is retried until that deadline, and long enough to reach another node.
+    """
+    deadline = math.inf if timeout is None else time.monotonic() + timeout
+    token = _wait_deadline.set(deadline)
+    try:
+        while (result := poll(deadline)) is None:
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    "wait_timeout", f"Timed out after {timeout:g} s waiting for {subject}."
+                )
+        return result
+    finally:
+        _wait_deadline.reset(token)
+
+
 class Transport:
     """Thread-safe access to the endpoints in ``credentials``. Only they and a proxy are contacted."""
 
@@ -97,7 +127,7 @@ class Transport:
         response_type: type[Document],
         request: Schema | None = None,
         *,
-        query: Mapping[str, float | str] | None = None,
+        query: Query | Callable[[], Query] | None = None,
         timer: RetryTimer | None = None,
         **path_parameters: str | int,
     ) -> Document:
@@ -110,12 +140,15 @@ class Transport:
         route_name: str,
         request: Schema | None = None,
         *,
-        query: Mapping[str, float | str] | None = None,
+        query: Query | Callable[[], Query] | None = None,
         timer: RetryTimer | None = None,
         **path_parameters: str | int,
     ) -> bytes:
-        """Call a route with an optional JSON body, and return the response body."""
-        retry_timer = timer or RetryTimer(self.retry_timeout_seconds)
+        """Call a route with an optional JSON body, and return the response body.
+
+        A callable ``query`` is evaluated for each attempt.
+        """
+        retry_timer = timer or self._create_timer()
         body = None if request is None else request.model_dump_json().encode()
         headers = {} if request is None else {"Content-Type": "application/json"}
 
@@ -124,7 +157,7 @@ class Transport:
                 route_name,
                 path_parameters,
                 retry_timer,
-                query=query,
+                query=query() if callable(query) else query,
                 headers={**headers, **id_headers},
                 body=body,
             ) as response:
@@ -171,7 +204,7 @@ class Transport:
         path_parameters: Mapping[str, str | int],
         timer: RetryTimer,
         *,
-        query: Mapping[str, float | str] | None = None,
+        query: Query | None = None,
         headers: Mapping[str, str] | None = None,
         body: Body = None,
         preferred_urls: Collection[str] = (),
@@ -191,7 +224,7 @@ class Transport:
             unanswered_seconds = min(stalled_seconds, time.monotonic() - endpoint.last_response_time)
             selector.check_responsive(endpoint, stalled_seconds)
             if stalled_seconds >= _STALL_TIMEOUT_SECONDS or unanswered_seconds >= max(
-                timer.timeout_seconds, _MIN_UNANSWERED_SECONDS
+                timer.timeout_seconds, timer.earliest_expiry_time - time.monotonic(), _MIN_UNANSWERED_SECONDS
             ):
                 timer.start(unanswered_seconds)
                 raise ConnectionAbortedError(f"no response for {stalled_seconds:g} s")
@@ -214,6 +247,11 @@ class Transport:
 
     def close(self) -> None:
         self._selector.close()
+
+    def _create_timer(self) -> RetryTimer:
+        if (deadline := _wait_deadline.get()) is None:
+            return RetryTimer(self.retry_timeout_seconds)
+        return RetryTimer(_MIN_FAILOVER_SECONDS, deadline)
 
     def _create_selector(self) -> None:
         self._selector = EndpointSelector([Endpoint(url, self._context) for url in self._urls])

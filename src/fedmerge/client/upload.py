@@ -69,10 +69,19 @@ def _send_file(
     byte_count = sum(map(len, parts))
     timer = RetryTimer(transport.retry_timeout_seconds)
     responses = []
+    max_sent_bytes = 0
 
     def send_body(id_headers: Mapping[str, str], report_amount: Callable[[int], None]) -> None:
+        def report_progress(sent_bytes: int) -> None:
+            nonlocal max_sent_bytes
+            report_amount(sent_bytes)
+            if sent_bytes > max_sent_bytes:  # Each attempt starts at byte 0.
+                max_sent_bytes = sent_bytes
+                timer.timeout_seconds = create_transfer_timer(transport).timeout_seconds
+                timer.record_progress()
+
         headers = {**_create_binary_headers(byte_count), **id_headers}
-        body = _iterate_slices(parts, report_amount)
+        body = _iterate_slices(parts, report_progress)
         with transport.open_response(
             route_name, path_parameters, timer, query=query, headers=headers, body=body
         ) as response:

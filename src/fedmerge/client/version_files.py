@@ -7,13 +7,15 @@ from functools import partial
 from pathlib import Path
 
 from fedmerge.client.cache import get_model_path, list_cached_models, write_cached_file
-from fedmerge.client.download import download_file, prepare_output_path
+from fedmerge.client.download import download_file
 from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
 from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.files import commit_file
+from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.side_outputs import FileKind, SideOutputKind, describe_kind, get_file_stem
 from fedmerge.protocol.messages import VersionInfo
 
@@ -133,4 +135,4 @@ def _write_refitted_model(base_path: Path, classifier_path: Path, path: Path) ->
         with open(descriptor, "wb", closefd=False) as file:
             file.writelines(serialize_tensors(model))
             file.truncate()
-        get_partial_path(path).replace(path)
+        commit_file(descriptor, get_partial_path(path), path)

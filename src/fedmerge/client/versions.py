@@ -1,15 +1,20 @@
 """Published versions, and the persistent record that keeps them from going backward or forking."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
+from fedmerge.client.files import (
+    STATE_DIRECTORY_VARIABLE,
+    get_partial_path,
+    lock_partial_file,
+    translate_state_errors,
+)
 from fedmerge.client.transport import logger
 from fedmerge.errors import IntegrityError
+from fedmerge.formats.files import commit_file, create_directory
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.protocol.messages import VersionStatus
@@ -45,6 +50,8 @@ def is_base_revoked(versions: Sequence[VersionOverview], number: int) -> bool:
 
 class _HistoryFile(StoredRecord):
     manifest_digests: dict[int, Digest] = {}  # noqa: RUF012 (pydantic copies the default)
+    # The highest number that a status or a version list reported, while it is above every manifest's.
+    reported_version: int | None = None
 
 
 class VersionHistory:
@@ -58,10 +65,31 @@ class VersionHistory:
     def __init__(self, path: Path, fetch_chain: Callable[[int, int], list[Version]]) -> None:
         self._path = path
         self._fetch_chain = fetch_chain
+        self._unsaved_version: int | None = None
 
     @translate_state_errors()
     def get_highest_version(self) -> int | None:
-        return max(self._read_digests(), default=None)
+        stored = self._read_file()
+        numbers = (*stored.manifest_digests, stored.reported_version, self._unsaved_version)
+        return max((number for number in numbers if number is not None), default=None)
+
+    @translate_state_errors()
+    def has_manifest(self, manifest: Manifest) -> bool:
+        return self._read_file().manifest_digests.get(manifest.version) == manifest.digest
+
+    def record_number(self, number: int) -> None:
+        """Record that version ``number`` exists. A status stays readable with a full or read-only disk."""
+        try:
+            with self._change_digests(number):
+                self._unsaved_version = None
+        except OSError as error:
+            self._unsaved_version = max(number, self._unsaved_version or 0)
+            logger.warning(
+                "Version %d is recorded only in memory: %s. Set %s to a writable directory.",
+                number,
+                error,
+                STATE_DIRECTORY_VARIABLE,
+            )
 
     def check_not_older(self, latest_version: int | None, highest_version: int | None) -> None:
         """``highest_version`` must have been read before the request that returned ``latest_version``."""
@@ -76,7 +104,7 @@ class VersionHistory:
     @translate_state_errors()
     def record_manifest(self, manifest: Manifest) -> None:
         """Link ``manifest`` to the known run, fetching the manifests in between, and persist the result."""
-        if self._read_digests().get(manifest.version) == manifest.digest:
+        if self.has_manifest(manifest):
             return
         with self._change_digests() as digests:
             highest = max(digests, default=manifest.version)
@@ -100,17 +128,22 @@ class VersionHistory:
             self._add_digest(digests, oldest.version, oldest.digest)
 
     @contextmanager
-    def _change_digests(self) -> Iterator[dict[int, str]]:
+    def _change_digests(self, reported_version: int = -1) -> Iterator[dict[int, str]]:
         """Yield the digests under the file's lock, and persist them if the ``with`` block succeeds."""
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(self._path.parent)
         with lock_partial_file(self._path) as descriptor:
-            digests = self._read_digests()
+            stored = self._read_file()
+            digests = stored.manifest_digests
             yield digests
+            number = max(reported_version, -1 if stored.reported_version is None else stored.reported_version)
+            changed = _HistoryFile(
+                manifest_digests=digests,
+                reported_version=number if number > max(digests, default=-1) else None,
+            )
             with open(descriptor, "wb", closefd=False) as file:
-                file.write(_HistoryFile(manifest_digests=digests).model_dump_json(indent=1).encode())
+                file.write(changed.model_dump_json(indent=1, exclude_none=True).encode())
                 file.truncate()
-            os.fsync(descriptor)
-            get_partial_path(self._path).replace(self._path)
+            commit_file(descriptor, get_partial_path(self._path), self._path)
 
     def _iterate_chain(self, newest_version: int, lowest_version: int) -> Iterator[Manifest]:
         """A generator, so that a manifest that directly follows the run causes no request."""
@@ -149,10 +182,10 @@ class VersionHistory:
                 f"{digests[version]} was expected. The digests seen earlier are in {self._path}.",
             )
 
-    def _read_digests(self) -> dict[int, str]:
+    def _read_file(self) -> _HistoryFile:
         try:
             content = self._path.read_bytes()
         except FileNotFoundError:
-            return {}
+            return _HistoryFile()
         source = f"The version history {self._path}"
-        return _HistoryFile.parse_document(content, "invalid_state_file", source).manifest_digests
+        return _HistoryFile.parse_document(content, "invalid_state_file", source)

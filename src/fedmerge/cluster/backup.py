@@ -15,6 +15,7 @@ from fedmerge.cluster import recovery
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, ensure_formats
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
+from fedmerge.formats.output_paths import check_output_path
 from fedmerge.formats.schema import Schema
 from fedmerge.metadata.etcd import INTERNAL_PREFIX
 from fedmerge.metadata.keys import AUDIT_PREFIX
@@ -53,6 +54,7 @@ async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float
 
     The chunks that they name stay on the disks until ``finish_backup``, for at most ``hold_seconds``.
     """
+    check_output_path(path)
     storage_format = await store.get(FORMAT_MARKER_NAME)
     is_enforced = storage_format is None or storage_format.value != b"1"  # Release 0.1.0 writes format 1.
     hold_keys = await create_hold(store, str(path.resolve()), hold_seconds, is_enforced)

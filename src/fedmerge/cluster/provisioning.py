@@ -1,6 +1,7 @@
 """The cluster directory: the CA, the operator's credentials, and one bundle per node."""
 
 import ipaddress
+import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from pathlib import Path
 from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
+from fedmerge.formats.files import create_directory
 from fedmerge.membership.tls import TlsFiles
 from fedmerge.node.config import EtcdConfig, NodeConfig, SqliteConfig, format_url
 from fedmerge.protocol.tokens import generate_token, hash_token
@@ -82,11 +84,14 @@ class ClusterDirectory:
 
     def provision(self, locations: Sequence[NodeLocation], sqlite: SqliteConfig | None = None) -> None:
         """Create the CA and the bundles. Without ``sqlite``, the first ``locations`` are etcd voters."""
-        if self.operator_config_path.exists():
+        bundle_paths = [*self.list_config_paths(), *self.path.glob("*/node.pem")]
+        for path in filter(os.path.lexists, [self.operator_config_path, self._authority_path, *bundle_paths]):
             raise ConflictError(
-                "cluster_exists", f"{self.path} already holds a cluster, whose keys would be overwritten."
+                "cluster_exists",
+                f"{self.path} already holds a cluster, whose keys would be overwritten: {path} exists. "
+                "Choose another directory.",
             )
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(self.path, 0o700)
         authority = CertificateAuthority.create()
         authority.save(self._authority_path)
         token = generate_token()
@@ -142,7 +147,7 @@ class ClusterDirectory:
     ) -> NodeConfig:
         config_path = self.get_config_path(location.name)
         authority = CertificateAuthority.load(self._authority_path)
-        config_path.parent.mkdir(mode=0o700, exist_ok=True)
+        create_directory(config_path.parent, 0o700)
         files = authority.issue_certificate(location.name, location.address, config_path.parent)
         config = NodeConfig(
             name=location.name,

@@ -161,6 +161,11 @@ def _resolve_receipts(
         and any((i.member, i.digest) == (receipt.member, receipt.digest) for i in item.manifest.inputs)
     ]
     rounds = {item.manifest.digest: item.manifest.round for item in manifests}
+
+    def follows_earlier_round(manifest: Manifest) -> bool:
+        """Whether the evidence shows that every ancestor of ``manifest`` precedes the receipt's round."""
+        return not manifest.parent_digest or rounds.get(manifest.parent_digest, receipt.round) < receipt.round
+
     for item in manifests:
         manifest = item.manifest
         if item.epoch != receipt.epoch or manifest.round < receipt.round or item in including:
@@ -168,13 +173,16 @@ def _resolve_receipts(
         if manifest.round == receipt.round and manifest.restores_version is None:
             codes = _list_rejection_codes(receipts, manifest)
             return describe_outcome("rejected" if codes else "dropped", manifest.version, codes)
-        parent_round = rounds.get(manifest.parent_digest, receipt.round) if manifest.parent_digest else 0
-        if (
-            not including and parent_round < receipt.round
-        ):  # A rollback ended the round, or it has no version.
+        if not including and follows_earlier_round(manifest):  # A rollback ended it, or it has no version.
             return describe_outcome("cancelled", manifest.version)
     if including:
         version = including[-1].manifest.version
         return describe_outcome("lost" if version in lost_versions else "included", version)
-    restore = next((item.epoch for item in manifests if item.epoch > receipt.epoch), None)
-    return describe_outcome("unresolved" if restore is None else "lost", restore)
+    # The upload is lost only if the chain of a later epoch reaches its round without a version of that round.
+    for item in manifests:
+        manifest = item.manifest
+        if item.epoch > receipt.epoch and (
+            manifest.round <= receipt.round or follows_earlier_round(manifest)
+        ):
+            return describe_outcome("lost", item.epoch)
+    return describe_outcome("unresolved", None)

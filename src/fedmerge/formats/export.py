@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.files import create_directory, replace_file
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.schema import StoredDocument
@@ -50,26 +51,25 @@ class ExportDirectory:
     ) -> None:
         """Write to a new directory or to the same export. ``manifests`` is a chain, newest first."""
         content = manifests[0].content
-        is_resumed = self.manifest_path.exists() and self.manifest_path.read_bytes() == content
-        if not is_resumed and self.path.exists() and any(self.path.iterdir()):
+        if not self._can_hold_export(content):
             raise ConflictError(
                 "output_exists",
                 f"{self.path} is neither empty nor an export of version {manifests[0].version}.",
             )
-        self.path.mkdir(parents=True, exist_ok=True)
-        self.manifest_path.write_bytes(content)
-        (self.path / "inputs").mkdir(mode=0o700, exist_ok=True)  # Members' updates are confidential.
-        self.request_path.write_bytes(request.content)
+        # Members' updates are confidential, and an existing directory keeps its mode.
+        create_directory(self.path, 0o700)
+        _write_file(self.manifest_path, content)
+        create_directory(self.path / "inputs", 0o700)
+        _write_file(self.request_path, request.content)
         for digest, spec in specs.items():
-            self._get_spec_path(request, digest).write_bytes(spec.content)
+            _write_file(self._get_spec_path(request, digest), spec.content)
         for manifest in manifests[1:]:
-            self._get_history_path(manifest.version).parent.mkdir(exist_ok=True)
-            self._get_history_path(manifest.version).write_bytes(manifest.content)
+            _write_file(self._get_history_path(manifest.version), manifest.content)
 
     def write_status(self, status: str) -> None:
         """The status can change later, and no digest covers it."""
         document = {"status": status, "exported_at": datetime.now(UTC).isoformat(timespec="seconds")}
-        (self.path / "status.json").write_text(json.dumps(document))
+        _write_file(self.path / "status.json", json.dumps(document).encode())
 
     def load_manifest(self) -> Manifest:
         return _load_manifest(self.manifest_path)
@@ -132,11 +132,28 @@ class ExportDirectory:
             if (path := self.get_file_path(kind)).exists():
                 _check_digest(path, compute_file_digest(path), manifest.get_file_digest(kind))
 
+    def _can_hold_export(self, manifest_content: bytes) -> bool:
+        """Whether the directory has this manifest, or nothing but an interrupted write of a manifest."""
+        stored_content = self.manifest_path.read_bytes() if self.manifest_path.exists() else b""
+        other_paths = {*self.path.glob("*")} - {
+            self.manifest_path,
+            *self.path.glob("manifest.json.*.partial"),
+        }
+        return stored_content == manifest_content or (
+            manifest_content.startswith(stored_content) and not other_paths
+        )
+
     def _get_spec_path(self, request: MergeRequest, digest: str) -> Path:
         return self.spec_path if digest == request.spec_digest else self.path / f"spec-{digest}.json"
 
     def _get_history_path(self, version: int) -> Path:
         return self.path / "history" / f"{version}.json"
+
+
+def _write_file(path: Path, content: bytes) -> None:
+    create_directory(path.parent)
+    with replace_file(path, 0o666) as file:
+        file.write(content)
 
 
 def _check_digest(subject: Path | str, actual: str, expected: str | None) -> None:

@@ -22,20 +22,28 @@ def read_text_file(path: str | os.PathLike[str], code: str, source: str) -> str:
         ) from None
 
 
+def commit_file(descriptor: int, temporary_path: Path, path: Path) -> None:
+    """Rename ``temporary_path``, which is open as ``descriptor``, to ``path``.
+
+    A power loss leaves the old or the new content during the call, and the new content after it.
+    """
+    os.fsync(descriptor)
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
 @contextmanager
 def replace_file(path: str | os.PathLike[str], mode: int) -> Iterator[BinaryIO]:
     """Yield a new file that atomically replaces ``path`` if the ``with`` block succeeds.
 
-    The bytes are synced before the rename, so a power loss leaves the old or the new content. The umask
-    applies to ``mode``.
+    The umask applies to ``mode``.
     """
     temporary_path = Path(f"{os.fspath(path)}.{secrets.token_hex(4)}.partial")
     try:
         with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file
             file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
+            commit_file(file.fileno(), temporary_path, Path(path))
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -44,7 +52,14 @@ def write_file_durably(path: Path, content: bytes) -> None:
     """Replace ``path`` with a file that only its owner can read, and that survives a power loss."""
     with replace_file(path, 0o600) as file:
         file.write(content)
-    sync_directory(path.parent)
+
+
+def create_directory(path: Path, mode: int = 0o777) -> None:
+    """Create ``path`` with ``mode``, and its missing parents, so that they survive a power loss."""
+    missing_paths = [directory for directory in (path, *path.parents) if not directory.exists()]
+    path.mkdir(mode, parents=True, exist_ok=True)
+    for directory in missing_paths:
+        sync_directory(directory.parent)
 
 
 def sync_directory(path: Path) -> None:

@@ -70,8 +70,12 @@ class Schema(BaseModel):
     @classmethod
     def read_toml_file(cls, path: Path, code: str, source: str) -> Self:
         """Like ``parse_document``, for a TOML file."""
+        return cls.parse_toml(read_text_file(path, code, source), code, source)
+
+    @classmethod
+    def parse_toml(cls, text: str, code: str, source: str) -> Self:
         try:
-            document = tomllib.loads(read_text_file(path, code, source))
+            document = tomllib.loads(text)
         except tomllib.TOMLDecodeError as error:
             raise InvalidInputError(code, f"{source} is not UTF-8 TOML: {error}") from None
         return cls.parse_document(document, code, source)

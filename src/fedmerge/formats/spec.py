@@ -14,7 +14,8 @@ from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, mode
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import check_known_classes, find_rows, parse_class_names, validate_class_names
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
-from fedmerge.formats.files import read_text_file
+from fedmerge.formats.files import read_text_file, replace_file
+from fedmerge.formats.output_paths import check_output_path
 from fedmerge.formats.schema import Schema, StoredDocument
 
 MAX_TENSOR_COUNT = 4096
@@ -179,6 +180,13 @@ class ModelSpec(StoredDocument):
             )
         return self.resize_classifier(len(names), names)
 
+    def normalize_class_names(self) -> Self:
+        """Return this spec with its class names in NFC. Parsing keeps them, since a digest covers them."""
+        if self.class_names is None or (names := parse_class_names(self.class_names)) == self.class_names:
+            return self
+        retired_names = self.retired_class_names and parse_class_names(self.retired_class_names)
+        return self._replace_fields(class_names=names, retired_class_names=retired_names)
+
     def resize_classifier(self, class_count: int, class_names: tuple[str, ...] | None = None) -> Self:
         """Return this spec with ``class_count`` classes, which are ``class_names`` or else unnamed."""
         tensors = tuple(
@@ -204,7 +212,9 @@ class ModelSpec(StoredDocument):
         return cls.parse_document(text, "invalid_spec", source)
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        Path(path).write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")
+        check_output_path(path)
+        with replace_file(Path(path).resolve(), 0o666) as file:
+            file.write(f"{self.model_dump_json(indent=1)}\n".encode())
 
     @model_validator(mode="after")
     def _check_references(self) -> Self:

@@ -15,6 +15,7 @@ from fedmerge.errors import InvalidInputError, LimitExceededError
 from fedmerge.formats.dtypes import DTYPE_NAMES, NUMPY_DTYPES, Array
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.files import replace_file
+from fedmerge.formats.output_paths import check_output_path
 
 MAX_HEADER_BYTES = 8 * 2**20
 _LENGTH_PREFIX_BYTES = 8
@@ -150,6 +151,7 @@ def write_tensor_file(
     path: str | os.PathLike[str], arrays: Mapping[str, Array], metadata: Mapping[str, str] | None = None
 ) -> None:
     """Replace ``path`` atomically, so that a failure or a live memory map of the old file loses nothing."""
+    check_output_path(path)
     with replace_file(path, 0o666) as file:
         file.writelines(serialize_tensors(arrays, metadata))
 

@@ -73,7 +73,7 @@ class Update:
         self.base_version = parse_integer(
             "base_version", 0 if base_version is None else base_version, 0, 2**31 - 1
         )
-        self.is_base_omitted = base_version is None
+        self._has_default_base = base_version is None
         self.base_digest = _parse_base_digest(
             getattr(base_version, "model_digest", None) if base_digest is None else base_digest
         )
@@ -137,6 +137,11 @@ class Update:
         write_tensor_file(path, self.arrays, build_update_metadata(self))
 
     @property
+    def is_base_omitted(self) -> bool:
+        """Whether ``base_version`` is 0 only by default."""
+        return self._has_default_base and self.base_version == 0
+
+    @property
     def tensors(self) -> dict[str, Array]:
         """The model's own tensors, by name, without ``omitted_names``."""
         return {
@@ -182,16 +187,15 @@ class Update:
 
     def describe(self) -> UpdateDescriptor:
         """Hash every tensor, on the first call."""
-        if self._descriptor is None:
-            document = {
-                "sample_count": self.sample_count,
-                "base_version": self.base_version,
-                "base_digest": self.base_digest,
-                "is_base_omitted": self.is_base_omitted,
-                "tensors": _describe_tensors(self.arrays),
-            }
-            self._descriptor = UpdateDescriptor.parse_document(document, "invalid_file", "The update")
-        return self._descriptor
+        descriptor = self._descriptor
+        names = ("sample_count", "base_version", "base_digest", "is_base_omitted")
+        if descriptor is None or any(getattr(descriptor, name) != getattr(self, name) for name in names):
+            document = {name: getattr(self, name) for name in names}
+            document["tensors"] = descriptor.tensors if descriptor else _describe_tensors(self.arrays)
+            descriptor = self._descriptor = UpdateDescriptor.parse_document(
+                document, "invalid_file", "The update"
+            )
+        return descriptor
 
     def validate(self, spec: ModelSpec, importance: ImportanceKind | None = None) -> None:
         """Raise ``InvalidInputError`` unless the update fits ``spec`` and, if given, ``importance``."""
@@ -235,10 +239,11 @@ def validate_row_names(spec: ModelSpec, array: Array, descriptor: UpdateDescript
 
 
 def build_update_metadata(update: Update | UpdateDescriptor) -> dict[str, str]:
+    # The digest covers base_version but not is_base_omitted, which a descriptor can have with any base.
     metadata = {
         "format_version": FORMAT_VERSION,
         "sample_count": update.sample_count,
-        "base_version": None if update.is_base_omitted else update.base_version,
+        "base_version": None if update.is_base_omitted and update.base_version == 0 else update.base_version,
         "base_digest": update.base_digest,
     }
     return {key: str(value) for key, value in metadata.items() if value is not None}

@@ -105,11 +105,15 @@ class FederationInfo(Schema):
 
 
 class RejectedUpload(Schema):
-    """``message`` is present only for the operator and for the member itself."""
+    """``message`` and ``had_receipt`` are present only for the operator and for the member itself.
+
+    With ``had_receipt``, an upload was accepted before it was rejected with ``code``.
+    """
 
     member: Identifier
     code: str
     message: str | None = None
+    had_receipt: bool | None = None
 
 
 class Discount(StoredRecord):

@@ -111,11 +111,11 @@ def describe_round(
             RejectedUpload(
                 member=entry.member,
                 code=rejection.code,
-                message=rejection.message
-                if federation.is_visible_to(viewer, entry.member, current.number)
-                else None,
+                message=rejection.message if is_visible else None,
+                had_receipt=bool(rejection.digests) if is_visible else None,
             )
             for entry in participations
+            for is_visible in [federation.is_visible_to(viewer, entry.member, current.number)]
             for rejection in entry.rejections
         ),
         previously_missing_members=federation.previously_missing_members,

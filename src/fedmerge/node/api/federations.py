@@ -87,6 +87,8 @@ async def stage_model(call: Call) -> StagedModel:
 async def create_federation(call: Call) -> FederationInfo:
     repository = call.node.repository
     request = await call.read_document(CreateFederation, limits.MAX_FEDERATION_REQUEST_BYTES)
+    if request.spec.normalize_class_names() is not request.spec:
+        raise InvalidInputError("invalid_class_names", "The spec's class_names are not in Unicode NFC.")
     model_id = request.initial_model_id
     # Without the record, the transaction either recognises a repeated request or reports the unknown id.
     if model_id is not None and await repository.read_record(get_staged_model_key(model_id)):

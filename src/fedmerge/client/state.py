@@ -1,0 +1,66 @@
+"""The part of the state directory that belongs to one federation and one member, or the operator.
+
+Names recur: in another cluster, after a deletion, and after a restore that lost a federation. So the path is
+``<cluster id>-<name>``, followed by ``@<federation id>`` if that belongs to another federation.
+"""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedmerge.client.evidence import EvidenceStore, is_foreign_evidence
+from fedmerge.client.files import translate_state_errors
+from fedmerge.client.versions import VersionHistory
+from fedmerge.errors import InvalidInputError, NotFoundError
+from fedmerge.formats.credentials import Credentials, compute_cluster_id
+
+_OPERATOR_NAME = "_operator"
+
+
+@dataclass(frozen=True)
+class FederationState:
+    """``federation_id`` is set only for the operator, whose token outlives a federation."""
+
+    federation_id: str | None
+    directory: Path
+    evidence: EvidenceStore
+    history: VersionHistory
+
+
+@translate_state_errors()
+def select_state_directory(
+    root: Path, credentials: Credentials, federation: str, federation_id: str | None, is_name_reused: bool
+) -> Path:
+    owner = credentials.member or _OPERATOR_NAME
+    default_path = root / f"{compute_cluster_id(credentials.ca_certificate)}-{federation}" / owner
+    if federation_id is None:
+        return default_path
+    cluster_id = compute_cluster_id(credentials.unlabeled_certificate)
+    qualified_path = root / f"{cluster_id}-{federation}@{federation_id[:16]}" / owner
+    if (
+        is_name_reused
+        or qualified_path.exists()
+        or is_foreign_evidence(default_path / "evidence", federation_id)
+    ):
+        return qualified_path
+    return default_path
+
+
+@translate_state_errors()
+def find_operator_directory(root: Path, credentials: Credentials, federation: str | None) -> tuple[str, Path]:
+    """Return the federation's name and the directory with its newest evidence, without a request."""
+    prefix = f"{compute_cluster_id(credentials.ca_certificate)}-"
+    directories = {}
+    for path in sorted(root.glob(f"{prefix}*/{_OPERATOR_NAME}/evidence"), key=os.path.getmtime):
+        name = path.parents[1].name.removeprefix(prefix).partition("@")[0]
+        if federation in (None, name):
+            directories[name] = path.parent
+    if not directories:
+        subject = f"federation {federation!r}" if federation else "this cluster"
+        raise NotFoundError("no_federation", f"The state directory {root} holds no evidence of {subject}.")
+    if len(directories) > 1:
+        raise InvalidInputError(
+            "ambiguous_federation",
+            f"Select a federation with --federation: {', '.join(sorted(directories))}.",
+        )
+    return directories.popitem()

@@ -1,0 +1,38 @@
+"""The checks of a caller's output path, which keep a write from destroying an irreplaceable file."""
+
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.formats.files import create_directory
+
+# Matches lines instead of parsing the file, so that damaged credentials are protected too.
+_SECRET_LINE = re.compile(
+    rb"""(?mx) ^(\xef\xbb\xbf)? [ \t]*
+    ( -----BEGIN[ A-Z]*PRIVATE[ ]KEY----- | ["']?(token|operator_token_hash)["']? [ \t]* = )"""
+)
+_INSPECTED_BYTES = 2**16
+
+
+def check_output_path(path: str | os.PathLike[str]) -> None:
+    """Raise if ``path`` is a special file, a credentials file, a private key or a node's configuration."""
+    if os.path.isfile(path):
+        with open(path, "rb") as file:
+            if _SECRET_LINE.search(file.read(_INSPECTED_BYTES)):
+                raise ConflictError(
+                    "output_exists", f"{path} holds credentials or a private key; choose another output path."
+                )
+    elif os.path.exists(path) and not os.path.isdir(path):
+        raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
+
+
+def prepare_output_path(path: Path, input_paths: Iterable[str | os.PathLike[str]] = ()) -> None:
+    """Check ``path`` before the work that produces its content, and create its parent directory."""
+    if path.is_dir():
+        raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
+    check_output_path(path)
+    if path.exists() and any(map(path.samefile, input_paths)):
+        raise InvalidInputError("invalid_output", f"The output path {path} is also an input.")
+    create_directory(path.parent)
