@@ -34,5 +34,5 @@ def prepare_output_path(path: Path, input_paths: Iterable[str | os.PathLike[str]
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
     check_output_path(path)
     if path.exists() and any(map(path.samefile, input_paths)):
-        raise InvalidInputError("invalid_output", f"The output path {path} is also an input of the merge.")
+        raise InvalidInputError("invalid_output", f"--output {path} is also an input of the command.")
     create_directory(path.parent)
