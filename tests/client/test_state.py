@@ -102,7 +102,7 @@ def test_state_after_a_restore(start_cluster, tmp_path):
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     production.download_model(surviving.run_round())
     lost = start_federation(cluster, tmp_path, 1)
-    lost.operator.get_version(lost.run_round())
+    assert lost.run_round().number == lost.operator.get_status().latest_version
     lost_directory = lost.clients["member-00"].evidence_directory
     restore_backup(cluster, tmp_path / "backup")
 

@@ -11,7 +11,12 @@ from typing import Self
 
 from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
-from fedmerge.client.state import FederationState, find_operator_directory, select_state_directory
+from fedmerge.client.state import (
+    HISTORY_FILE_NAME,
+    FederationState,
+    find_operator_directory,
+    select_state_directory,
+)
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
@@ -310,16 +315,20 @@ class BaseClient:
                 state = self._open_state(select_directory(info.id, info.generation > 0), info.id)
         elif state is None:
             federation_id = credentials.federation_id or credentials.issuing_federation_id
-            state = self._open_state(select_directory(federation_id, bool(credentials.federation_id)), None)
+            state = self._open_state(
+                select_directory(federation_id, bool(credentials.federation_id)), federation_id
+            )
         self._cached_state = state
         return state
 
     def _open_state(self, directory: Path, federation_id: str | None) -> FederationState:
+        # Only the operator's token outlives a federation. A member keeps a statement with any id as evidence.
+        required_id = None if self.credentials.member else federation_id
         certificate = self.credentials.unlabeled_certificate
         evidence = EvidenceStore(
-            directory / "evidence", certificate, self.transport, self.federation, federation_id
+            directory / "evidence", certificate, self.transport, self.federation, required_id
         )
-        history = VersionHistory(directory / "versions.json", evidence.fetch_chain)
+        history = VersionHistory(directory / HISTORY_FILE_NAME, evidence.fetch_chain, federation_id)
         return FederationState(federation_id, directory, evidence, history)
 
     def _fetch_monotonic(

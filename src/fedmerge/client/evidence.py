@@ -4,7 +4,6 @@ Most calls verify nothing new, so ``cryptography`` is imported on first use.
 """
 
 import os
-import re
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -33,7 +32,6 @@ if TYPE_CHECKING:
 Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
 
 _WRITER_THREAD_COUNT = 32  # The file system commits concurrent fsyncs together.
-_FEDERATION_ID = re.compile(rb"federation_id\W+([0-9a-f]{64})")  # A damaged file must not fail every call.
 
 
 class EvidenceStore:
@@ -114,7 +112,7 @@ class EvidenceStore:
 
     @translate_state_errors()
     def list_statements(self) -> list[SignedStatement]:
-        return [signed for path in _list_evidence_files(self.path) for signed in _read_statements(path)]
+        return [signed for path in list_evidence_files(self.path) for signed in _read_statements(path)]
 
     def _get_manifest_path(self, manifest: Manifest) -> Path:
         return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
@@ -146,17 +144,6 @@ class EvidenceStore:
             list(map_paths(lambda path: write_evidence(path, [statements[path]]), paths))
 
 
-def is_foreign_evidence(directory: Path, federation_id: str) -> bool:
-    """Whether ``directory`` holds statements, and none of them is of ``federation_id``."""
-    has_statements = False
-    for path in _list_evidence_files(directory):
-        if match := _FEDERATION_ID.search(path.read_bytes()):
-            if match[1].decode() == federation_id:
-                return False
-            has_statements = True
-    return has_statements
-
-
 def write_evidence(path: Path, statements: Sequence[SignedStatement]) -> None:
     write_file_durably(path, Evidence(statements=tuple(statements)).model_dump_json(indent=1).encode())
 
@@ -181,7 +168,7 @@ def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement
 
     export = ExportDirectory(path)
     is_export = export.manifest_path.exists()
-    files = [export.evidence_path] if is_export else _list_evidence_files(path) if path.is_dir() else [path]
+    files = [export.evidence_path] if is_export else list_evidence_files(path) if path.is_dir() else [path]
     subjects = [
         verifier.verify_statement(signed, str(file)) for file in files for signed in _read_statements(file)
     ]
@@ -199,7 +186,7 @@ def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement
     yield from subjects
 
 
-def _list_evidence_files(directory: Path) -> list[Path]:
+def list_evidence_files(directory: Path) -> list[Path]:
     """Omit hidden files: macOS adds a binary ``._NAME`` beside each file that it archives."""
     return sorted(directory.glob("[!.]*.json"))
 

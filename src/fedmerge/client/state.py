@@ -5,21 +5,24 @@ Names recur: in another cluster, after a deletion, and after a restore that lost
 """
 
 import os
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedmerge.client.evidence import EvidenceStore, is_foreign_evidence
+from fedmerge.client.evidence import EvidenceStore, list_evidence_files
 from fedmerge.client.files import translate_state_errors
 from fedmerge.client.versions import VersionHistory
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.credentials import Credentials, compute_cluster_id
 
+HISTORY_FILE_NAME = "versions.json"
 _OPERATOR_NAME = "_operator"
+_FEDERATION_ID = re.compile(rb"federation_id\W+([0-9a-f]{64})")  # A damaged file must not fail every call.
 
 
 @dataclass(frozen=True)
 class FederationState:
-    """``federation_id`` is set only for the operator, whose token outlives a federation."""
+    """``federation_id`` is None if neither the credentials nor a response named it."""
 
     federation_id: str | None
     directory: Path
@@ -37,11 +40,7 @@ def select_state_directory(
         return default_path
     cluster_id = compute_cluster_id(credentials.unlabeled_certificate)
     qualified_path = root / f"{cluster_id}-{federation}@{federation_id[:16]}" / owner
-    if (
-        is_name_reused
-        or qualified_path.exists()
-        or is_foreign_evidence(default_path / "evidence", federation_id)
-    ):
+    if is_name_reused or qualified_path.exists() or _is_foreign_directory(default_path, federation_id):
         return qualified_path
     return default_path
 
@@ -64,3 +63,14 @@ def find_operator_directory(root: Path, credentials: Credentials, federation: st
             f"Select a federation with --federation: {', '.join(sorted(directories))}.",
         )
     return directories.popitem()
+
+
+def _is_foreign_directory(directory: Path, federation_id: str) -> bool:
+    """Whether some file in ``directory`` names its federation, and none names ``federation_id``."""
+    has_other_id = False
+    for path in [*list_evidence_files(directory / "evidence"), *directory.glob(HISTORY_FILE_NAME)]:
+        if match := _FEDERATION_ID.search(path.read_bytes()):
+            if match[1].decode() == federation_id:
+                return False
+            has_other_id = True
+    return has_other_id

@@ -52,6 +52,7 @@ class _HistoryFile(StoredRecord):
     manifest_digests: dict[int, Digest] = {}  # noqa: RUF012 (pydantic copies the default)
     # The highest number that a status or a version list reported, while it is above every manifest's.
     reported_version: int | None = None
+    federation_id: Digest | None = None  # Identifies a directory that has a number but no evidence.
 
 
 class VersionHistory:
@@ -62,7 +63,10 @@ class VersionHistory:
     can declare the versions before it lost in a restore; those leave the run with a warning.
     """
 
-    def __init__(self, path: Path, fetch_chain: Callable[[int, int], list[Version]]) -> None:
+    def __init__(
+        self, path: Path, fetch_chain: Callable[[int, int], list[Version]], federation_id: str | None = None
+    ) -> None:
+        self._federation_id = federation_id
         self._path = path
         self._fetch_chain = fetch_chain
         self._unsaved_version: int | None = None
@@ -138,6 +142,7 @@ class VersionHistory:
             number = max(reported_version, -1 if stored.reported_version is None else stored.reported_version)
             changed = _HistoryFile(
                 manifest_digests=digests,
+                federation_id=None if digests else self._federation_id,
                 reported_version=number if number > max(digests, default=-1) else None,
             )
             with open(descriptor, "wb", closefd=False) as file:
