@@ -9,7 +9,7 @@ import pytest
 from fedmerge.cluster import backup
 from fedmerge.node.revocations import load_record
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
-from tests.cluster.test_revocations import start_metadata_only
+from tests.cluster.test_revocations import list_stored_ids, start_metadata_only
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
@@ -44,3 +44,27 @@ def test_record_from_before_undo_revocations_deletes_nothing(start_cluster, tmp_
     start_metadata_only(absent_node)
     document = run_cluster_command(cluster, "restore", tmp_path / "backup")
     assert [item["federation"] for item in document["federations"]] == [federation.name]
+
+
+@pytest.mark.parametrize("is_deletion_lost", [False, True])
+def test_deleted_replicas_that_no_backup_names_are_deleted_again(start_cluster, tmp_path, is_deletion_lost):
+    cluster = start_cluster(node_count=2)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "empty")
+    federation = start_federation(cluster, tmp_path, 3)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "created")
+    for name in ("empty", "created"):
+        run_cluster_command(cluster, "finish-backup", tmp_path / name)
+    receipt = federation.clients["member-00"].upload(federation.create_update(0, base_version=0))
+    for name in cluster.nodes:
+        cluster.copy_disk(name, tmp_path / name)
+    if not is_deletion_lost:
+        restore_backup(cluster, tmp_path / "created")
+    federation.operator.delete_federation(confirm=federation.name, wait_seconds=0)
+    wait_until(lambda: [item.state for item in federation.operator.list_deletions()] == ["complete"])
+    wait_until(lambda: load_record(cluster.nodes["node-1"].config.revocation_file).deletion_ids)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "deleted")
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+    assert receipt.upload_id in list_stored_ids(cluster)
+    restore_backup(cluster, tmp_path / ("empty" if is_deletion_lost else "deleted"))
+    wait_until(lambda: receipt.upload_id not in list_stored_ids(cluster))
