@@ -1,5 +1,6 @@
 """Acknowledged writes survive failures of etcd, changes of the voters, and disks from before a change."""
 
+import asyncio
 import shutil
 import socket
 from contextlib import ExitStack
@@ -229,7 +230,8 @@ async def test_learner_whose_etcd_does_not_run_does_not_block_a_voter(cluster):
     config = cluster.nodes[D].config
     async with connect_gateway(cluster) as gateway:
         await MemberClient(gateway).add_learner(cluster.nodes[B].config.etcd_url, config.etcd_url)
-    with socket.create_server((LOOPBACK_ADDRESS, config.metadata.port + 2)):
+    admission_port = config.metadata.port + 2
+    async with await asyncio.start_server(lambda _, writer: writer.close(), LOOPBACK_ADDRESS, admission_port):
         cluster.delete_disk(A)
         cluster.start(A)
         await wait_for_voters(cluster, A)

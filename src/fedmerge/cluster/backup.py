@@ -120,6 +120,7 @@ async def restore_metadata(
     await recover_federations(
         repository, recovery.select_snapshots(records), min_numbers, "metadata_restored", **details
     )
+    await recovery.request_orphan_deletion(repository, records)
     await commit_writes(revoked_marker, [Delete(marker.key)])
     return len(backup.records), await recovery.create_report(repository, records)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
@@ -15,6 +15,7 @@ from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, build_record_writes, read_node_records
 from fedmerge.membership.tls import get_peer_identity
 from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.metadata.store import Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.webhooks import remove_webhook
@@ -22,9 +23,11 @@ from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
 from fedmerge.rounds.administration import read_token_table
-from fedmerge.rounds.records import Federation
+from fedmerge.rounds.keys import DELETION_PREFIX
+from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
+from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
 
 _REQUEST_TIMEOUT_SECONDS = 10.0
 
@@ -118,9 +121,7 @@ async def repeat_revocations(repository: Repository, records: Sequence[Revocatio
     """Return the federations of which ``records`` know less than the store. The call can be repeated."""
     snapshots, unknown_names = select_snapshots(records), []
     audit_entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
-    # A node that has not run since a restore with --undo-revocations still records what that has undone.
-    undo_ids = select_undo_ids(audit_entries).union(*(record.undo_ids for record in records))
-    records = [record for record in records if record.undo_ids == undo_ids]
+    records = _select_current_records(records, audit_entries)
     for name in await repository.list_federation_names():
         federation = await repository.read_federation(name)
         snapshot = snapshots.get(federation.id)
@@ -137,6 +138,22 @@ async def repeat_revocations(repository: Repository, records: Sequence[Revocatio
         for audit_id in record.removed_webhooks.keys() - audit_entries.keys():
             await repository.run_transaction(partial(remove_webhook, name=record.removed_webhooks[audit_id]))
     return unknown_names
+
+
+async def request_orphan_deletion(repository: Repository, records: Sequence[RevocationRecord]) -> None:
+    """Repeat a deletion whose federation or member the store lacks: its replicas are among the orphans."""
+    records = _select_current_records(records, await repository.list_records(AUDIT_PREFIX, AuditEntry))
+    stored_ids = (await repository.list_records(DELETION_PREFIX, Deletion)).keys()
+    if lost_ids := {key for record in records for key in record.deletion_ids} - stored_ids:
+        await repository.store.commit([], [Put(ORPHAN_DELETION_KEY, min(lost_ids).encode())])
+
+
+def _select_current_records(
+    records: Sequence[RevocationRecord], audit_entries: Mapping[str, AuditEntry]
+) -> list[RevocationRecord]:
+    """A node that has not run since a restore with ``--undo-revocations`` still records what that undid."""
+    undo_ids = select_undo_ids(audit_entries).union(*(record.undo_ids for record in records))
+    return [record for record in records if record.undo_ids == undo_ids]
 
 
 async def create_report(repository: Repository, records: Sequence[RevocationRecord]) -> RecoveryReport:

@@ -56,7 +56,10 @@ class GarbageCollector:
         await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
         request = await self._store.get(ORPHAN_DELETION_KEY)
         if request is not None and request.revision > self._orphan_deletion_revision:
-            await asyncio.to_thread(self._chunk_store.delete_objects, await self._find_orphans())
+            orphan_ids = await self._find_orphans()
+            for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
+                await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
+            await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
             self._orphan_deletion_revision = request.revision
         self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
         await self._delete_expired_objects()

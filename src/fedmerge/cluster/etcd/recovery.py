@@ -62,4 +62,5 @@ async def _recover_metadata(config: NodeConfig, repository: Repository) -> recov
     await recover_federations(
         repository, recovery.select_snapshots(records), min_numbers, "quorum_forced", node=config.name
     )
+    await recovery.request_orphan_deletion(repository, records)
     return await recovery.create_report(repository, records)
