@@ -153,6 +153,33 @@ def test_member_removal_that_would_make_the_quorum_unreachable_is_refused(create
         assert federation.operator.remove_member("a").members == ("b", "c")
 
 
+def test_replacement_joins_the_open_round_that_needs_it_for_its_quorum(create_federation):
+    federation = create_federation(quorum=3)
+    federation.members["d"] = Client(federation.operator.add_member("d", federation.directory))
+    federation.operator.remove_member("c")
+    manifest = federation.members["a"].wait_for_version(federation.upload("abd")["a"]).manifest
+    assert (list_members(manifest), manifest.quorum) == ("abd", 3)
+
+
+def test_removal_is_refused_if_only_a_reused_name_could_complete_the_quorum(create_federation):
+    federation = create_federation(members="abcd", quorum=3)
+    federation.operator.remove_member("d")
+    federation.operator.add_member("d", federation.directory)
+    assert get_error(federation.send("remove_member", member="c")) == (409, "invalid_quorum")
+    federation.upload("c", seed=2)
+    federation.operator.remove_member("c")
+    manifest = federation.members["a"].wait_for_version(federation.upload("ab")["a"]).manifest
+    assert (list_members(manifest), manifest.quorum) == ("abc", 3)
+
+
+def test_removal_applies_a_lowered_quorum_to_a_round_that_could_no_longer_seal(create_federation):
+    federation = create_federation(members="abcd", quorum=4)
+    federation.operator.change_federation(quorum=2, allow_small_quorum=True)
+    federation.operator.remove_member("d")
+    assert federation.operator.get_status().quorum == 3
+    assert federation.members["a"].wait_for_version(federation.upload("abc")["a"]).manifest.quorum == 3
+
+
 def test_initial_model_is_version_zero_and_the_first_base(create_federation, tmp_path):
     digest = write_model_file(tmp_path / "initial.safetensors", create_tensors(99))
     federation = create_federation(initial_model=tmp_path / "initial.safetensors")

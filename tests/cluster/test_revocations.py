@@ -95,6 +95,16 @@ def test_weekly_limit_counts_the_lost_rounds(start_cluster, tmp_path):
     assert federation.operator.get_status().state == "scheduled"
 
 
+def test_weekly_limit_counts_the_round_of_the_backup_once(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=3)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    version = federation.run_round()
+    wait_until(lambda: version.model_digest in cluster.nodes["node-1"].config.revocation_file.read_text())
+    restore_backup(cluster, tmp_path / "backup")
+    assert federation.operator.get_status().state == "open"
+
+
 def test_weekly_limit_counts_a_round_whose_uploads_are_all_lost(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=2)

@@ -110,6 +110,10 @@ def test_round_publishes_without_an_unreadable_old_base(start_cluster, tmp_path)
     assert len(version.manifest.inputs) == 4
     export = trained.operator.export_version(version.number, tmp_path / "export")
     assert export.load_request(version.manifest).old_bases == ()
+    (entry,) = (
+        entry for entry in trained.operator.list_audit_entries() if entry.action == "merge_data_omitted"
+    )
+    assert entry.details["reason"] == "The replicas of base version 0 are missing."
     assert_replays(trained, version)
 
 

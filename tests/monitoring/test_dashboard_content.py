@@ -158,10 +158,11 @@ def test_rollback_over_two_versions_replaces_their_reasons(shared_cluster, brows
 def test_unreachable_quorum_and_the_cancellation_of_its_round(shared_cluster, browser, tmp_path):
     federation = Federation(shared_cluster, tmp_path, "abcd", quorum=3)
     operator = federation.operator
-    federation.upload("a")
+    federation.upload("ac")
     operator.change_federation(quorum=2, allow_small_quorum=True)
     for name in "cd":
         operator.remove_member(name)
+    operator.reject_input("c", round_number=1)
     browser.open_federation(operator)
     for expected in ("The quorum is 3", "The deadline has passed"):
         browser.wait_for_text("#round p", expected)

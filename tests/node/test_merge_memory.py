@@ -1,5 +1,6 @@
 """A merge that does not fit is refused, and one that runs out of memory does not stop the nodes in a loop."""
 
+import math
 import os
 import re
 import threading
@@ -12,7 +13,11 @@ import pytest
 from fedmerge import Update, create_mlp_spec
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.errors import ConflictError
+from fedmerge.formats.digest import BLOCK_BYTES
+from fedmerge.formats.entries import TensorEntry
+from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.system import get_memory_limit
+from tests.api.federation import Federation, get_error
 from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -141,3 +146,32 @@ def test_catalog_addition_is_refused_if_the_classifier_would_exceed_the_memory(c
         "insufficient_memory", "averaging", "catalog", "add", *map(str, range(5000)), *arguments
     )
     assert federation.operator.get_spec().class_count == 2
+
+
+def test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory(shared_cluster, tmp_path):
+    spec = create_mlp_spec((get_memory_limit() // 14_000, 2))
+    federation = Federation(shared_cluster, tmp_path, spec=spec, importance="kronecker")
+
+    def start_upload(rank):
+        entries = [
+            TensorEntry(key=key, dtype=tensor.dtypes[0], shape=tensor.resolve_shape(rank))
+            for key, tensor in sorted(list_expected_tensors(spec, "kronecker").items())
+            if tensor.is_required
+        ]
+        tensors = [
+            entry.model_dump() | {"block_digests": ["0" * 64] * math.ceil(entry.byte_count / BLOCK_BYTES)}
+            for entry in entries
+        ]
+        return federation.send(
+            "start_upload", "a", {"sample_count": 1, "base_version": 0, "tensors": tensors}
+        )
+
+    assert start_upload(32).status == 200
+    assert get_error(start_upload(128)) == (409, "insufficient_memory")
+
+
+@pytest.mark.xfail(reason="Nodes on one machine each count all of its memory.", strict=True)
+def test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory(create_federation):
+    unit_count = math.isqrt(get_memory_limit() // 7)  # Each of three cost matrices needs 60% of the memory.
+    with pytest.raises(ConflictError, match="GB on each node"):
+        create_federation(3, spec=create_mlp_spec((2, unit_count) * 3 + (2,)))

@@ -37,5 +37,5 @@ def test_faulty_transition_writes_nothing(previous, changed, expected):
 
 def test_stored_record_with_a_violation_stays_writable():
     stored, transaction = SEALED.model_copy(update={"quorum": 9}), Transaction(None, START_TIME, 0)
-    transaction.put_federation(stored, lifecycle.cancel_round(stored, True, START_TIME))
+    transaction.put_federation(stored, lifecycle.end_round(stored, START_TIME, START_TIME))
     assert transaction.writes

@@ -31,7 +31,7 @@ def create_federation(max_rounds_per_week=4):
 def publish_round(federation, now):
     fields = {"inputs": [{"member": name, "digest": DIGEST} for name in "ab"]}
     return lifecycle.publish_round(
-        federation, lifecycle.create_manifest(federation, DIGEST, now, **fields), now
+        federation, lifecycle.create_manifest(federation, DIGEST, now, **fields), now, now
     )
 
 

@@ -1,5 +1,6 @@
 """Checks a scenario against each promise of docs/guarantees.md. It imports nothing from fedmerge."""
 
+import math
 from datetime import datetime
 from functools import partial
 
@@ -153,11 +154,23 @@ def _check_privacy(history):
             yield f"Version {event.arguments['version']} publishes a member's own rows of {event.result}"
 
 
+def _bound_cluster_time(history, event):
+    """Return the first reading of the cluster clock after ``event``."""
+    return next((e.result for e in history.list_answers("read_clock") if e.start > event.end), math.inf)
+
+
 def _check_weekly_limit(history):
     """A round without an accepted upload is no exchange, and a round that a restore has lost is one."""
     limit, opening_times, publication_times = history.settings["max_rounds_per_week"], set(), set()
+    last_times = {}  # For each opening time, an upper bound of the time of the round's last receipt.
     for part in (history, *list_lost_histories(history)):
         statuses = list_final_statuses(part)
+        first_receipts = {
+            receipt["upload_id"]: (e, receipt) for e, receipt in reversed(list(list_receipts(part)))
+        }
+        for event, receipt in sorted(first_receipts.values(), key=lambda item: item[0].end):
+            if status := statuses.get(receipt["round"]):
+                last_times[status["opened_at"]] = _bound_cluster_time(history, event)
         rounds = {receipt["round"] for _, receipt in list_receipts(part)} & statuses.keys()
         opening_times |= {_parse_time(statuses[number]["opened_at"]) for number in rounds}
         publication_times |= {_parse_time(item["published_at"]) for item in list_merges(part).values()}
@@ -166,12 +179,17 @@ def _check_weekly_limit(history):
             if last_time - first_time < _WEEK_SECONDS:
                 yield f"{limit + 1} rounds {subject} within {(last_time - first_time) / 86400:.2f} days"
     # A restored cluster cannot know whether a round that was open had accepted uploads.
-    lost_statuses = (event.result for event in history.list_answers("lost.get_status"))
-    opening_times |= {_parse_time(status["opened_at"]) for status in lost_statuses if status["opened_at"]}
+    for event in history.list_answers("lost.get_status"):
+        if event.result["opened_at"]:
+            restore = next(e for e in history.list_answers("restore_backup") if e.start > event.start)
+            last_times[event.result["opened_at"]] = _bound_cluster_time(history, restore)
     for status in (event.result for event in history.list_answers("get_status")):
         if status["state"] == "scheduled" and status["not_before"]:
-            ages = (_parse_time(status["not_before"]) - time for time in opening_times)
-            if (count := sum(0 < age <= _WEEK_SECONDS + 2 * _CLOCK_SKEW_SECONDS for age in ages)) < limit:
+            end_time = _parse_time(status["not_before"])
+            ages = (
+                end_time - time for opened_at, time in last_times.items() if _parse_time(opened_at) < end_time
+            )
+            if (count := sum(age <= _WEEK_SECONDS + 2 * _CLOCK_SKEW_SECONDS for age in ages)) < limit:
                 yield f"Round {status['round']} waits for the weekly limit after {count} exchanges"
 
 

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import shutil
+import time
 import uuid
 from collections.abc import Mapping
 from contextlib import suppress
@@ -53,6 +54,7 @@ class Heartbeat(BaseModel):
     total_bytes: int
     certificate_expires_at: datetime | None = None
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
+    wall_time: float | None = None
 
 
 class Membership:
@@ -75,6 +77,7 @@ class Membership:
         self._nodes: dict[str, NodeRecord] = {}
         self._revision = 0
         self._heartbeats: dict[str, Heartbeat] = {}
+        self._clock_offsets: dict[str, float] = {}  # A peer's wall time minus the local monotonic time.
         self._monitors: dict[str, asyncio.Task[None]] = {}
         self._refresher: asyncio.Task[None] | None = None
 
@@ -145,6 +148,11 @@ class Membership:
             return None
         return heartbeat
 
+    def list_peer_times(self) -> list[float]:
+        """Estimate the wall clocks of the live peers or, while none is live, of all that have answered."""
+        offsets = [offset for name, offset in self._clock_offsets.items() if self.is_live(name)]
+        return [time.monotonic() + offset for offset in offsets or self._clock_offsets.values()]
+
     async def find_reachable_names(self) -> set[str]:
         """Return the live nodes, and those that answer one of them now, as in a partial partition."""
         live_nodes = self.list_live_nodes()
@@ -212,6 +220,8 @@ class Membership:
             self._heartbeats.pop(node.name, None)
         else:
             self._heartbeats[node.name] = heartbeat
+            if heartbeat.wall_time is not None and node.name != self._local_node.name:
+                self._clock_offsets[node.name] = heartbeat.wall_time - time.monotonic()
         if self.is_live(node.name) != was_live:
             logger.info("Node %s is %s", node.name, "unreachable" if was_live else "live")
         return heartbeat is not None
@@ -254,6 +264,7 @@ class Membership:
             total_bytes=usage.total,
             certificate_expires_at=self._certificate_expires_at,
             collected_revision=self.collected_revision,
+            wall_time=time.time(),
         )
 
     async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:

@@ -1,8 +1,13 @@
 """Whether a merge fits the memory of the nodes. Every live node can receive any of its tasks."""
 
+import math
+from collections.abc import Iterable
+
 from fedmerge.errors import ConflictError
+from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import KRONECKER_PREFIX
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 
@@ -10,6 +15,13 @@ TASK_MEMORY_FRACTION = 0.5
 """Concurrent tasks share this fraction of a node's memory. A task that needs more runs alone."""
 
 _NODE_BYTES = 450 * 10**6  # The node and its fork server, with the kernels and the transfer buffers.
+_ESTIMATED_RANK = 32  # That of ``KroneckerBytes``.
+
+
+def compute_rank_factor(entries: Iterable[TensorEntry]) -> float:
+    """Return for how many updates of the estimated rank the update with ``entries`` needs memory."""
+    ranks = (e.shape[0] for e in entries if e.key.startswith(KRONECKER_PREFIX) and e.key.endswith("_basis"))
+    return max([_ESTIMATED_RANK, *ranks]) / _ESTIMATED_RANK
 
 
 def find_smallest_memory(membership: Membership) -> tuple[int, str]:
@@ -25,17 +37,25 @@ def check_merge_fits(
     input_count: int,
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     extra_bytes: int = 0,
+    rank_factor: float = 1.0,
 ) -> None:
     """``extra_bytes`` is the memory of other work during the merge."""
-    estimate = get_algorithm(algorithm_version).estimate_memory(spec, importance, input_count)
+    estimate = get_algorithm(algorithm_version).estimate_memory(
+        spec, importance, math.ceil(input_count * rank_factor)
+    )
     resident_bytes = _NODE_BYTES + estimate.result_bytes
     required_bytes = max(resident_bytes + estimate.task_bytes, resident_bytes / (1 - TASK_MEMORY_FRACTION))
     required_bytes += extra_bytes
     memory_bytes, name = find_smallest_memory(membership)
     if required_bytes > memory_bytes:
+        remedy = (
+            f"the rank of the factors to {_ESTIMATED_RANK}"
+            if rank_factor > 1
+            else "the model or member count"
+        )
         raise ConflictError(
             "insufficient_memory",
             f"A merge of {input_count:,} updates needs about {required_bytes / 1e9:,.1f} GB on each node, "
             f"but node {name} has {memory_bytes / 1e9:,.1f} GB. The largest task, {estimate.task_subject}, "
-            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce the model or member count.",
+            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce {remedy}.",
         )

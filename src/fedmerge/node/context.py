@@ -47,8 +47,6 @@ class NodeContext:
     def __init__(self, config: NodeConfig, store: MetadataStore, peers: PeerClient) -> None:
         self.config = config
         self.peers = peers
-        self.clock = ClusterClock()
-        self.repository = Repository(store, self.clock.get_time)
         self.counters = NodeCounters()
         self.signer = Signer(config.tls.identity_file.read_bytes())
         # A renewed file takes effect at the next start, so the expiry is read only now.
@@ -57,6 +55,8 @@ class NodeContext:
             update={"algorithm_version": NEWEST_ALGORITHM_VERSION}
         )
         self.membership = Membership(store, peers, record, config.data_directory, self.certificate_expires_at)
+        self.clock = ClusterClock(list_peer_times=self.membership.list_peer_times)
+        self.repository = Repository(store, self.clock.get_time)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
         self.revocations = RevocationRecorder(config.revocation_file, self.repository, self.membership, peers)

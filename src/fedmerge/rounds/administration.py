@@ -164,6 +164,22 @@ async def remove_member(transaction: Transaction, name: str, member: str) -> Fed
             f"{federation.quorum}. Lower the federation's quorum first. To revoke access now, "
             "rotate the member's token.",
         )
+    current = changed.round
+    if current.is_open and member in federation.round.members and len(current.members) < current.quorum:
+        removed_upload_count = 0
+        for former in {member, *table.removed_members, *federation.reused_names} - set(current.members):
+            participation = await uploads.read_participation(transaction, name, current.number, former)
+            removed_upload_count += participation.accepted is not None
+        if len(current.members) + removed_upload_count < current.quorum:
+            changed = lifecycle.make_quorum_reachable(changed, removed_upload_count)
+            added = sorted(set(changed.round.members) - set(current.members))
+            transaction.add_audit_entry(
+                "round_changed",
+                name,
+                round=current.number,
+                quorum=changed.round.quorum,
+                added_members=[*added],
+            )
     transaction.add_audit_entry("member_removed", name, member=member)
     return _write_membership(transaction, changed, table, member, None)
 
@@ -243,8 +259,8 @@ async def cancel_round(transaction: Transaction, name: str, number: int, comment
     lifecycle.check_current_round(federation, number)
     transaction.put_record(outcome_key, RoundOutcome(reason=reason))
     transaction.add_audit_entry("round_cancelled", name, round=number, reason=comment)
-    is_used = await _may_have_accepted_upload(transaction, federation)
-    transaction.put_federation(federation, lifecycle.cancel_round(federation, is_used, transaction.now))
+    acceptance_time = await _bound_acceptance_time(transaction, federation)
+    transaction.put_federation(federation, lifecycle.end_round(federation, acceptance_time, transaction.now))
 
 
 async def roll_back(transaction: Transaction, name: str, request: Rollback, approves: bool = True) -> int:
@@ -267,9 +283,11 @@ async def roll_back(transaction: Transaction, name: str, request: Rollback, appr
     return changed.latest_version.number
 
 
-async def _may_have_accepted_upload(transaction: Transaction, federation: Federation) -> bool:
+async def _bound_acceptance_time(transaction: Transaction, federation: Federation) -> float | None:
     """In a recovery, the lost metadata can have held the current round's uploads."""
-    return lifecycle.is_recovering(federation) or await uploads.has_accepted_upload(transaction, federation)
+    if lifecycle.is_recovering(federation):
+        return transaction.now
+    return await uploads.read_last_acceptance_time(transaction, federation)
 
 
 async def restore_version(
@@ -286,8 +304,8 @@ async def restore_version(
     round that has accepted no upload continues instead, and the rollback belongs to the round before it.
     """
     name, round_number, keys = federation.name, federation.round.number, FederationKeys(federation.name)
-    is_used = await _may_have_accepted_upload(transaction, federation)
-    if keeps_round := keeps_unused_round and not is_used:
+    acceptance_time = await _bound_acceptance_time(transaction, federation)
+    if keeps_round := keeps_unused_round and acceptance_time is None:
         round_number -= 1
     restored = await read_version(transaction, name, number)
     manifest = lifecycle.create_manifest(
@@ -325,7 +343,7 @@ async def restore_version(
         transaction.put_record(
             keys.get_outcome_key(round_number), RoundOutcome(version=manifest.version, reason=reason)
         )
-        changed = lifecycle.cancel_round(changed, is_used, transaction.now)
+        changed = lifecycle.end_round(changed, acceptance_time, transaction.now)
     return version_status.apply_rollback(changed, manifest.version, number)
 
 

@@ -32,7 +32,7 @@ class FederationKeys:
         self.tokens = Key(self.data_prefix + "tokens", records.TokenTable)
         self.cleanup_cursor = Key(self.data_prefix + "cleanup-cursor", records.CleanupCursor)
         # Every commit overwrites this key without reading it, and the seal guards on it.
-        self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.UploadReference)
+        self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.Acceptance)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
         self.upload_prefix = self.data_prefix + "uploads/"
         self.outcome_prefix = self.data_prefix + "outcomes/"

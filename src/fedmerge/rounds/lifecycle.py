@@ -77,10 +77,13 @@ def schedule_next_round(federation: Federation, now: float) -> Federation:
     return open_round_if_allowed(scheduled, now)
 
 
-def cancel_round(federation: Federation, is_exchange: bool, now: float) -> Federation:
-    """Only an exchange counts toward the weekly limit."""
-    if not (is_exchange or federation.round.is_scheduled):
-        federation = federation.model_copy(update={"open_times": federation.open_times[:-1]})
+def end_round(federation: Federation, last_acceptance_time: float | None, now: float) -> Federation:
+    """Count the round toward the weekly limit from its last accepted upload, or without one not at all."""
+    if not federation.round.is_scheduled:
+        times = federation.open_times[:-1]
+        if last_acceptance_time is not None:
+            times += (max([last_acceptance_time, *federation.open_times[-1:]]),)
+        federation = federation.model_copy(update={"open_times": times})
     return schedule_next_round(federation, now)
 
 
@@ -124,6 +127,24 @@ def remove_member(federation: Federation, member: str) -> Federation:
             "previously_missing_members": exclude_member(federation.previously_missing_members),
         }
     )
+
+
+def make_quorum_reachable(federation: Federation, removed_upload_count: int) -> Federation:
+    """Admit the added members to the open round, then lower its quorum as far as the federation's allows.
+
+    ``removed_upload_count`` accepted uploads are of members that have left the round.
+    """
+    current = federation.round
+    members = tuple(name for name in federation.members if federation.is_own_round(name, current.number))
+    participant_count = len(members) + removed_upload_count
+    if participant_count < min(federation.quorum, current.quorum):
+        raise ConflictError(
+            "invalid_quorum",
+            f"Round {current.number} would have {participant_count} members for its quorum of "
+            f"{current.quorum}, because a member with a reused name joins the next round. Lower the round's "
+            "quorum or cancel the round first. To revoke access now, rotate the member's token.",
+        )
+    return _replace_round(federation, members=members, quorum=min(current.quorum, participant_count))
 
 
 def seal_round(federation: Federation, seal_id: str, input_count: int) -> Federation:
@@ -238,7 +259,9 @@ def append_version(federation: Federation, manifest: Manifest) -> Federation:
     return federation.model_copy(update={"latest_version": latest, "oldest_base_version": oldest})
 
 
-def publish_round(federation: Federation, manifest: Manifest, now: float) -> Federation:
+def publish_round(
+    federation: Federation, manifest: Manifest, last_acceptance_time: float, now: float
+) -> Federation:
     """Publish the sealed round. The caller waits for ``get_earliest_publication_time``."""
     assert federation.round.seal_id is not None and len(manifest.inputs) >= federation.round.quorum
     assert now >= get_earliest_publication_time(federation)
@@ -249,7 +272,7 @@ def publish_round(federation: Federation, manifest: Manifest, now: float) -> Fed
             "previously_missing_members": manifest.missing_members,
         }
     )
-    return schedule_next_round(published, now)
+    return end_round(published, last_acceptance_time, now)
 
 
 def restore_version(federation: Federation, manifest: Manifest) -> Federation:

@@ -2,7 +2,7 @@
 
 import asyncio
 import uuid
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
@@ -77,12 +77,19 @@ def _put_request(transaction: Transaction, sealed: Federation, request: MergeReq
 
 
 async def exclude_digests(
-    transaction: Transaction, federation_name: str, seal_id: str, digests: Iterable[str]
+    transaction: Transaction, federation_name: str, seal_id: str, digests: Sequence[str], reason: str
 ) -> None:
-    """Replace the seal ``seal_id`` by one without the old bases of ``digests``."""
+    """Replace the seal ``seal_id`` by one without the old bases or carried updates of ``digests``."""
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id == seal_id:
         transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex, digests))
+        transaction.add_audit_entry(
+            "merge_data_omitted",
+            federation_name,
+            round=federation.round.number,
+            digests=[*digests],
+            reason=reason,
+        )
 
 
 async def reject_reported_inputs(
@@ -211,7 +218,8 @@ async def publish_version(
         model_digest=model.digest,
         missing_members=list(manifest.missing_members),
     )
-    published = lifecycle.publish_round(federation, manifest, now)
+    acceptance_time = await uploads.read_last_acceptance_time(transaction, federation)
+    published = lifecycle.publish_round(federation, manifest, acceptance_time or now, now)
     transaction.put_federation(federation, published.model_copy(update={"discounts": discounts}))
 
 

@@ -72,6 +72,8 @@ class Federation(StoredRecord):
     ``token_generation`` changes with the token table, and ``revocation_count`` whenever an accepted upload is
     rejected, so that one read of this record tells a node which of its cached answers are stale.
 
+    ``open_times`` has the opening time of the current round, and the last acceptance time of an ended one.
+
     ``name`` is internal and never recurs, so no key, cache entry or transaction of a deleted federation
     reaches its successor. Users see ``public_name``. With ``is_deleted``, the record is a tombstone.
     """
@@ -202,6 +204,12 @@ class UploadReference(StoredRecord):
     digest: str
 
 
+class Acceptance(UploadReference):
+    """The upload that a federation accepted last. Earlier releases stored no ``time``."""
+
+    time: float | None = None
+
+
 class Rejection(ErrorDetail):
     """A member's last rejection with one code. ``digests`` are as in ``ManifestRejection``."""
 
@@ -319,18 +327,30 @@ class StagedModelRecord(StoredRecord):
     staged_at: float
 
 
-class MergeAttempts(StoredRecord):
-    """``process_ids`` were live when the last attempt started, and the smallest had ``memory_bytes``.
+class Interruption(StoredRecord):
+    """An attempt whose ``process_ids`` stopped answering. It was noticed at ``time``."""
 
-    They are cleared once that attempt is counted in ``failure_count``.
+    time: float
+    process_ids: tuple[str, ...]
+
+
+class MergeAttempts(StoredRecord):
+    """``process_ids`` were live when the unfinished attempt started, and the smallest had ``memory_bytes``.
+
+    ``failure_count`` attempts reported a lack of memory, the last at ``failure_time``.
     """
 
     process_ids: tuple[str, ...] = ()
     memory_bytes: int = 0
     failure_count: int = 0
-    retry_time: float = 0.0
-    error_code: str = ""
-    error_message: str = ""
+    failure_time: float = 0.0
+    interruptions: tuple[Interruption, ...] = ()
+
+
+class GracefulStops(StoredRecord):
+    """The last processes of one node that stopped on request."""
+
+    process_ids: tuple[str, ...] = ()
 
 
 class MergeActivity(StoredRecord):

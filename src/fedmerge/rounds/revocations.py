@@ -99,6 +99,12 @@ def _adopt_version_decisions(
     return changed
 
 
+def _count_open_times(federation: Federation, other: Federation) -> Counter[float]:
+    """Omit the time of the current round if that round has ended in ``other``, which has its final time."""
+    is_replaced = not federation.round.is_scheduled and federation.round.number < other.round.number
+    return Counter(federation.open_times[:-1] if is_replaced else federation.open_times)
+
+
 def _adopt_membership(
     transaction: Transaction, stored: Federation, snapshot: FederationSnapshot
 ) -> Federation:
@@ -121,8 +127,9 @@ def _adopt_membership(
         "reused_names": reused_names,
         "token_generation": generation,
     }
-    for field in ("open_times", "publication_times"):
-        event_times = Counter(getattr(stored, field)) | Counter(getattr(later, field))
+    open_times = _count_open_times(stored, later) | _count_open_times(later, stored)
+    publication_times = Counter(stored.publication_times) | Counter(later.publication_times)
+    for field, event_times in (("open_times", open_times), ("publication_times", publication_times)):
         changes[field] = tuple(sorted(event_times.elements()))
     changed = changed.model_copy(update=changes)
     transaction.put_record(

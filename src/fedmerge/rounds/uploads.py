@@ -12,7 +12,7 @@ from fedmerge.formats.update_schema import find_omitted_names
 from fedmerge.protocol.messages import ErrorDetail, Receipt, UploadStatus
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation, Participation, Upload, UploadReference
+from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repository import Reader, Transaction
 from fedmerge.storage.catalog import build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
@@ -48,13 +48,15 @@ async def read_participation(
     return await reader.read_record(key) or Participation(member=member)
 
 
-async def has_accepted_upload(transaction: Transaction, federation: Federation) -> bool:
-    """Whether the current round has ever accepted an upload. A concurrent commit aborts ``transaction``."""
+async def read_last_acceptance_time(transaction: Transaction, federation: Federation) -> float | None:
+    """Return None if the round never accepted an upload. A concurrent commit aborts ``transaction``."""
     keys = FederationKeys(federation.name)
     if (last := await transaction.read_record(keys.last_acceptance)) is None:
-        return False
+        return None
     upload = await transaction.read_record(keys.get_upload_key(last.upload_id))
-    return upload is None or upload.round == federation.round.number
+    if upload is not None and upload.round != federation.round.number:
+        return None
+    return last.time or transaction.now
 
 
 async def resolve_upload(reader: Reader, federation: Federation, upload: Upload) -> UploadStatus:
@@ -185,7 +187,9 @@ async def advance_upload(
             keys.get_participation_key(upload.round, member), participation.model_copy(update=changes)
         )
         transaction.put_record(keys.get_receipt_key(member, upload.digest), reference)
-        transaction.put_record(keys.last_acceptance, reference)
+        transaction.put_record(
+            keys.last_acceptance, Acceptance(upload_id=upload_id, digest=upload.digest, time=transaction.now)
+        )
         transaction.add_event(
             "upload_accepted", federation_name, round=upload.round, member=member, size=stored_object.size
         )

@@ -33,6 +33,7 @@ from fedmerge.node.api.bodies import send_file, spool_tensor_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
+from fedmerge.node.capacity import check_merge_fits, compute_rank_factor
 from fedmerge.protocol.messages import (
     INCLUDING_VERSION_HEADER,
     SIGNED_RECEIPT_HEADER,
@@ -211,6 +212,9 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
                 f"The update omits tensors, but a node implements only algorithm_version {version}. "
                 "Send it again once the operator has upgraded every node.",
             )
+    if (rank_factor := compute_rank_factor(descriptor.entries)) > 1:
+        importance, member_count = federation.settings.importance, len(federation.members)
+        check_merge_fits(call.node.membership, spec, importance, member_count, rank_factor=rank_factor)
     call.body_digest = descriptor.digest
     results: dict[str, tuple[UploadStatus, bool]] = {}
 

@@ -1,24 +1,55 @@
 """Durable attempts of a merge or a replay, so that one that kills its nodes does not do so in a loop.
 
 A process that runs out of memory is killed without notice. So the coordinator records an attempt before it
-starts, with the nodes' processes. The next attempt counts it as a failure if one of those has ended.
+starts, with the nodes' processes. It counts as a failure for as long as one of those neither answers nor has
+recorded a graceful stop, so a pause or a partition stops counting when it ends.
 """
 
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import AsyncIterator, Set
 from contextlib import asynccontextmanager
 from datetime import UTC, datetime
 
 from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from fedmerge.metadata.keys import Key
 from fedmerge.node import capacity
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import MergeAttempts
+from fedmerge.rounds.records import GracefulStops, Interruption, MergeAttempts
 from fedmerge.rounds.repository import Transaction
 
 # After the first, second, ... failure. One lost node is an ordinary failover, and costs no delay.
 RETRY_DELAYS_SECONDS = (0, 20, 120, 600, 3600)
+_MAX_GRACEFUL_STOP_COUNT = 16
+
+
+def _get_stops_key(node_name: str) -> Key[GracefulStops]:
+    return Key(f"graceful-stops/{node_name}", GracefulStops)
+
+
+async def record_graceful_stop(node: NodeContext) -> None:
+    """Call this while the process still answers heartbeats."""
+    key = _get_stops_key(node.config.name)
+
+    async def add_process(transaction: Transaction) -> None:
+        stops = await transaction.read_record(key) or GracefulStops()
+        process_ids = (*stops.process_ids, node.membership.process_id)[-_MAX_GRACEFUL_STOP_COUNT:]
+        transaction.put_record(key, stops.model_copy(update={"process_ids": process_ids}))
+
+    await node.repository.run_transaction(add_process)
+
+
+def _update_interruptions(attempts: MergeAttempts, healthy_ids: Set[str], now: float) -> MergeAttempts:
+    """End the unfinished attempt. ``healthy_ids`` are the processes that are known not to have crashed."""
+    interruptions = tuple(
+        item.model_copy(update={"process_ids": tuple(sorted(lost_ids))})
+        for item in (*attempts.interruptions, Interruption(time=now, process_ids=attempts.process_ids))
+        if (lost_ids := set(item.process_ids) - healthy_ids)
+    )
+    return attempts.model_copy(update={"process_ids": (), "interruptions": interruptions})
 
 
 @asynccontextmanager
@@ -28,8 +59,10 @@ async def record_attempt(
     """Enter if the merge may run now, and otherwise raise a ``ConflictError`` that gives the cause."""
     key, membership = FederationKeys(federation_name).get_attempts_key(activity_id), node.membership
 
-    def add_failure(attempts: MergeAttempts, now: float) -> MergeAttempts:
-        count, code = attempts.failure_count + 1, "merge_crashed"
+    def find_backoff_error(attempts: MergeAttempts, now: float) -> ConflictError | None:
+        count, code = attempts.failure_count + len(attempts.interruptions), "merge_crashed"
+        if not count or capacity.find_smallest_memory(membership)[0] > attempts.memory_bytes:
+            return None
         message = f"Attempts that ran out of memory or lost a node: {count}."
         delay_seconds = RETRY_DELAYS_SECONDS[min(count, len(RETRY_DELAYS_SECONDS)) - 1]
         try:
@@ -38,39 +71,47 @@ async def record_attempt(
             )
         except ConflictError as error:
             code, message, delay_seconds = error.code, error.message, RETRY_DELAYS_SECONDS[-1]
-        message += f" The next attempt is at {datetime.fromtimestamp(now + delay_seconds, UTC):%H:%M:%S} UTC."
-        changes = {"failure_count": count, "process_ids": (), "retry_time": now + delay_seconds}
-        return attempts.model_copy(update=changes | {"error_code": code, "error_message": message})
+        retry_time = max([attempts.failure_time, *(i.time for i in attempts.interruptions)]) + delay_seconds
+        message += f" The next attempt is at {datetime.fromtimestamp(retry_time, UTC):%H:%M:%S} UTC."
+        return ConflictError(code, message) if delay_seconds and now < retry_time else None
 
-    async def start_attempt(transaction: Transaction) -> tuple[MergeAttempts, bool]:
-        """Return the record without this attempt, and whether the attempt may run."""
+    async def start_attempt(transaction: Transaction) -> tuple[MergeAttempts, ConflictError | None]:
+        """Return the record without this attempt, and the error if the attempt may not run."""
         await transaction.read_federation(federation_name)  # No write may follow its deletion.
         stored = await transaction.read_record(key) or MergeAttempts()
-        heartbeats = map(membership.get_heartbeat, membership.get_nodes_by_name())
-        process_ids = {heartbeat.process_id for heartbeat in heartbeats if heartbeat}
-        earlier = (
-            stored if process_ids.issuperset(stored.process_ids) else add_failure(stored, transaction.now)
-        )
-        memory_bytes, _ = capacity.find_smallest_memory(membership)
-        is_due = transaction.now >= earlier.retry_time or memory_bytes > earlier.memory_bytes
-        changes = {"process_ids": tuple(sorted(process_ids)), "memory_bytes": memory_bytes, "retry_time": 0.0}
-        changed = earlier.model_copy(update=changes) if is_due else earlier
+        nodes = membership.get_nodes_by_name()
+        versions_by_process = {
+            heartbeat.process_id: peer.algorithm_version
+            for name, peer in nodes.items()
+            if (heartbeat := membership.get_heartbeat(name))
+        }
+        stops = await asyncio.gather(*(node.repository.read_record(_get_stops_key(name)) for name in nodes))
+        healthy_ids = set(versions_by_process).union(*(item.process_ids for item in stops if item))
+        changed = earlier = _update_interruptions(stored, healthy_ids, transaction.now)
+        if (error := find_backoff_error(earlier, transaction.now)) is None:
+            # A node of an earlier release runs no task, and records no graceful stop for its upgrade.
+            process_ids = [i for i, v in versions_by_process.items() if (v or 0) >= NEWEST_ALGORITHM_VERSION]
+            memory_bytes, _ = capacity.find_smallest_memory(membership)
+            changed = earlier.model_copy(
+                update={"process_ids": tuple(sorted(process_ids)), "memory_bytes": memory_bytes}
+            )
         if changed != stored:
             transaction.put_record(key, changed)
-        return earlier, is_due
+        return earlier, error
 
     async def fail_attempt(transaction: Transaction) -> None:
         attempts = await transaction.read_record(key)
         if attempts is not None and attempts.process_ids:
-            transaction.put_record(key, add_failure(attempts, transaction.now))
+            changes = {"failure_count": attempts.failure_count + 1, "failure_time": transaction.now}
+            transaction.put_record(key, attempts.model_copy(update={"process_ids": (), **changes}))
 
     async def withdraw_attempt(transaction: Transaction) -> None:
         if await transaction.read_record(key) not in (None, earlier):
             transaction.put_record(key, earlier)
 
-    earlier, is_due = await node.repository.run_transaction(start_attempt)
-    if not is_due:
-        raise ConflictError(earlier.error_code, earlier.error_message)
+    earlier, backoff_error = await node.repository.run_transaction(start_attempt)
+    if backoff_error is not None:
+        raise backoff_error
     try:
         yield
     except (MemoryError, FedmergeError) as error:

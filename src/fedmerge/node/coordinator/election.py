@@ -20,18 +20,24 @@ from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION, Key
 from fedmerge.metadata.store import KeyUnchanged, Put
 from fedmerge.metadata.transactions import StoreReader
 from fedmerge.node.context import NodeContext
+from fedmerge.node.coordinator.attempts import record_graceful_stop
 from fedmerge.rounds.records import MergeActivity
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.25
 _MAX_POLL_GAP_SECONDS = 1.0
+_MAX_COUNTED_GAP_SECONDS = 0.5
+_STOP_TIMEOUT_SECONDS = 3.0
 _UNREACHABLE_HOLDER_TIMEOUT_SECONDS = 1.5
 _LIVE_HOLDER_TIMEOUT_SECONDS = 4.0
 _MAX_DOUBLING_COUNT = 4
 _DOUBLING_WINDOW_SECONDS = 120.0
+_RESIGNATION_WINDOW_SECONDS = 600.0
+_RESIGNED_NODE_TIMEOUT_SECONDS = 2 * _LIVE_HOLDER_TIMEOUT_SECONDS
 
 Activities = dict[str, MergeActivity]
+ResignLease = Callable[[str], bool]
 
 
 class Lease(StoredRecord):
@@ -59,7 +65,7 @@ class Election:
     """Runs ``coordinate`` from this node's election until it sees another holder."""
 
     def __init__(
-        self, node: NodeContext, coordinate: Callable[[Activities], Coroutine[None, None, None]]
+        self, node: NodeContext, coordinate: Callable[[Activities, ResignLease], Coroutine[None, None, None]]
     ) -> None:
         self._node = node
         self._coordinate = coordinate
@@ -70,6 +76,8 @@ class Election:
         self._poll_time = float("-inf")
         self._unchanged_seconds = 0.0
         self._lease_loss_times: deque[float] = deque(maxlen=_MAX_DOUBLING_COUNT)
+        self._resignation_times: dict[str, float] = {}  # By activity id.
+        self._is_clock_synchronized = False
 
     async def run_election(self) -> None:
         try:
@@ -78,24 +86,43 @@ class Election:
                     await self._poll_lease()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         finally:
-            if self._work is not None:
-                await self._stop_work()
-                with suppress(UnavailableError, TimeoutError):
-                    await asyncio.wait_for(self._release_lease(), _MAX_POLL_GAP_SECONDS)
+            was_coordinator = self._work is not None
+            await self._stop_work()
+            with suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                    await record_graceful_stop(self._node)
+                    if was_coordinator:
+                        await self._release_lease()
+
+    def _resign_lease(self, activity_id: str) -> bool:
+        """Let the lease expire, so that another node tries a failing activity. Return whether it will.
+
+        A process does so once per activity and window, because the activity may fail on every node.
+        """
+        if activity_id in self._resignation_times or not self._is_eligible():
+            return False
+        logger.warning("Node %s resigns, because merge %s keeps failing", self._node.config.name, activity_id)
+        self._resignation_times[activity_id] = time.monotonic()
+        self._process_id = uuid.uuid4().hex  # The next poll sees another holder.
+        return True
 
     async def _poll_lease(self) -> None:
         lease, revision = await self._read_lease()
         gap, self._poll_time = time.monotonic() - self._poll_time, time.monotonic()
         is_holder = lease.process_id == self._process_id
-        if gap > _MAX_POLL_GAP_SECONDS:
-            # The store may have been unavailable, and then the holder could not renew.
-            self._unchanged_seconds = 0.0
-        elif revision == self._revision:
-            self._unchanged_seconds += gap
+        horizon = self._poll_time - _RESIGNATION_WINDOW_SECONDS
+        self._resignation_times = {key: t for key, t in self._resignation_times.items() if t > horizon}
+        if revision == self._revision:
+            # A slow or unavailable store delays the holder's renewals as much as this node's polls.
+            self._unchanged_seconds += min(gap, _MAX_COUNTED_GAP_SECONDS)
         else:
             self._unchanged_seconds = 0.0
-            if not is_holder:
+            if gap <= _MAX_POLL_GAP_SECONDS and not is_holder:
                 self._node.clock.set_time(lease.time)
+                self._is_clock_synchronized = True
+        self._is_clock_synchronized |= is_holder
+        if not self._is_clock_synchronized:
+            self._node.clock.reset_time()
         self._revision = revision
         if lease.time > self._node.clock.get_time():
             # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
@@ -113,7 +140,7 @@ class Election:
             )
             if await self._write_lease(renewed, revision) and (self._work is None or self._work.done()):
                 logger.info("Node %s is the coordinator", renewed.node)
-                self._work = asyncio.create_task(self._coordinate(self._activities))
+                self._work = asyncio.create_task(self._coordinate(self._activities, self._resign_lease))
 
     def _compute_timeout_factor(self) -> int:
         """Double the timeout for each lease that this process lost recently although it was running.
@@ -129,6 +156,8 @@ class Election:
         return membership.local_node.is_member and len(membership.list_live_nodes()) > 1
 
     def _is_expired(self, lease: Lease) -> bool:
+        if self._resignation_times:  # The other nodes go first.
+            return self._unchanged_seconds >= lease.timeout_factor * _RESIGNED_NODE_TIMEOUT_SECONDS
         if lease.node is None:
             return True
         is_live = lease.node != self._node.config.name and self._node.membership.is_live(lease.node)

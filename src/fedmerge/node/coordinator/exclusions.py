@@ -1,56 +1,109 @@
-"""Finds the old bases that keep a merge from finishing. A round never waits for them."""
+"""Finds the inputs and old bases that keep a merge from finishing on any coordinator."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from functools import partial
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence, Set
+from typing import Literal
 
-from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.merging import read_object
+from fedmerge.storage.composition import list_source_chunks
+from fedmerge.storage.records import StoredObject
 
-_FAILURE_COUNT_BEFORE_READING = 2
-_FAILURE_COUNT_BEFORE_EXCLUDING_ALL = 5
+UNAVAILABLE_TIMEOUT_SECONDS = 30.0
+"""Longer than a node's restart, and than the return of a replica after a transient read error."""
 
 Reference = RequestInput | ModelReference
+Cause = Literal["missing", "unreachable"]
 
 
-async def find_excluded_digests(
-    node: NodeContext, federation_name: str, request: MergeRequest, failure_count: int
-) -> list[str]:
-    """Return the model digests to merge without, after ``failure_count`` failed merges.
+class AvailabilityTracker:
+    """Tracks the data of one request that no node can read. This node's failed read is no proof of that.
 
-    The first test asks whether every chunk has a live node, and the second reads the chunks. If neither
-    explains repeated failures, the round's own uploads are merged alone.
+    A chunk is ``missing`` if its holders have told a repair that they have no intact replica, and
+    ``unreachable`` if they answer neither this node nor any of its peers.
     """
-    optional = {model.model_digest: model for model in request.old_bases}
-    required: list[Reference] = [*request.list_inputs("current"), *filter(None, [request.base])]
-    is_reachable = partial(_is_reachable, node, federation_name)
-    if not optional or not all(await asyncio.gather(*map(is_reachable, required))):
-        return []  # The round waits anyway, and the same outage can hide optional data.
 
-    async def list_failing(check: Callable[[Reference], Awaitable[bool]]) -> list[str]:
-        return [digest for digest, reference in optional.items() if not await check(reference)]
+    def __init__(self, node: NodeContext, federation_name: str) -> None:
+        self._node = node
+        self._federation_name = federation_name
+        self._causes: dict[Reference, Cause] = {}
+        self._change_time = time.monotonic()
 
-    digests = await list_failing(is_reachable)
-    if not digests and failure_count >= _FAILURE_COUNT_BEFORE_READING:
-        digests = await list_failing(partial(_is_readable, node, federation_name))
-    return digests or (list(optional) if failure_count >= _FAILURE_COUNT_BEFORE_EXCLUDING_ALL else [])
+    @property
+    def has_unavailable_data(self) -> bool:
+        return bool(self._causes)
+
+    async def check_request(self, request: MergeRequest) -> dict[Reference, Cause]:
+        """Return the unavailable data, once that has been the same for ``UNAVAILABLE_TIMEOUT_SECONDS``."""
+        references: list[Reference] = [*request.inputs, *request.models]
+        objects = await asyncio.gather(
+            *(read_object(self._node, self._federation_name, r) for r in references)
+        )
+        reachable_names, now = await self._node.membership.find_reachable_names(), time.monotonic()
+        causes = {
+            reference: cause
+            for reference, stored_object in zip(references, objects, strict=True)
+            if (cause := await self._find_cause(stored_object, reachable_names))
+        }
+        if causes != self._causes:
+            self._causes, self._change_time = causes, now
+        return causes if now - self._change_time >= UNAVAILABLE_TIMEOUT_SECONDS else {}
+
+    async def _find_cause(self, stored_object: StoredObject, reachable_names: Set[str]) -> Cause | None:
+        chunks = [(stored_object, index) for index in range(len(stored_object.chunks))]
+        if stored_object.sources:
+            chunks = [source_chunk for chunk in chunks for source_chunk in list_source_chunks(*chunk)]
+        for source, index in chunks:
+            if index in source.missing_indices:
+                try:  # The replica can have returned since the repair.
+                    await self._node.storage.open_uncached_chunk(source, index, must_verify=True)
+                except UnavailableError:
+                    return "missing"
+        is_unreachable = any(reachable_names.isdisjoint(source.replicas[index]) for source, index in chunks)
+        return "unreachable" if is_unreachable else None
 
 
-async def _is_reachable(node: NodeContext, federation_name: str, reference: Reference) -> bool:
-    try:
-        stored = await read_object(node, federation_name, reference)
-    except NotFoundError:
-        return False
-    return all(node.storage.get_chunk_nodes(stored, index) for index in range(len(stored.chunks)))
+async def find_overflowing_inputs(
+    request: MergeRequest, quorum: int, run_merge: Callable[[MergeRequest], Awaitable[object]]
+) -> list[RequestInput]:
+    """Bisect an overflowing ``request``. Return the inputs without which a majority merges.
 
+    Return none unless that majority has at least ``quorum`` inputs.
+    """
 
-async def _is_readable(node: NodeContext, federation_name: str, reference: Reference) -> bool:
-    stored = await read_object(node, federation_name, reference)
-    try:
-        for index in range(len(stored.chunks)):
-            await node.storage.open_chunk(stored, index)
-    except FedmergeError:
-        return False
-    return True
+    async def can_merge(inputs: Sequence[RequestInput]) -> bool:
+        versions = {item.base_version for item in inputs}
+        old_bases = tuple(model for model in request.old_bases if model.version in versions)
+        try:
+            await run_merge(request.model_copy(update={"inputs": tuple(inputs), "old_bases": old_bases}))
+        except InvalidInputError as error:
+            if error.code not in ("merge_overflow", ALL_REJECTED_CODE):
+                raise
+            return False
+        return True
+
+    kept: list[RequestInput] = []
+    overflowing: list[RequestInput] = []
+    # Large groups go first, because a faulty input can merge alone and then overflow with every other.
+    failed_groups = deque([request.inputs])
+    while failed_groups:
+        if len(request.inputs) - len(overflowing) - len(failed_groups) < max(
+            quorum, len(request.inputs) // 2 + 1
+        ):
+            return []
+        group = failed_groups.popleft()
+        if len(group) == 1:
+            overflowing += group
+            continue
+        middle = (len(group) + 1) // 2
+        for half in (group[:middle], group[middle:]):
+            if await can_merge([*kept, *half]):
+                kept += half
+            else:
+                failed_groups.append(half)
+    return overflowing

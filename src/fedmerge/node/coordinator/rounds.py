@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
 from fedmerge.concurrency import TaskSet
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
-from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.formats.merge_request import MergeRequest, RequestInput
 from fedmerge.formats.side_outputs import FileKind
 from fedmerge.formats.tensor_masks import encode_tensor_mask
 from fedmerge.merge.api import MergeResult
@@ -17,8 +19,8 @@ from fedmerge.merge.outliers.tasks import convert_to_report
 from fedmerge.node.activity import IDLE_INTERVAL_SECONDS
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.early_merge import EarlyMerger
-from fedmerge.node.coordinator.election import Activities
-from fedmerge.node.coordinator.exclusions import find_excluded_digests
+from fedmerge.node.coordinator.election import Activities, ResignLease
+from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.repetitions import measure_noise_variance
 from fedmerge.node.executor import outputs
@@ -34,14 +36,26 @@ logger = logging.getLogger(__name__)
 
 _UNAVAILABLE_RETRY_SECONDS = 0.5
 _FAILURE_RETRY_SECONDS = 10.0
+_RESIGNATION_TIMEOUT_SECONDS = 10.0
+# Another coordinator would have the same metadata store, and the same backoff after a crash.
+_CLUSTER_ERROR_CODES = ("metadata_unavailable", "outcome_unknown", "merge_crashed")
+
+
+def _may_depend_on_coordinator(error: Exception) -> bool:
+    if isinstance(error, FedmergeError):
+        return isinstance(error, UnavailableError) and error.code not in _CLUSTER_ERROR_CODES
+    return not isinstance(error, MemoryError)
 
 
 class RoundDriver:
-    def __init__(self, node: NodeContext, federation_name: str, activities: Activities) -> None:
+    def __init__(
+        self, node: NodeContext, federation_name: str, activities: Activities, resign_lease: ResignLease
+    ) -> None:
         self._node = node
         self._repository = node.repository
         self._name = federation_name
         self._activities = activities
+        self._resign_lease = resign_lease
         self._publications = TaskSet()
         self._early_merger = EarlyMerger(node)
         self._counted_state: object = None
@@ -142,17 +156,23 @@ class RoundDriver:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
         owner_deletion_key.set(get_deletion_key(federation.id).path)
         request, result, failure_count = None, None, 0
+        availability, resignation_time, is_bisected = (
+            AvailabilityTracker(self._node, self._name),
+            math.inf,
+            False,
+        )
         try:
             while True:
                 try:
                     request = request or await merge_requests.read_request(
                         self._repository, self._name, str(federation.round.request_digest)
                     )
-                    if request.list_inputs(
-                        "carried"
-                    ):  # An earlier release sealed it; no update merges twice.
+                    if carried := request.list_inputs("carried"):
                         return await self._run_transaction(
-                            progression.exclude_digests, seal_id=seal_id, digests=()
+                            progression.exclude_digests,
+                            seal_id=seal_id,
+                            digests=[item.digest for item in carried],
+                            reason="An earlier release carried these updates, but no update is merged twice.",
                         )
                     files = None
                     if result is None:
@@ -176,11 +196,25 @@ class RoundDriver:
                         exc_info=not isinstance(error, FedmergeError),
                     )
                     self._activities[seal_id] = MergeActivity(error=describe_error(error))
-                    if request and (report := convert_to_report(error)):
-                        await self._reject_all_inputs(seal_id, request, report)
-                    if request is not None and result is None:
-                        failure_count += 1
-                        await self._exclude_unusable_data(seal_id, request, failure_count)
+                    failure_count += 1
+                    with suppress(FedmergeError):  # The next attempt fails in the same way.
+                        if request and (report := convert_to_report(error)):
+                            await self._reject_inputs(seal_id, request, request.inputs, report)
+                        elif request and describe_error(error).code == "merge_overflow" and not is_bisected:
+                            await self._reject_overflowing_inputs(seal_id, request, federation.round.quorum)
+                            is_bisected = True
+                        elif request:
+                            await self._omit_unavailable_data(
+                                seal_id, request, federation.round.quorum, availability
+                            )
+                    if availability.has_unavailable_data or not _may_depend_on_coordinator(error):
+                        resignation_time = math.inf
+                    elif time.monotonic() >= resignation_time:
+                        self._resign_lease(seal_id)
+                    else:
+                        resignation_time = min(
+                            resignation_time, time.monotonic() + _RESIGNATION_TIMEOUT_SECONDS
+                        )
                     is_transient = isinstance(error, UnavailableError | NotFoundError)
                     await asyncio.sleep(
                         _UNAVAILABLE_RETRY_SECONDS if is_transient else _FAILURE_RETRY_SECONDS
@@ -188,18 +222,49 @@ class RoundDriver:
         finally:
             self._activities.pop(seal_id, None)
 
-    async def _reject_all_inputs(self, seal_id: str, request: MergeRequest, report: InputReport) -> None:
-        reports = {item.digest: report for item in request.inputs}
-        with suppress(UnavailableError):  # The next attempt fails in the same way.
-            await self._run_transaction(
-                progression.reject_reported_inputs, seal_id=seal_id, request=request, reports=reports
-            )
+    async def _reject_inputs(
+        self, seal_id: str, request: MergeRequest, inputs: Sequence[RequestInput], report: InputReport
+    ) -> None:
+        await self._run_transaction(
+            progression.reject_reported_inputs,
+            seal_id=seal_id,
+            request=request.model_copy(update={"inputs": tuple(inputs)}),  # Two inputs can share a digest.
+            reports={item.digest: report for item in inputs},
+        )
 
-    async def _exclude_unusable_data(self, seal_id: str, request: MergeRequest, failure_count: int) -> None:
-        with suppress(UnavailableError, NotFoundError):  # The next attempt fails again.
-            if digests := await find_excluded_digests(self._node, self._name, request, failure_count):
-                logger.warning("%s is merged without the old bases %s", self._name, digests)
-                await self._run_transaction(progression.exclude_digests, seal_id=seal_id, digests=digests)
+    async def _reject_overflowing_inputs(self, seal_id: str, request: MergeRequest, quorum: int) -> None:
+        run_merge = partial(
+            merge_on_cluster, self._node, self._name, activities=self._activities, activity_id=seal_id
+        )
+        if inputs := await find_overflowing_inputs(request, quorum, run_merge):
+            message = "The merge overflows the floating-point range with this update, and not without it."
+            report = InputReport(weight_factor=0.0, rejection_code="merge_overflow", message=message)
+            await self._reject_inputs(seal_id, request, inputs, report)
+
+    async def _omit_unavailable_data(
+        self, seal_id: str, request: MergeRequest, quorum: int, availability: AvailabilityTracker
+    ) -> None:
+        """Omit data only if the round can then publish. An unreachable input or latest version delays it."""
+        causes = await availability.check_request(request)
+        lost_inputs = [item for item in request.inputs if causes.get(item) == "missing"]
+        old_bases = [model for model in request.old_bases if model in causes]
+        is_blocked = len(lost_inputs) + len(old_bases) < len(causes)
+        is_isolated = len(self._node.membership.list_live_nodes()) < 2
+        if is_blocked or is_isolated or len(request.inputs) - len(lost_inputs) < quorum:
+            return
+        if lost_inputs:
+            message = "No node has an intact replica of the upload. Send the update again."
+            report = InputReport(weight_factor=0.0, rejection_code="input_lost", message=message)
+            await self._reject_inputs(seal_id, request, lost_inputs, report)
+        elif old_bases:
+            await self._run_transaction(
+                progression.exclude_digests,
+                seal_id=seal_id,
+                digests=[model.model_digest for model in old_bases],
+                reason=" ".join(
+                    f"The replicas of base version {m.version} are {causes[m]}." for m in old_bases
+                ),
+            )
 
     async def _store_and_publish(
         self,

@@ -6,7 +6,7 @@ from functools import partial
 from fedmerge.concurrency import TaskSet, repeat_step, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.node.context import NodeContext
-from fedmerge.node.coordinator.election import Activities
+from fedmerge.node.coordinator.election import Activities, ResignLease
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.monitoring.service import monitor_cluster
@@ -21,7 +21,7 @@ _REPLAY_ATTEMPT_COUNT = 5
 _REPLAY_RETRY_SECONDS = 2.0
 
 
-async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
+async def coordinate_cluster(node: NodeContext, activities: Activities, resign_lease: ResignLease) -> None:
     repository = node.repository
     node.activity.mark_active()
 
@@ -29,8 +29,12 @@ async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
         names, running = await asyncio.gather(
             repository.list_federation_names(), replays.list_running_replays(repository)
         )
-        drivers.reconcile_tasks(names, lambda name: RoundDriver(node, name, activities).run_rounds())
-        replay_tasks.reconcile_tasks(running, lambda key: _run_replay(node, activities, key, *running[key]))
+        drivers.reconcile_tasks(
+            names, lambda name: RoundDriver(node, name, activities, resign_lease).run_rounds()
+        )
+        replay_tasks.reconcile_tasks(
+            running, lambda key: _run_replay(node, activities, resign_lease, key, *running[key])
+        )
 
     async def clean_up_storage() -> None:
         names = await repository.list_federation_names()
@@ -49,7 +53,12 @@ async def coordinate_cluster(node: NodeContext, activities: Activities) -> None:
 
 
 async def _run_replay(
-    node: NodeContext, activities: Activities, replay_id: str, name: str, version: int
+    node: NodeContext,
+    activities: Activities,
+    resign_lease: ResignLease,
+    replay_id: str,
+    name: str,
+    version: int,
 ) -> None:
     outcome: dict[str, object] = {}
     try:
@@ -63,10 +72,16 @@ async def _run_replay(
                 outcome = {"state": "finished", "model_digest": digest}
                 break
             except Exception as error:
-                outcome = {"state": "failed", "error": describe_error(error)}
-                if not isinstance(error, UnavailableError):
+                detail = describe_error(error)
+                outcome = {"state": "failed", "error": detail}
+                # The backoff of ``merge_crashed`` ends if its nodes were only paused.
+                if not isinstance(error, UnavailableError) and detail.code != "merge_crashed":
                     break
                 await asyncio.sleep(_REPLAY_RETRY_SECONDS)
+        else:
+            reachable_names = await node.membership.find_reachable_names()
+            if not all(map(node.membership.is_live, reachable_names)) and resign_lease(replay_id):
+                return
         await node.repository.run_transaction(
             partial(replays.finish_replay, name=name, version=version, replay_id=replay_id, outcome=outcome)
         )

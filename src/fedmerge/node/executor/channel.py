@@ -11,9 +11,11 @@ from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.merge.graph import Arrays
 from fedmerge.node.executor.messages import Message
 
-CHANNEL_PATH = "/internal/merges/{run_id}"
-RESULT_PATH = "/internal/merges/{run_id}/result"
-STORE_PATH = "/internal/merges/{run_id}/store"
+# Increment the number in a release that changes a task's key or result. Nodes with different task graphs then
+# refuse each other's channels, and a merge runs on the nodes of its coordinator's release.
+CHANNEL_PATH = "/internal/task-graphs/2/merges/{run_id}"
+RESULT_PATH = CHANNEL_PATH + "/result"
+STORE_PATH = CHANNEL_PATH + "/store"
 KEEPALIVE_INTERVAL_SECONDS = 0.25
 _LENGTH_BYTES = 4
 _WRITE_BYTES = 2**20

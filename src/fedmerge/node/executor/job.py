@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from statistics import fmean
 from typing import NamedTuple, Self
 
 from fedmerge.formats.entries import TensorEntry
@@ -12,6 +13,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.graph import InputSummary
 from fedmerge.merge.request import create_plan, get_models_by_index
+from fedmerge.node.capacity import compute_rank_factor
 from fedmerge.storage.records import StoredObject
 
 
@@ -118,6 +120,8 @@ class InputCatalog:
         base_specs = {index: job.specs[m.spec_digest] for index, m in get_models_by_index(request).items()}
         self.plan, order = create_plan(request, job.specs[request.spec_digest], summaries, base_specs)
         inputs = [job.inputs[position] for position in order]
+        rank_factors = [compute_rank_factor(table.entries) for table in job.tables]
+        self.rank_factor = fmean([rank_factors[item.table_index] for item in inputs] or [1.0])
         self.objects = {index: item.stored_object for index, item in enumerate(inputs)}
         self.pending_indices = frozenset(index for index, item in enumerate(inputs) if item.is_pending)
         self.locations = {index: tables[item.table_index] for index, item in enumerate(inputs)}

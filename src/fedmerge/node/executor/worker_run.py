@@ -172,8 +172,9 @@ class WorkerRun:
 
     async def _execute_task(self, task: Task, holders: dict[str, str]) -> None:
         report: messages.Report
+        memory_bytes = int(task.memory_bytes * self._open_chunks.catalog.rank_factor)
         try:
-            async with self._resources.task_memory.reserve_bytes(self._run_id, task.memory_bytes):
+            async with self._resources.task_memory.reserve_bytes(self._run_id, memory_bytes):
                 result, seconds = await asyncio.wrap_future(
                     self._threads.submit(self._compute_result, task, holders)
                 )

@@ -1,0 +1,73 @@
+"""``python -m tests.node.faulty_node CONTROL_DIRECTORY node --config ...``: a node with injected faults.
+
+Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DIRECTORY`` apply:
+
+``hold``            a merge waits after its attempt is recorded
+``NODE.held``       written here, while a merge waits
+``NODE.cut``        the peers that the node cannot reach
+``NODE.no-fork``    no task process starts
+``NODE.follower``   the node never takes the lease
+``slow-lease``      each read of the lease takes 1.1 s
+"""
+
+import asyncio
+import sys
+from pathlib import Path
+
+from tests.history.instrumented_node import install_machine_faults, read_control
+
+
+def install_coordinator_faults(directory, node_name):
+    from fedmerge.errors import UnavailableError
+    from fedmerge.membership.peers import PeerClient, PeerUnreachableError
+    from fedmerge.node.coordinator import attempts
+    from fedmerge.node.coordinator.election import Election
+    from fedmerge.node.executor import ClusterExecutor
+    from fedmerge.node.executor.process_pool import ProcessPool
+
+    async def merge_after_hold(*arguments, **options):
+        try:
+            while (directory / "hold").exists():
+                (directory / f"{node_name}.held").touch()
+                await asyncio.sleep(0.05)
+        finally:
+            (directory / f"{node_name}.held").unlink(missing_ok=True)
+        return await run_merge(*arguments, **options)
+
+    def request_unless_cut(self, node, *arguments, **options):
+        if node.name in read_control(directory / f"{node_name}.cut").split():
+            raise PeerUnreachableError(node.name, TimeoutError())
+        return send_request(self, node, *arguments, **options)
+
+    def start_process_unless_faulty(*arguments):
+        if (directory / f"{node_name}.no-fork").exists():
+            raise UnavailableError("merge_failed", "A task process did not start.")
+        return start_process(*arguments)
+
+    async def read_lease_slowly(self):
+        await asyncio.sleep(1.1 if (directory / "slow-lease").exists() else 0)
+        return await read_lease(self)
+
+    run_merge, ClusterExecutor.run_merge = ClusterExecutor.run_merge, merge_after_hold
+    send_request, PeerClient.request = PeerClient.request, request_unless_cut
+    start_process, ProcessPool._start_process = ProcessPool._start_process, start_process_unless_faulty
+    read_lease, Election._read_lease = Election._read_lease, read_lease_slowly
+    attempts.RETRY_DELAYS_SECONDS = (0, 3600)  # A second counted crash outlasts the test.
+    is_eligible = Election._is_eligible
+    Election._is_eligible = lambda self: (
+        is_eligible(self) and not (directory / f"{node_name}.follower").exists()
+    )
+
+
+def main():
+    directory, arguments = Path(sys.argv[1]), sys.argv[2:]
+    node_name = Path(arguments[arguments.index("--config") + 1]).parent.name
+    install_machine_faults(directory, node_name)
+    install_coordinator_faults(directory, node_name)
+    from fedmerge import cli
+
+    cli.main(arguments)
+
+
+if __name__ == "__main__":
+    main()
