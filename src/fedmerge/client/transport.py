@@ -118,6 +118,7 @@ class Transport:
         self._urls = credentials.endpoints
         self.retry_timeout_seconds = retry_timeout_seconds
         self._create_selector()
+        self._is_member = credentials.member is not None
         self._authorization = f"Bearer {credentials.token}"
         self._reported_warnings: set[str] = set()
 
@@ -190,7 +191,8 @@ class Transport:
     def _fetch_id_headers(
         self, route: Route, path_parameters: Mapping[str, str | int], timer: RetryTimer
     ) -> dict[str, str]:
-        route_name = "get_operator_request_id" if route.access == "operator" else "get_member_request_id"
+        is_member_route = self._is_member and "{federation}" in route.path
+        route_name = "get_member_request_id" if is_member_route else "get_operator_request_id"
         try:
             content = self.send_request(route_name, None, query=None, timer=timer, **path_parameters)
         except NotFoundError:  # During a rolling upgrade, a node of an earlier release lacks the route.
