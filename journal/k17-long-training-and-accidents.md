@@ -18,3 +18,5 @@ where training had outgrown a small base.
 **Tests.** In `tests/merge/test_outliers.py`: `test_exploded_normalisation_gains_are_rejected_without_an_honest_majority`,
 `test_a_discounted_first_input_does_not_change_the_alignment_of_the_others` and
 `test_a_round_in_which_every_input_exploded_is_refused`. `tests/torch/test_training_lengths.py` has ten times the epochs.
+`tests/properties/test_honest_federations.py` covers two further reports that algorithm 3 had already fixed: shifted labels in round 2,
+and a round's only update scaled by 10¹⁷.

@@ -4,6 +4,7 @@
 influence bounds, a discount per layer by energy, and a filter for buffers. They rejected an honest member with ten
 times the epochs, and published four updates that were all multiplied by 10⁶. Algorithm 3 has one stage with 10
 parameters, after a first design with 15. [docs/influence.md](../docs/influence.md) has its rules and figures.
+[A later fix](k81-honest-members-rejected.md) turned most of the rejections below into discounts.
 
 ## Functional evidence does not tell long training from a wrong rate
 

@@ -276,6 +276,14 @@ def test_no_gain_excuses_a_change_above_the_limit_at_a_tripled_rate(peer_count, 
     assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 1 / 2
 
 
+@pytest.mark.xfail(reason="Among three inputs, privacy bounds the discount of an accident.", strict=True)
+def test_a_tripled_rate_among_three_inputs_hardly_moves_the_merged_weights():
+    peers, name = train_peers(2, step_count=9, rate=0.1), "layers.0.weight"
+    weight = merge_members([train_member(0, 3 * STEP, step_count=9, rate=0.3), *peers]).tensors[name]
+    expected = merge_members(peers).tensors[name]
+    assert np.linalg.norm(weight - expected) < 0.05 * np.linalg.norm(expected - BASE[name])
+
+
 def test_a_high_rate_that_replaces_the_base_is_rejected_only_if_no_discount_can_bound_it():
     update = train_member(0, 8 * STEP, step_count=9, rate=0.8, gain=0.1)
     peers = train_peers(3, step_count=9, rate=0.1, gain=0.1)

@@ -61,3 +61,21 @@ def test_the_only_update_of_a_round_is_rejected_if_it_is_scaled(federation, fact
     scaled = {key: factor * array for key, array in update.arrays.items() if key.startswith("weight/")}
     merged = federation.merge_updates({0: Update(update.arrays | scaled, 400, 1, update.base_digest)})
     assert (merged.result, merged.reports[0].rejection_code) == (None, "all_inputs_rejected")
+
+
+@pytest.mark.xfail(reason="Inputs that resemble no other member's look like a label order.", strict=False)
+def test_a_member_with_inverted_inputs_is_not_rejected(federation):
+    federation.members[0].inputs.neg_()
+    assert federation.merge_updates(federation.train_members()).reports[0].rejection_code is None
+
+
+@pytest.mark.xfail(reason="One statistic x 8 can stay within the range of honest inputs.", strict=False)
+def test_a_moderately_scaled_feature_map_costs_at_most_one_point(federation):
+    updates, key = federation.train_members(), "feature_map/input_basis"
+    update = updates.pop(0)
+    arrays = update.arrays | {key: (8 * update.arrays[key]).astype(update.arrays[key].dtype)}
+    accuracy, expected = (
+        federation.compute_accuracy(federation.merge_updates(inputs).result.tensors)
+        for inputs in (updates | {0: Update(arrays, 400, 1, update.base_digest)}, updates)
+    )
+    assert accuracy >= expected - 0.01
