@@ -118,22 +118,18 @@ def test_wait_outlasts_an_outage_that_precedes_it(federation):
         assert link.drop_count
 
 
-def test_timed_wait_fails_over_and_polls_only_for_its_remaining_time(federation):
+@pytest.mark.parametrize("timeout", [0, 20])
+def test_timed_wait_fails_over_and_polls_only_for_its_remaining_time(federation, timeout):
     path = federation.config_paths["member-00"]
     with ExitStack() as stack:
         links = [stack.enter_context(Link(url)) for url in Credentials.load(path).endpoints]
-        path = write_config_with_endpoints(path, [link.url for link in links])
-        for timeout in (0, 20):
-            for link in links:
-                link.drop_count = 0
-                link.should_drop = lambda *_: not any(item.drop_count for item in links)
-            client = Client(path)
-            with patch.object(
-                client.transport, "open_response", wraps=client.transport.open_response
-            ) as mock:
-                assert client.wait_for_newer_version(0, timeout).number == 1
-            first_wait, *_, last_wait = (call.kwargs["query"]["wait"] for call in mock.call_args_list)
-            assert last_wait < first_wait or last_wait == timeout == 0
+        for link in links:
+            link.should_drop = lambda *_: not any(item.drop_count for item in links)
+        client = Client(write_config_with_endpoints(path, [link.url for link in links]))
+        with patch.object(client.transport, "open_response", wraps=client.transport.open_response) as mock:
+            assert client.wait_for_newer_version(0, timeout).number == 1
+    first_wait, *_, last_wait = (call.kwargs["query"]["wait"] for call in mock.call_args_list)
+    assert last_wait < first_wait or last_wait == timeout == 0
 
 
 def test_transfer_of_an_initial_model_outlasts_the_retry_timeout(shared_cluster, tmp_path):
