@@ -1,10 +1,16 @@
 """A restore keeps the operator's later decisions about the surviving versions, and reports what is lost."""
 
+import time
+from datetime import datetime
+
 import pytest
 
 from fedmerge import Client, ConflictError
 from fedmerge.formats.digest import compute_file_digest
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from fedmerge.node.revocations import load_record
+from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.revocations import apply_snapshot
+from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.end_to_end.test_absent_members import list_replicas
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
@@ -109,3 +115,86 @@ def test_refitted_classifier_is_restored_with_the_version_that_published_it(clus
     assert run_json_command("replay", "--version", 2, "--config", cluster.operator_config_path)["matches"]
     assert client.get_version(2).refitted_by is None
     assert run_measured_round(federation).number == client.get_version(2).refitted_by
+
+
+def back_up_metadata(cluster, path):
+    run_cluster_command(cluster, "backup", "--output", path)
+    run_cluster_command(cluster, "finish-backup", path)
+    return path
+
+
+@pytest.mark.parametrize("holder_count", [2, 3])
+def test_repeated_restore_erases_only_the_erased_holder_of_a_name(cluster, tmp_path, holder_count):
+    federation = start_federation(cluster, tmp_path, 3, quorum=2, max_rounds_per_week=20)
+    operator, name = federation.operator, "member-02"
+    federation.run_round()
+    operator.remove_member(name)
+    del federation.clients[name]
+    successor = Client(operator.add_member(name, tmp_path / "second"))
+    federation.run_round()
+    federation.clients[name] = successor
+    federation.run_round()
+    backup = back_up_metadata(cluster, tmp_path / "backup")
+    operator.erase_member(name, confirm=name)
+    operator.remove_member(name)
+    if holder_count == 3:
+        operator.add_member(name, tmp_path / "third")
+
+    for _ in range(2):
+        restore_backup(cluster, backup)
+    with pytest.raises(ConflictError, match="erased"):
+        operator.export_version(1, tmp_path / "erased")
+    assert operator.export_version(3, tmp_path / "kept").path.is_dir()
+
+
+def test_restore_that_loses_the_best_version_deploys_the_one_approved_since_the_backup(cluster, tmp_path):
+    federation = start_federation(cluster, tmp_path, max_rounds_per_week=20)
+    federation.operator.approve_version(federation.run_round())
+    federation.run_round()
+    backup = back_up_metadata(cluster, tmp_path / "backup")
+    federation.operator.approve_version(2)
+    federation.operator.approve_version(federation.run_round())
+    restore_backup(cluster, backup)
+    assert federation.operator.get_best_version().manifest.restores_version == 2
+
+
+def test_prune_outlasts_the_restore_of_an_earlier_and_then_a_later_backup(cluster, tmp_path):
+    federation, backups = start_federation(cluster, tmp_path, max_rounds_per_week=20), []
+    for name in ("earlier", "later"):
+        federation.run_round()
+        backups.append(back_up_metadata(cluster, tmp_path / name))
+    federation.operator.prune_inputs(2)
+    for backup in backups:
+        restore_backup(cluster, backup)
+    with pytest.raises(ConflictError, match="pruned"):
+        federation.operator.export_version(2, tmp_path / "export")
+
+
+def test_empty_store_does_not_advance_the_time_until_which_revocations_are_known(cluster, tmp_path):
+    start_federation(cluster, tmp_path)
+    paths = [node.config.revocation_file for node in cluster.nodes.values()]
+    wait_until(lambda: all(load_record(path).federations for path in paths), "the records")
+    backup = back_up_metadata(cluster, tmp_path / "backup")
+    delete_metadata(cluster)
+    loss_time = time.time()
+    cluster.restart(*cluster.nodes)
+    report = restore_backup(cluster, backup)
+    assert datetime.fromisoformat(report["revocations_known_until"]).timestamp() <= loss_time
+
+    delete_metadata(cluster)
+    for path in paths:
+        path.unlink()
+    cluster.restart(*cluster.nodes)
+    assert restore_backup(cluster, backup)["revocations_known_until"] is None
+
+
+@pytest.mark.anyio
+async def test_snapshot_with_more_new_members_than_a_transaction_has_operations_is_applied(cluster, tmp_path):
+    name, config = start_federation(cluster, tmp_path).name, cluster.nodes["node-1"].config
+    (snapshot,) = wait_until(lambda: load_record(config.revocation_file).federations, "the record").values()
+    members = (*snapshot.federation.members, *(f"new-{index}" for index in range(1500)))
+    later = snapshot.federation.model_copy(update={"members": members, "token_generation": 1500})
+    async with config.create_store() as store:
+        repository = Repository(store, time.time)
+        await apply_snapshot(repository, snapshot.model_copy(update={"federation": later}))
+        assert (await repository.read_federation(name)).members == members

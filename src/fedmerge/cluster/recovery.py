@@ -160,8 +160,10 @@ async def create_report(repository: Repository, records: Sequence[RevocationReco
     snapshots = select_snapshots(records)
     federations = [await repository.read_federation(n) for n in await repository.list_federation_names()]
     known_ids = {federation.id for federation in federations}.union(*(item.deletion_ids for item in records))
+    # An empty record can come from the empty store that preceded the restore.
+    check_times = [item.checked_at for item in records if item.federations or item.deletion_ids]
     return RecoveryReport(
-        revocations_known_until=max((item.checked_at for item in records if item.checked_at), default=None),
+        revocations_known_until=max(filter(None, check_times), default=None),
         federations_without_tokens=[
             federation.public_name
             for federation in federations

@@ -7,6 +7,7 @@ It is a file beside the node's configuration, because a restore replaces the dat
 import asyncio
 import logging
 import os
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -75,6 +76,8 @@ class RevocationRecorder:
         self._membership = membership
         self._peers = peers
         self._record = load_record(path) or RevocationRecord()
+        self._checked_time = self._record.checked_at.timestamp() if self._record.checked_at else 0.0
+        self._is_saved = False
         self._webhooks: dict[str, Webhook] | None = None
         self._lock = asyncio.Lock()
         self._tasks: list[asyncio.Task[None]] = []
@@ -110,15 +113,20 @@ class RevocationRecorder:
         async with self._lock:
             subscriptions = await read_subscriptions(self._repository.store)
             webhooks = {item.name: item.record.webhook for item in subscriptions}
-            record = await self._read_record(webhooks)
+            stored = (await self._repository.list_records(FEDERATION_PREFIX, Federation)).values()
+            live = {federation.id: federation for federation in stored if not federation.is_deleted}
+            record = await self._read_record(live, webhooks)
+            # A store without any of the federations awaits its restore, and confirms nothing.
+            if not record.federations or record.federations.keys() & live.keys():
+                self._checked_time = time.time()
             await asyncio.to_thread(self._save_record, record)
             self._record, self._webhooks = record, webhooks
 
-    async def _read_record(self, webhooks: dict[str, Webhook]) -> RevocationRecord:
+    async def _read_record(
+        self, live: Mapping[str, Federation], webhooks: dict[str, Webhook]
+    ) -> RevocationRecord:
         """Keep what the store does not know: voters that restart without their disks create an empty one."""
         previous, repository = self._record, self._repository
-        stored = (await repository.list_records(FEDERATION_PREFIX, Federation)).values()
-        live = {federation.id: federation for federation in stored if not federation.is_deleted}
         snapshots = dict(previous.federations)
         for federation_id, federation in live.items():
             if snapshot := await read_snapshot(repository, federation, snapshots.get(federation_id)):
@@ -145,9 +153,11 @@ class RevocationRecorder:
     def _save_record(self, record: RevocationRecord) -> None:
         is_changed = record != self._record
         try:
-            if is_changed or not self._path.exists():
+            if is_changed or not (self._is_saved and self._path.exists()):
+                self._is_saved = False
                 write_file_durably(self._path, record.model_dump_json().encode())
-            os.utime(self._path)
+                self._is_saved = True
+            os.utime(self._path, (self._checked_time, self._checked_time))
         except OSError as error:
             logger.log(
                 logging.WARNING if is_changed else logging.DEBUG, "Writing %s failed: %s", self._path, error

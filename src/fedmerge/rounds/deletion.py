@@ -58,14 +58,17 @@ async def erase_member(
     """Exclude the member's updates from every later merge and read, and return the id of the deletion."""
     federation = await transaction.read_federation(name)
     stop_round = await find_erasure_bound(transaction, federation, member)
-    reuse = federation.reused_names.get(member)
-    if max_stop_round is None and federation.is_erased(member, reuse.first_round if reuse else 0):
-        max_stop_round = federation.erasure_stop_rounds[member]  # The name's last holder is already erased.
+    holder, stop_generations = federation.get_holder(member), federation.erasure_stop_generations
+    if max_stop_round is None:
+        stop_generations = stop_generations | {member: holder.generation + (member not in federation.members)}
+        if federation.is_erased(member, holder.first_round):
+            max_stop_round = federation.erasure_stop_rounds[member]
     stop_round = min(stop_round, max_stop_round or stop_round)
     deletion_id = hashlib.sha256(f"{federation.id}/{member}/{stop_round}".encode()).hexdigest()
     if await transaction.read_record(get_deletion_key(deletion_id)):
         return deletion_id
     changed, current = federation.mark_erased(member, stop_round), federation.round
+    changed = changed.model_copy(update={"erasure_stop_generations": stop_generations})
     if current.number < stop_round:  # A round that release 0.1.0 opened can still list the removed member.
         members = tuple(other for other in current.members if other != member)
         changed = changed.model_copy(update={"round": current.model_copy(update={"members": members})})

@@ -101,6 +101,7 @@ class Federation(StoredRecord):
     migrated_spec_digest: str | None = None
     is_deleted: bool = False
     erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
+    erasure_stop_generations: dict[str, int] = {}  # noqa: RUF012 (a restore renumbers rounds, but not holders)
     lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
@@ -183,6 +184,10 @@ class Federation(StoredRecord):
         """Return an identifier that no earlier or later member with the name ``member`` shares."""
         reuse = self.reused_names.get(member)
         return member if reuse is None else f"{member}@{reuse.generation}"
+
+    def get_holder(self, member: str) -> NameReuse:
+        """Return the present or last holder of the name ``member``."""
+        return self.reused_names.get(member) or NameReuse(generation=0, first_round=0)
 
     def is_own_round(self, member: str, round_number: int) -> bool:
         """Whether the records of a round under the name ``member`` belong to the name's present holder."""

@@ -19,20 +19,34 @@ RECOVERED_STATUS_REASON = "It had this status before the loss of metadata."
 async def apply_snapshot(repository: Repository, snapshot: FederationSnapshot) -> None:
     """``snapshot`` must know every change of the members and tokens that the store knows."""
     later = snapshot.federation
-    numbers = (await repository.read_federation(later.name)).list_version_numbers()
-    for origin in sorted(snapshot.reviews.keys() & numbers):
+    stored = await repository.read_federation(later.name)
+    for origin in sorted(snapshot.reviews.keys() & stored.list_version_numbers()):
         await repository.run_transaction(
             partial(_adopt_review, name=later.name, origin=origin, review=snapshot.reviews[origin])
         )
-    stored = await repository.run_transaction(partial(_adopt_state, snapshot=snapshot))
-    is_same_epoch = later.get_epoch() == stored.get_epoch()  # Otherwise the round numbers are not comparable.
-    for member, stop_round in later.erasure_stop_rounds.items():
-        stored_stop_round = stored.erasure_stop_rounds.get(member, 0)
-        if stop_round > stored_stop_round or (stop_round < stored_stop_round and not is_same_epoch):
-            max_stop_round = stop_round if is_same_epoch else None
+    await repository.run_transaction(partial(_adopt_state, snapshot=snapshot))
+    for member in later.erasure_stop_rounds:
+        stop_round = _translate_erasure(stored, later, member)
+        if stop_round > stored.erasure_stop_rounds.get(member, 0):
             await repository.run_transaction(
-                partial(deletion.erase_member, name=later.name, member=member, max_stop_round=max_stop_round)
+                partial(deletion.erase_member, name=later.name, member=member, max_stop_round=stop_round)
             )
+
+
+def _translate_erasure(stored: Federation, later: Federation, member: str) -> int:
+    """Return the round of ``stored`` before which ``later`` has erased the updates of ``member``."""
+    stop_round, holder = later.erasure_stop_rounds[member], stored.get_holder(member)
+    if later.get_epoch() == stored.get_epoch():
+        return stop_round
+    # The round numbers of different epochs are not comparable, but the generations of holders are.
+    last_holder = later.get_holder(member)
+    stop_generation = later.erasure_stop_generations.get(
+        member, last_holder.generation + later.is_erased(member, last_holder.first_round)
+    )
+    if holder.generation > stop_generation or stored.is_erased(member, holder.first_round):
+        # The store has this erasure, unless an interrupted recovery has adopted only the later holder.
+        return stored.erasure_stop_rounds.get(member, min(stop_round, holder.first_round))
+    return holder.first_round if holder.generation == stop_generation else stored.round.number + 1
 
 
 async def revoke_tokens_and_approvals(transaction: Transaction, name: str) -> None:
@@ -56,7 +70,7 @@ async def _adopt_review(transaction: Transaction, name: str, origin: int, review
         transaction.put_record(key, review)
 
 
-async def _adopt_state(transaction: Transaction, snapshot: FederationSnapshot) -> Federation:
+async def _adopt_state(transaction: Transaction, snapshot: FederationSnapshot) -> None:
     """This is one transaction, because each write can advance the store's position beyond the snapshot's."""
     stored = await transaction.read_federation(snapshot.federation.name)
     changed = _adopt_membership(transaction, stored, snapshot)
@@ -65,7 +79,6 @@ async def _adopt_state(transaction: Transaction, snapshot: FederationSnapshot) -
         changed = _adopt_version_decisions(transaction, changed, snapshot)
         changed = await catalog.adopt_catalog(transaction, changed, snapshot.catalog)
     transaction.put_federation(stored, changed)
-    return changed
 
 
 def _adopt_limits(transaction: Transaction, stored: Federation, later: Federation) -> Federation:
@@ -85,13 +98,17 @@ def _adopt_version_decisions(
     if numbers and statuses.get(latest_origin := stored.get_origin(numbers[-1])) == "withdrawn":
         statuses[latest_origin] = "unreviewed"
     pruned_number = max(
-        [stored.pruned_through_version, *(n for n in numbers if n <= later.pruned_through_version)]
+        [stored.pruned_through_version, *(n for n in numbers if n <= snapshot.pruned_through_version)]
     )
     if pruned_number > stored.pruned_through_version:
         transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
+    best_origin = later.best_origin
+    if best_origin not in (None, *numbers):  # None stands for the latest approved version.
+        has_new_approval = any(statuses[n] == "approved" != stored.get_version_status(n) for n in statuses)
+        best_origin = None if has_new_approval else stored.best_origin
     changes = {
         "version_statuses": statuses,
-        "best_origin": later.best_origin if later.best_origin in (None, *numbers) else stored.best_origin,
+        "best_origin": best_origin,
         "pruned_through_version": pruned_number,
     }
     changed = stored.model_copy(update=changes)
@@ -109,11 +126,12 @@ def _adopt_membership(
     transaction: Transaction, stored: Federation, snapshot: FederationSnapshot
 ) -> Federation:
     later, name, changed = snapshot.federation, stored.name, stored
-    for member in sorted(set(stored.members) - set(later.members)):
+    removed = sorted(set(stored.members) - set(later.members))
+    added = sorted(set(later.members) - set(stored.members))
+    for member in removed:
         changed = lifecycle.remove_member(changed, member)
-        transaction.add_audit_entry("member_removed", name, member=member)
-    for member in sorted(set(later.members) - set(stored.members)):
-        transaction.add_audit_entry("member_added", name, member=member)
+    if added or removed:  # An entry for each member could exceed the transaction's limit.
+        transaction.add_audit_entry("members_recovered", name, added=[*added], removed=[*removed])
     # No stored round belongs to a member that got its name after the store's last write.
     reused_names = stored.reused_names | {
         member: reuse.model_copy(update={"first_round": stored.round.number + 1})
@@ -125,6 +143,7 @@ def _adopt_membership(
         "members": later.members,
         "quorum": min(stored.quorum, len(later.members)),
         "reused_names": reused_names,
+        "erasure_stop_generations": stored.erasure_stop_generations | later.erasure_stop_generations,
         "token_generation": generation,
     }
     open_times = _count_open_times(stored, later) | _count_open_times(later, stored)

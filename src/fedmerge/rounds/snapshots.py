@@ -15,7 +15,7 @@ from fedmerge.rounds.repository import Repository
 class FederationSnapshot(Schema):
     """``tokens`` has the generation of ``federation``. ``statuses`` and ``reviews`` are by origin.
 
-    They include lost versions, which the restore of a later backup brings back.
+    They and ``pruned_through_version`` include lost versions, which a later backup brings back.
     """
 
     federation: Federation
@@ -23,6 +23,7 @@ class FederationSnapshot(Schema):
     catalog: Catalog
     statuses: dict[int, VersionStatus]
     reviews: dict[int, Review]
+    pruned_through_version: int
 
     @property
     def withdrawn_origins(self) -> frozenset[int]:
@@ -62,9 +63,17 @@ async def read_snapshot(
                 catalog=catalog,
                 statuses=lost_statuses | federation.version_statuses,
                 reviews=lost_reviews | {int(origin): review for origin, review in reviews.items()},
+                pruned_through_version=_get_pruned_number(federation, previous),
             )
         federation = await repository.find_federation(federation.name)
     return None
+
+
+def _get_pruned_number(federation: Federation, previous: FederationSnapshot | None) -> int:
+    """Keep a prune of lost versions, unless a restore has undone it for the surviving ones."""
+    number, earlier = federation.pruned_through_version, previous.pruned_through_version if previous else 0
+    is_undone = any(number < n <= earlier for n in federation.list_version_numbers())
+    return number if is_undone else max(number, earlier)
 
 
 async def _read_catalog(
