@@ -8,14 +8,13 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils.weak import WeakIdKeyDictionary
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.member.optimizers import WeightCopies, list_parameters, replace_hooks, unwrap_optimizer
 from fedmerge.torch.model.sharding import distribute_like
 from fedmerge.torch.model.state import convert_to_tensor, get_parameters
-
-_MIN_SPACING = 2.0**-64  # A correction divided by it is finite in float32.
 
 
 @torch.no_grad()
@@ -44,6 +43,7 @@ class CorrectionSchedule:
         self._corrections = {
             name: convert_to_tensor(array) for name, array in corrections.items() if expected_rate_sums[name]
         }
+        self._rounding_errors = WeakIdKeyDictionary()
         self.rate_sums: dict[str, float] = {}
         self.step_counts: Counter[str] = Counter()
 
@@ -86,23 +86,11 @@ class CorrectionSchedule:
                 if target.element_size() >= correction.element_size():
                     targets.append(target)
                     corrections.append(correction.to(target.device))
-                else:
-                    end = self.get_applied_fraction(name)
-                    _add_rounded_difference(target, (end - fraction) * correction, end * correction)
+                else:  # One step's part would round to 0 in 16 bits, so the rounding error is carried.
+                    exact = target + fraction * correction + self._rounding_errors.get(target, 0)
+                    self._rounding_errors[target] = exact - target.copy_(exact)
         if targets:
             torch._foreach_add_(targets, corrections, alpha=fraction)
-
-
-def _add_rounded_difference(target: Tensor, start: Tensor, end: Tensor) -> None:
-    """Add ``end - start``, which would round to 0 in the 16 bits of ``target``.
-
-    Both are first rounded to the spacing of ``target``. The rounding errors of consecutive steps then cancel,
-    and a checkpoint need not hold them.
-    """
-    info = torch.finfo(target.dtype)
-    magnitude = torch.maximum(target.abs(), (target + (end - start)).abs()).clamp(min=info.tiny)
-    spacing = (info.eps * magnitude.log2().floor().exp2()).clamp(min=_MIN_SPACING)
-    target.add_(spacing * ((end / spacing).round() - (start / spacing).round()))
 
 
 class StepHooks:
