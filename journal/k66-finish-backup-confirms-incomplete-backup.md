@@ -13,7 +13,7 @@ backup of a path it ends, so it fails if a tombstone after the oldest start was 
 Refusing a second backup instead would still have confirmed a first one whose hold had expired.
 
 **Cost.** An abandoned backup needs its own `finish-backup`. Until then, once its hold has expired, later backups to
-that path are reported as failed if data was deleted in between.
+that path are reported as failed if data was deleted in between, and must be repeated.
 
 **Test.** `tests/cluster/test_overlapping_backups.py`. The original reproduction now restores with
 `--undo-revocations`, because a restore otherwise repeats the prune. With that option it still fails without the fix.

@@ -39,10 +39,15 @@ async def test_hold_of_a_later_backup_does_not_confirm_an_expired_one(store, tmp
     await store.commit(*build_deletion("upload"))
     assert await find_oldest_hold(store) == math.inf
     await back_up_metadata(store, tmp_path / "backup")
-    with pytest.raises(ConflictError, match="run finish-backup again"):
-        await finish_backup(store, tmp_path / "backup")
-    await finish_backup(store, tmp_path / "backup")
+    for remedy in (
+        r"unfinished backups \(1\)",
+        "; repeat the backup",
+    ):  # Either call can end the expired one.
+        with pytest.raises(ConflictError, match=remedy):
+            await finish_backup(store, tmp_path / "backup")
     assert await find_oldest_hold(store) == math.inf
+    await back_up_metadata(store, tmp_path / "backup")
+    await finish_backup(store, tmp_path / "backup")
 
 
 async def test_backup_of_storage_format_1_fails_only_after_a_deletion(store, tmp_path):

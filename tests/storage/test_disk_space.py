@@ -6,6 +6,7 @@ import pytest
 from fedmerge.errors import UnavailableError
 from fedmerge.node.executor.outputs import store_files
 from fedmerge.storage.catalog import build_commit
+from fedmerge.storage.holds import create_hold
 from fedmerge.storage.replication import Replicator
 from tests.storage.storage_cluster import wait_for_replicas
 from tests.support.waiting import wait_until_async
@@ -82,3 +83,19 @@ async def test_node_does_not_count_a_replica_that_another_is_releasing(start_clu
     await first.release_replicas()
     for index in upload.indices:
         assert cluster.list_holders(upload.object_id, index) == {"node1", "node2"}
+
+
+async def test_backup_that_starts_during_a_release_stops_it(start_cluster, monkeypatch):
+    cluster, upload = await start_full_cluster(
+        start_cluster, maintenance_interval_seconds=3600, min_scrub_interval_seconds=1
+    )
+    locate_chunks = Replicator.locate_chunks
+
+    async def locate_and_start_backup(*arguments, **options):
+        locations = await locate_chunks(*arguments, **options)
+        await create_hold(cluster._store, "backup", 3600, is_enforced=True)
+        return locations
+
+    monkeypatch.setattr(Replicator, "locate_chunks", locate_and_start_backup)
+    await cluster.get_storage("node0")._maintenance._releaser.release_replicas()
+    assert cluster.list_indices("node0", upload.object_id) == set(upload.indices)

@@ -56,7 +56,7 @@ async def release_hold(store: MetadataStore, name: str) -> None:
                 problem = "data was deleted after its start, and release 0.1.0 ignores holds"
         elif starts and await _has_tombstone(store, starts[0].revision, min(hold.revision for hold in holds)):
             problem = "an earlier backup to this path is unfinished, and its hold has expired"
-        ended = starts[:1] if problem else starts[-1:]
+        ended = starts[-1:]  # The oldest stays, because any later call may be that backup's.
         deletions = [Delete(entry.key) for entry in (*ended, *(holds if len(starts) <= 1 else ()))]
         guards = [KeyUnchanged(entry.key, entry.revision) for entry in (*ended, *holds)]
         if not deletions or await store.commit(
@@ -64,9 +64,9 @@ async def release_hold(store: MetadataStore, name: str) -> None:
         ):
             break
     if problem:
-        remedy = (
-            "run finish-backup again for the later backup" if holds and starts[1:] else "repeat the backup"
-        )
+        remedy = "repeat the backup"
+        if other_count := len(starts[1:]):
+            remedy = f"run finish-backup for each of the unfinished backups ({other_count}), then {remedy}"
         raise ConflictError("backup_not_held", f"The backup {name} may lack chunks: {problem}; {remedy}.")
 
 

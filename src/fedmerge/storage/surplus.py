@@ -11,11 +11,11 @@ import time
 
 from fedmerge.membership.records import require_active_node
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
+from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore, PrefixUnchanged
 from fedmerge.storage.catalog import OBJECT_PREFIX, CatalogEntry, CatalogMirror, build_object_writes
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.health import count_hosts
-from fedmerge.storage.holds import find_oldest_hold
+from fedmerge.storage.holds import HOLD_PREFIX, find_oldest_hold
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator
@@ -94,6 +94,7 @@ class SurplusReleaser:
                     released.append(index)
             guards: list[Guard] = [KeyUnchanged(OBJECT_PREFIX + record.object_id, entry.revision)]
             guards += [require_active_node(*item) for item in confirmed.disk_ids.items()]
+            guards.append(PrefixUnchanged(HOLD_PREFIX, 0))  # No backup has started since the scan began.
             writes = build_object_writes(record.model_copy(update={"replicas": tuple(replicas)}))
             if not released or await self._store.commit(guards, writes) is None:
                 return 0
