@@ -68,3 +68,14 @@ def test_no_write_outlives_the_deletion_of_its_object(tmp_path):
             store.delete_objects({"upload"})
             assert list(directory.glob("*/*")) == []
         assert ([write.exception() for write in writes], list(directory.glob("*/*"))) == ([None] * 40, [])
+
+
+def test_repeated_checks_reach_the_size_of_every_replica(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_COUNT", 2)
+    store, expected = ChunkStore(tmp_path, 0), [("upload", index, 1000) for index in range(6)]
+    for index in range(6):
+        store.write_replica(create_replica(1000, index=index))
+    assert store.find_missing_replicas(expected) == {}
+    (tmp_path / "chunks" / "upload.5").write_bytes(b"")
+    results = [store.find_missing_replicas(expected) for _ in range(4)]
+    assert results[2:] == [{"upload": {5}}] * 2

@@ -40,6 +40,7 @@ MIN_MAPPED_BYTES = 1024 * 1024
 _PROCESS_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These say nothing about the file.
 # A commit that timed out on a slow disk continues with the replicas that it has not verified yet.
 _MAX_VERIFICATION_AGE_SECONDS = 600.0
+_REPEATED_SIZE_CHECK_COUNT = 128  # Per disk check. Each ``stat`` may wait 5 ms for the GIL.
 
 Verification = Literal["header", "checksums", "digest"]
 """How much of a replica is checked. ``checksums`` hashes it only if its checksums are unknown or differ."""
@@ -104,6 +105,7 @@ class ChunkStore:
         self._verifications: dict[str, tuple[tuple[int, ...], float]] = {}
         self._checksums: dict[str, tuple[str, SegmentChecksums]] = {}  # With the digest of the same bytes.
         self._size_checked_names: set[str] = set()
+        self._size_check_queue: list[str] = []
         self._unmovable_names: set[str] = set()  # Quarantined, but the rename failed.
         self._releasing_names: set[str] = set()
         self.corrupt_replica_count = 0
@@ -198,7 +200,13 @@ class ChunkStore:
         return dict(indices)
 
     def find_missing_replicas(self, expected: Iterable[tuple[str, int, int]]) -> dict[str, set[int]]:
-        """Return the absent ones of the (object id, index, size) triples. Each size is checked once."""
+        """Return the absent ones of the (object id, index, size) triples.
+
+        Each call checks the sizes of all new files, and in rotation those of some others.
+        """
+        queue = self._size_check_queue or sorted(self._size_checked_names)
+        self._size_checked_names.difference_update(queue[:_REPEATED_SIZE_CHECK_COUNT])
+        self._size_check_queue = queue[_REPEATED_SIZE_CHECK_COUNT:]
         try:
             names = _list_directory(self._chunk_directory)
         except OSError as error:
