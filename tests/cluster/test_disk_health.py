@@ -9,7 +9,7 @@ from fedmerge.errors import ConflictError
 from fedmerge.membership.records import build_record_writes, read_node_records
 from fedmerge.storage.catalog import read_entry
 from tests.support.federations import start_federation
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_until, wait_until_async
 
 
 def list_chunk_files(cluster, receipt):
@@ -46,6 +46,11 @@ async def test_input_is_rejected_if_its_holders_are_replaced_between_two_polls(s
     client = federation.clients["member-00"]
     receipt = client.upload(federation.create_update(0))
     async with cluster.nodes["node-1"].config.create_store() as store:
+
+        async def is_placed():  # Until then, a third node may have a replica that is not recorded yet.
+            return not (await read_entry(store, receipt.upload_id)).stored_object.displaced_chunks
+
+        await wait_until_async(is_placed)
         killed_names = set()
         while (
             names := (await read_entry(store, receipt.upload_id)).stored_object.disk_ids.keys() - killed_names

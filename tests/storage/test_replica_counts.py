@@ -1,15 +1,19 @@
 """A commit and the health figures count only the replicas that the disks hold."""
 
+import asyncio
 import os
 import shutil
+import threading
 
 import pytest
 
+from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeState
 from fedmerge.storage.disk_check import DiskChecker
+from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator
 from tests.storage.storage_cluster import Upload, create_update, is_object_lost
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async
 
 pytestmark = pytest.mark.anyio
 
@@ -17,6 +21,7 @@ NO_MAINTENANCE = {
     "maintenance_interval_seconds": 3600,
     "min_scrub_interval_seconds": 3600,
     "third_replica_idle_seconds": 3600,
+    "min_write_hedge_seconds": 3600,  # A hedge would leave a replica that no record names.
 }
 
 
@@ -36,6 +41,14 @@ async def test_health_counts_missing_and_truncated_files_before_any_repair(start
     assert await count_deficient_chunks(cluster) == (2, 0)
     shutil.rmtree(cluster.get_directory("node0") / "chunks")
     assert await count_deficient_chunks(cluster) == (len(upload.indices) - 2, 2)
+
+
+async def test_health_counts_a_file_that_is_truncated_after_its_first_check(start_cluster):
+    cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
+    upload = await cluster.store_upload()
+    assert await count_deficient_chunks(cluster) == (0, 0)
+    os.truncate(cluster.get_replica_path("node1", upload.object_id, 1), 1000)
+    assert await count_deficient_chunks(cluster) == (1, 0)
 
 
 async def test_replicas_of_a_node_that_does_not_check_its_disk_are_not_counted(start_cluster):
@@ -116,3 +129,69 @@ async def test_commit_discards_the_answer_of_a_node_that_restarted(
     monkeypatch.setattr(Replicator, "locate_chunks", locate_and_restart)
     await cluster.commit_upload(upload)
     assert cluster.list_indices("node1", upload.object_id) == set(upload.indices)
+
+
+def time_out_verifications(monkeypatch, names):
+    list_headers = ReplicaAccess.list_headers
+
+    async def list_unverified_headers(access, node, object_id, chunk_count, verification):
+        if node.name in names and verification != "header":
+            raise TimeoutError
+        return await list_headers(access, node, object_id, chunk_count, verification)
+
+    monkeypatch.setattr(ReplicaAccess, "list_headers", list_unverified_headers)
+
+
+@pytest.mark.parametrize("slow_names", [["node1"], ["node0", "node1"]], ids=["one_holder", "all_holders"])
+async def test_replicas_are_not_written_again_while_their_verification_lasts(
+    start_cluster, monkeypatch, slow_names
+):
+    cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
+    upload, storage = Upload(create_update()), cluster.get_storage("node0")
+    await upload.send_chunks(storage)
+    counters = storage.get_counters()
+    time_out_verifications(monkeypatch, slow_names)
+    with pytest.raises(UnavailableError, match="has not ended"):
+        await cluster.commit_upload(upload)
+    monkeypatch.undo()
+    await cluster.commit_upload(upload)
+    assert storage.get_counters() == counters
+
+
+async def test_commit_bypasses_a_node_that_writes_but_does_not_verify(start_cluster, monkeypatch):
+    cluster = await start_cluster(**NO_MAINTENANCE)
+    upload = Upload(create_update())
+    await upload.send_chunks(cluster.get_storage("node0"))
+    time_out_verifications(monkeypatch, ["node1"])
+    assert set((await cluster.commit_upload(upload)).replicas) == {("node0", "node2")}
+
+
+async def test_queued_verifications_delay_neither_health_nor_a_resumed_upload(start_cluster, monkeypatch):
+    cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
+    upload, storage, is_released = (
+        await cluster.store_upload(),
+        cluster.get_storage("node0"),
+        threading.Event(),
+    )
+    node = cluster.nodes["node1"]
+    list_headers = node.storage._chunk_store.list_durable_headers
+
+    def block_verification(object_id, chunk_count, verification):
+        if verification != "header":
+            is_released.wait()
+        return list_headers(object_id, chunk_count, verification)
+
+    monkeypatch.setattr(node.storage._chunk_store, "list_durable_headers", block_verification)
+    arguments = (node.membership.local_node, upload.object_id, len(upload.indices))
+    verifications = [
+        asyncio.create_task(access.list_headers(*arguments, "checksums"))
+        for access in (storage._access, node.storage._access) * 13  # More than the threads and connections.
+    ]
+    try:
+        await asyncio.sleep(0)
+        async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+            assert len(await storage._access.list_headers(*arguments, "header")) == len(upload.indices)
+            assert await count_deficient_chunks(cluster) == (0, 0)
+    finally:
+        is_released.set()
+        await asyncio.gather(*verifications)

@@ -38,6 +38,7 @@ _BATCH_TIMEOUT_SECONDS = 3.0  # Its chunks are then fetched one by one, with hed
 _REQUESTS_PER_PEER = 12  # Of each kind. Every concurrent request needs its own TLS connection.
 _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls share a journal commit.
 _READ_THREAD_COUNT = 12
+_VERIFY_THREAD_COUNT = 4
 VERIFY_TIMEOUT_SECONDS = 600.0
 # Earlier releases refuse an unknown query parameter, and ignore an unknown header.
 _CHECKSUMS_HEADER = "Fedmerge-Verify-Checksums"
@@ -77,9 +78,11 @@ class ReplicaAccess:
             settings.replica_buffer_bytes, settings.queue_timeout_seconds, shared_fraction=1.0
         )
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
-        # Separate pools, so that a slow fsync delays neither hashing nor reads.
+        # Separate pools, so that a slow fsync delays neither hashing nor reads,
+        # and the verifications of a burst of commits delay no search for headers.
         self._write_pool = BoundedThreadPool(_WRITE_THREAD_COUNT, "storage-write")
         self._read_pool = BoundedThreadPool(_READ_THREAD_COUNT, "storage-read")
+        self._verify_pool = BoundedThreadPool(_VERIFY_THREAD_COUNT, "storage-verify")
         self._compute_pool = ThreadPoolExecutor(min(8, (os.cpu_count() or 1) + 1), "storage-compute")
         self._request_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_REQUESTS_PER_PEER)
@@ -100,6 +103,7 @@ class ReplicaAccess:
         await cancel_tasks(self._list_requests)
         self._write_pool.close()
         self._read_pool.close()
+        self._verify_pool.close()
         self._compute_pool.shutdown(wait=False, cancel_futures=True)
 
     async def run_disk_read(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
@@ -234,7 +238,7 @@ class ReplicaAccess:
             },
             "headers": {_CHECKSUMS_HEADER: "1"} if verification == "checksums" else {},
         }
-        slots = self._request_slots[node.name, _LIST_PATH]
+        slots = self._request_slots[node.name, verification]
         await slots.acquire()
         if not self._membership.is_live(node.name):
             slots.release()
@@ -258,7 +262,8 @@ class ReplicaAccess:
         self, object_id: str, chunk_count: int, verification: Verification
     ) -> tuple[ChunkHeader, ...]:
         list_headers = partial(self._chunk_store.list_durable_headers, object_id, chunk_count, verification)
-        return tuple(await self._run_on_disk(self._read_pool, list_headers, VERIFY_TIMEOUT_SECONDS))
+        pool = self._read_pool if verification == "header" else self._verify_pool
+        return tuple(await self._run_on_disk(pool, list_headers, VERIFY_TIMEOUT_SECONDS))
 
     async def _write_local_replica(self, replica: Replica) -> None:
         await self.tombstones_loaded.wait()

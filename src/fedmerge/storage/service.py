@@ -256,24 +256,52 @@ class StorageService:
         """Return the answers of one search that needed no copy, and during which no holder stopped."""
 
         async def copy_chunk(index: int) -> None:
-            await self._replicator.add_replicas(locations, index, positions[index], MIN_REPLICA_COUNT)
+            position = copy_positions[index] or positions[index]
+            await self._replicator.add_replicas(locations, index, position, MIN_REPLICA_COUNT)
 
         for _ in range(_MAX_CONFIRMATION_ATTEMPT_COUNT):
             process_ids = self._get_process_ids()
             locations = await self._replicator.locate_chunks(
                 object_id, chunks, likely_names=likely_names, verification="checksums"
             )
-            if missing := locations.list_missing_indices():
-                raise ConflictError(
-                    "chunks_missing",
-                    f"{len(missing)} of {len(chunks)} chunks are not stored, the first is {missing[0]}.",
-                )
             if deficient := locations.list_deficient_indices():
+                copy_positions = {i: self._find_copy_position(locations, i, positions[i]) for i in deficient}
+                if uncopyable := [i for i in deficient if not (locations.holders[i] and copy_positions[i])]:
+                    await self._check_unverified_replicas(locations, uncopyable)
                 await run_for_each(copy_chunk, deficient, _CHUNK_CONCURRENCY)
             elif not self._has_stopped_holder(locations, process_ids):
                 return locations.create_record()
             likely_names = {node.name for nodes in locations.holders for node in nodes}
         raise UnavailableError("insufficient_replicas", f"The replicas of {object_id} fail after each copy.")
+
+    def _find_copy_position(self, locations: Locations, index: int, position: float) -> float | None:
+        """Return the positive ring position of a node that answered, and whose host lacks the chunk.
+
+        Another node may still verify its replica, and would have to start again after a copy.
+        """
+        ring, held_hosts = self._writer.build_ring(), locations.get_active_hosts(index)
+        for node in self._writer.list_candidates(position):
+            if node.name in locations.answered_names and node.host not in held_hosts:
+                return (ring.index(node.name) + 0.5) / len(ring)
+        return None
+
+    async def _check_unverified_replicas(self, verified: Locations, indices: Sequence[int]) -> None:
+        """Raise if a chunk of ``indices`` has no replica, or one whose verification has not ended."""
+        present = await self._replicator.locate_chunks(verified.object_id, verified.chunks, likely_names=())
+        unverified = {
+            index
+            for index in indices
+            if any(node.name not in verified.answered_names for node in present.holders[index])
+        }
+        if missing := sorted(set(verified.list_missing_indices()) - unverified):
+            raise ConflictError(
+                "chunks_missing",
+                f"{len(missing)} of {len(verified.chunks)} chunks are not stored, the first is {missing[0]}.",
+            )
+        if unverified:
+            raise UnavailableError(
+                "node_overloaded", f"The verification of the replicas of {verified.object_id} has not ended."
+            )
 
     def _get_process_ids(self) -> dict[str, str]:
         names = self._membership.get_nodes_by_name()
