@@ -14,7 +14,7 @@ reads the id again before it changes or contradicts its state. All new credentia
 with another federation's evidence is left alone. An older version is linked after the latest. A receipt is `lost` only
 if a later epoch's chain passes its round.
 
-**Cost.** One more request for the approved or best version, and for the operator a few per new version. `versions.json`
-can have `reported_version`.
+**Cost.** One more request for the approved or best version, and for the operator a few per new version. The state
+directory gains `reported-version.json`.
 
 **Test.** `tests/client/test_state.py`.

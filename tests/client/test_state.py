@@ -1,5 +1,6 @@
 """Each call uses the history and the evidence of the federation that it reaches."""
 
+import json
 import shutil
 import tomllib
 
@@ -50,6 +51,10 @@ def test_every_call_refuses_a_cluster_below_a_version_that_any_call_reported(tmp
         for name in names:
             with pytest.raises(IntegrityError, match="has already seen version 2"):
                 call_method(name)
+            (path,) = (tmp_path / name).rglob("versions.json")
+            assert set(json.loads(path.read_text())) == {"manifest_digests"}  # SDK 0.1.0 refuses other keys.
+            path.unlink()
+            assert call_method(name) == call_method(name)
 
 
 def test_running_operator_client_follows_a_recreated_federation(create_federation):

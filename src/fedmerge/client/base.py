@@ -12,7 +12,6 @@ from typing import Self
 from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
 from fedmerge.client.state import (
-    HISTORY_FILE_NAME,
     FederationState,
     find_operator_directory,
     select_state_directory,
@@ -328,7 +327,7 @@ class BaseClient:
         evidence = EvidenceStore(
             directory / "evidence", certificate, self.transport, self.federation, required_id
         )
-        history = VersionHistory(directory / HISTORY_FILE_NAME, evidence.fetch_chain, federation_id)
+        history = VersionHistory(directory / "versions.json", evidence.fetch_chain, federation_id)
         return FederationState(federation_id, directory, evidence, history)
 
     def _fetch_monotonic(

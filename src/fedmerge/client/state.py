@@ -11,11 +11,10 @@ from pathlib import Path
 
 from fedmerge.client.evidence import EvidenceStore, list_evidence_files
 from fedmerge.client.files import translate_state_errors
-from fedmerge.client.versions import VersionHistory
+from fedmerge.client.versions import REPORTED_VERSION_FILE_NAME, VersionHistory
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.credentials import Credentials, compute_cluster_id
 
-HISTORY_FILE_NAME = "versions.json"
 _OPERATOR_NAME = "_operator"
 _FEDERATION_ID = re.compile(rb"federation_id\W+([0-9a-f]{64})")  # A damaged file must not fail every call.
 
@@ -68,7 +67,7 @@ def find_operator_directory(root: Path, credentials: Credentials, federation: st
 def _is_foreign_directory(directory: Path, federation_id: str) -> bool:
     """Whether some file in ``directory`` names its federation, and none names ``federation_id``."""
     has_other_id = False
-    for path in [*list_evidence_files(directory / "evidence"), *directory.glob(HISTORY_FILE_NAME)]:
+    for path in [*list_evidence_files(directory / "evidence"), *directory.glob(REPORTED_VERSION_FILE_NAME)]:
         if match := _FEDERATION_ID.search(path.read_bytes()):
             if match[1].decode() == federation_id:
                 return False

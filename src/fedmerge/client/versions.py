@@ -14,11 +14,13 @@ from fedmerge.client.files import (
 )
 from fedmerge.client.transport import logger
 from fedmerge.errors import IntegrityError
-from fedmerge.formats.files import commit_file, create_directory
+from fedmerge.formats.files import commit_file, create_directory, replace_file
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.protocol.messages import VersionStatus
 from fedmerge.protocol.operator_messages import VersionOverview
+
+REPORTED_VERSION_FILE_NAME = "reported-version.json"
 
 
 @dataclass(frozen=True)
@@ -50,9 +52,16 @@ def is_base_revoked(versions: Sequence[VersionOverview], number: int) -> bool:
 
 class _HistoryFile(StoredRecord):
     manifest_digests: dict[int, Digest] = {}  # noqa: RUF012 (pydantic copies the default)
-    # The highest number that a status or a version list reported, while it is above every manifest's.
-    reported_version: int | None = None
-    federation_id: Digest | None = None  # Identifies a directory that has a number but no evidence.
+
+
+class _ReportedVersion(StoredRecord):
+    """The highest number that a status or a version list reported. SDK 0.1.0 refuses it in ``_HistoryFile``.
+
+    ``federation_id`` identifies a state directory that has no evidence.
+    """
+
+    number: int
+    federation_id: Digest | None
 
 
 class VersionHistory:
@@ -68,23 +77,27 @@ class VersionHistory:
     ) -> None:
         self._federation_id = federation_id
         self._path = path
+        self._reported_path = path.with_name(REPORTED_VERSION_FILE_NAME)
         self._fetch_chain = fetch_chain
         self._unsaved_version: int | None = None
 
     @translate_state_errors()
     def get_highest_version(self) -> int | None:
-        stored = self._read_file()
-        numbers = (*stored.manifest_digests, stored.reported_version, self._unsaved_version)
+        numbers = (*self._read_digests(), self._read_reported_number(), self._unsaved_version)
         return max((number for number in numbers if number is not None), default=None)
 
     @translate_state_errors()
     def has_manifest(self, manifest: Manifest) -> bool:
-        return self._read_file().manifest_digests.get(manifest.version) == manifest.digest
+        return self._read_digests().get(manifest.version) == manifest.digest
 
     def record_number(self, number: int) -> None:
         """Record that version ``number`` exists. A status stays readable with a full or read-only disk."""
         try:
-            with self._change_digests(number):
+            with self._change_digests():
+                highest_number = max(number, self._read_reported_number() or 0)
+                reported = _ReportedVersion(number=highest_number, federation_id=self._federation_id)
+                with replace_file(self._reported_path, 0o666) as file:
+                    file.write(reported.model_dump_json().encode())
                 self._unsaved_version = None
         except OSError as error:
             self._unsaved_version = max(number, self._unsaved_version or 0)
@@ -132,21 +145,16 @@ class VersionHistory:
             self._add_digest(digests, oldest.version, oldest.digest)
 
     @contextmanager
-    def _change_digests(self, reported_version: int = -1) -> Iterator[dict[int, str]]:
+    def _change_digests(self) -> Iterator[dict[int, str]]:
         """Yield the digests under the file's lock, and persist them if the ``with`` block succeeds."""
         create_directory(self._path.parent)
         with lock_partial_file(self._path) as descriptor:
-            stored = self._read_file()
-            digests = stored.manifest_digests
+            if not self._path.exists():
+                self._reported_path.unlink(missing_ok=True)
+            digests = self._read_digests()
             yield digests
-            number = max(reported_version, -1 if stored.reported_version is None else stored.reported_version)
-            changed = _HistoryFile(
-                manifest_digests=digests,
-                federation_id=None if digests else self._federation_id,
-                reported_version=number if number > max(digests, default=-1) else None,
-            )
             with open(descriptor, "wb", closefd=False) as file:
-                file.write(changed.model_dump_json(indent=1, exclude_none=True).encode())
+                file.write(_HistoryFile(manifest_digests=digests).model_dump_json(indent=1).encode())
                 file.truncate()
             commit_file(descriptor, get_partial_path(self._path), self._path)
 
@@ -187,10 +195,17 @@ class VersionHistory:
                 f"{digests[version]} was expected. The digests seen earlier are in {self._path}.",
             )
 
-    def _read_file(self) -> _HistoryFile:
+    def _read_reported_number(self) -> int | None:
+        """Deleting the history file resets this number too."""
+        if not (self._path.exists() and self._reported_path.exists()):
+            return None
+        content, source = self._reported_path.read_bytes(), f"The file {self._reported_path}"
+        return _ReportedVersion.parse_document(content, "invalid_state_file", source).number
+
+    def _read_digests(self) -> dict[int, str]:
         try:
             content = self._path.read_bytes()
         except FileNotFoundError:
-            return _HistoryFile()
+            return {}
         source = f"The version history {self._path}"
-        return _HistoryFile.parse_document(content, "invalid_state_file", source)
+        return _HistoryFile.parse_document(content, "invalid_state_file", source).manifest_digests
