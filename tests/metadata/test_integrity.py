@@ -5,10 +5,9 @@ import random
 import re
 import sqlite3
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
-from pydantic import ValidationError
 
 from fedmerge.cluster.etcd.process import get_member_directory
 from fedmerge.errors import IntegrityError, UnavailableError
@@ -49,8 +48,8 @@ def test_no_flipped_bit_changes_a_record_and_earlier_releases_stay_compatible():
     assert verify_checksum("key", VALUE) == verify_checksum("key", stored) == VALUE
     for bit_index in range(8 * len(stored)):
         damaged = (int.from_bytes(stored) ^ 1 << bit_index).to_bytes(len(stored))
-        with suppress(IntegrityError, ValidationError):
-            assert ErrorDetail.decode_stored(verify_checksum("key", damaged)) == RECORD
+        with pytest.raises(IntegrityError):  # Only this error makes a node read another voter's copy.
+            verify_checksum("key", damaged)
     with pytest.raises(IntegrityError):
         verify_checksum("kex", stored)
 

@@ -10,7 +10,8 @@ import zlib
 from fedmerge.errors import IntegrityError
 
 _RECORD_PREFIXES = (b"{", b"\x78\x01")  # A JSON object, and zlib at level 1. Other values are markers.
-_TRAILER_PATTERN = re.compile(rb"\r([ \t]{32})\n")
+# Half a trailer identifies it, so damage to the other half is a mismatch too.
+_TRAILER_PATTERN = re.compile(rb"\r[ \t]{16}.{17}|.{17}[ \t]{16}\n", re.DOTALL)
 _TRAILER_BYTES = 34
 _BIT_CHARACTERS = bytes.maketrans(b"01", b" \t")
 
@@ -20,7 +21,7 @@ def append_checksum(key: str, value: bytes) -> bytes:
 
 
 def verify_checksum(key: str, stored: bytes) -> bytes:
-    """Return the value without its trailer. A damaged trailer leaves an intact or an unparsable record."""
+    """Return the value without its trailer. A record of an earlier release has none."""
     value, trailer = stored[:-_TRAILER_BYTES], stored[-_TRAILER_BYTES:]
     if not _TRAILER_PATTERN.fullmatch(trailer):
         return stored
