@@ -9,7 +9,7 @@
 | `round_changed` and `member_erased` were audited twice. | Neither recognised a repetition. | Both write nothing if nothing changes. |
 | Cancelling a round that a rollback had ended succeeded. | Any outcome with a reason counted as a repetition. | Only the same action with the same reason does. |
 
-**Cost.** Each credentials file is written twice. A creation fails with `model_not_found`, and must be repeated, if a
-federation with the same initial model is deleted between the model's transfer and the creation.
+**Cost.** Each credentials file is written twice. The SDK [sends an initial model again](concurrent-calls-refused.md) if a
+federation with the same one is deleted between the model's transfer and the creation.
 
 **Tests.** The last three in `tests/api/test_request_ids.py`.

@@ -3,6 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
+from functools import partial
 
 import pytest
 from safetensors.numpy import save, save_file
@@ -17,7 +18,7 @@ from fedmerge.protocol.node_messages import ChangeNodeState, NewNode
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
-from tests.api.federation import Federation, create_tensors, get_error
+from tests.api.federation import Federation, create_tensors, create_update, get_error
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 NAMED_SPEC = create_mlp_spec([6, 8, 3], class_names=["x", "y", "z"])
@@ -58,6 +59,22 @@ class AttemptRecorder:
 
     def deliver_attempt(self, federation):
         return federation.pool.request(**self.attempt)
+
+
+@contextmanager
+def overtake_request(client, route_name, send_other):
+    """Call ``send_other`` after ``client`` has read the id of its first request to ``route_name``."""
+    open_response, pending_calls = client.transport.open_response, [send_other]
+
+    def open_after_other(name, *arguments, **options):
+        if name == route_name and pending_calls:
+            pending_calls.pop()()
+        return open_response(name, *arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(client.transport, "open_response", open_after_other)
+        yield
+    assert not pending_calls
 
 
 def fetch_id_headers(federation, caller=None):
@@ -373,6 +390,74 @@ def test_concurrent_independent_requests_all_succeed(create_federation):
             change.added_count for change in pool.map(lambda name: operator.add_classes([name]), names)
         } == {1}
     assert set(names) <= set(operator.get_federation().members) & set(operator.get_catalog().class_names)
+
+
+@pytest.mark.parametrize(
+    "send_later",
+    [
+        replace_federation,
+        lambda f: f.operator.add_classes(["w", "x"]),
+        lambda f: f.operator.add_classes(["x", *map(str, range(200))]),
+    ],
+    ids=["successor", "short_list", "long_list"],
+)
+def test_catalog_call_in_progress_does_not_override_a_later_command(create_federation, send_later):
+    federation = create_federation(spec=NAMED_SPEC)
+    with (
+        overtake_request(federation.operator, "retire_classes", lambda: send_later(federation)),
+        pytest.raises(ConflictError) as error,
+    ):
+        federation.operator.retire_classes(["x"])
+    assert error.value.code == "request_superseded"
+    assert federation.operator.get_catalog().retired_class_names == ()
+
+
+def test_overtaken_commands_succeed_unless_they_conflict(create_federation):
+    federation = create_federation()
+    operator = federation.operator
+    federation.publish_round()
+    federation.publish_round(5)
+    for change_limits in (operator.change_federation, operator.change_round):
+        with overtake_request(operator, change_limits.__name__, partial(change_limits, deadline_seconds=900)):
+            assert change_limits(quorum=3).quorum == 3
+    with overtake_request(operator, "prune_inputs", lambda: operator.prune_inputs(1)):
+        assert operator.prune_inputs(2) == 2
+    operator.name_classes(["x", "y", "z"])
+    with overtake_request(operator, "retire_classes", lambda: operator.add_classes(["w"])):
+        assert operator.retire_classes(["x"]).retired_count == 1
+    with overtake_request(operator, "add_classes", lambda: operator.add_classes([*map(str, range(200))])):
+        assert operator.add_classes(["0", "v"]).added_count == 1
+
+
+def test_upload_continues_after_its_id_has_expired(create_federation):
+    federation = create_federation()
+    federation.publish_round()
+
+    def fill_request_log():
+        for _ in range(MAX_MEMBER_ENTRY_COUNT + 1):
+            federation.members["a"].report_evaluation(1, 0.5)
+
+    with overtake_request(federation.members["a"], "upload_file", fill_request_log):
+        assert federation.upload("a", seed=9, base_version=1)["a"].round == 2
+
+
+def test_upload_continues_after_another_one_has_started(create_federation):
+    federation = create_federation()
+    start_other = partial(federation.start_upload, "a", create_update(9))
+    with overtake_request(federation.members["a"], "upload_file", start_other):
+        assert federation.upload("a")["a"].round == 1
+
+
+def test_creation_survives_the_deletion_of_a_federation_with_its_initial_model(create_federation, tmp_path):
+    save_file(create_tensors(34), tmp_path / "initial")
+    federation = create_federation(initial_model=tmp_path / "initial")
+
+    def complete_deletion():
+        federation.operator.delete_federation(confirm=federation.name, wait_seconds=DEFAULT_TIMEOUT_SECONDS)
+
+    with overtake_request(federation.operator, "create_federation", complete_deletion):
+        paths = create_successor(federation, initial_model=tmp_path / "initial")
+    assert Client(paths["a"]).download_model(0).exists()
 
 
 def test_repeated_call_after_a_lost_response_returns_valid_credentials(create_federation, tmp_path):

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 
 _REPLAY_POLL_SECONDS = 1.0
 _DELETION_POLL_SECONDS = 0.25
+_MAX_MODEL_TRANSFER_COUNT = 10
 _DELETION_WAIT_SECONDS = 30.0
 
 
@@ -104,12 +105,18 @@ class OperatorClient(BaseClient):
         )
         messages.check_quorum_size(request)  # Fails before the transfer of the initial model.
         with credentials.stage_files():
-            if initial_model is not None:
-                from fedmerge.client.upload import upload_initial_model
+            for remaining_count in reversed(range(_MAX_MODEL_TRANSFER_COUNT)):
+                if initial_model is not None:
+                    from fedmerge.client.upload import upload_initial_model
 
-                model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
-                request = request.model_copy(update={"initial_model_id": model_id})
-            info = self.transport.fetch_document("create_federation", FederationInfo, request)
+                    model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
+                    request = request.model_copy(update={"initial_model_id": model_id})
+                try:
+                    info = self.transport.fetch_document("create_federation", FederationInfo, request)
+                    break
+                except NotFoundError:  # Deleting a federation purges all staged copies of its initial model.
+                    if initial_model is None or not remaining_count:
+                        raise
         self._federation, self._cached_state = name, None
         credentials.publish_files(info)
         return credentials.paths

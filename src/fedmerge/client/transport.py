@@ -20,7 +20,7 @@ from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, Unavail
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
 from fedmerge.protocol.messages import DISCOUNT_HEADER, MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
-from fedmerge.protocol.request_ids import REQUEST_ID_HEADER, SUPERSEDED_CODE, NewRequestId
+from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, SUPERSEDED_CODE, NewRequestId
 from fedmerge.protocol.routes import ROUTES, Route
 
 Document = TypeVar("Document", bound=Schema)
@@ -185,7 +185,7 @@ class Transport:
             try:
                 return send_attempts(headers)
             except ConflictError as error:
-                if not (route.is_renewable and error.code == SUPERSEDED_CODE):
+                if not (route.is_renewable and error.code in (SUPERSEDED_CODE, EXPIRED_CODE)):
                     raise
 
     def _fetch_id_headers(

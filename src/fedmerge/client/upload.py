@@ -88,6 +88,7 @@ def _send_file(
             responses.append((response.read(), response.headers))
 
     def send_attempts(id_headers: Mapping[str, str]) -> None:
+        timer.is_cancelled = False  # The refusal of an earlier request id has cancelled it.
         transfer_parts(
             [partial(send_body, id_headers)], timer, on_progress, 0, byte_count, max_stream_count=1
         )

@@ -19,11 +19,13 @@ from fedmerge.metadata.store import MetadataStore
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.protocol.request_ids import EXPIRED_CODE, SUPERSEDED_CODE, RequestId
+from fedmerge.protocol.routes import ROUTES
 
 JsonResult = TypeVar("JsonResult", bound=JsonValue)
 
 MAX_OPERATOR_ENTRY_COUNT = 512
 MAX_MEMBER_ENTRY_COUNT = 64
+_COMMUTATIVE_ROUTE_NAMES = {name for name, route in ROUTES.items() if route.is_commutative}
 
 
 class Refusal(ErrorDetail):
@@ -39,12 +41,15 @@ class LoggedRequest(StoredRecord):
     result: JsonValue = None
     refusal: Refusal | None = None
 
-    def has_common_subject(self, other: "LoggedRequest") -> bool:
-        return any(
-            f"{first}/".startswith(f"{second}/") or f"{second}/".startswith(f"{first}/")
-            for first in self.subjects
-            for second in other.subjects
-        )
+    def has_conflict(self, other: "LoggedRequest") -> bool:
+        if self.route == other.route and self.route in _COMMUTATIVE_ROUTE_NAMES:
+            return False
+        return any(_has_overlap(first, second) for first in self.subjects for second in other.subjects)
+
+
+def _has_overlap(first_subject: str, second_subject: str) -> bool:
+    segment_pairs = zip(first_subject.split("/"), second_subject.split("/"), strict=False)
+    return all({*first.split(",")} & {*second.split(",")} for first, second in segment_pairs)
 
 
 class RequestLog(StoredRecord):
@@ -108,7 +113,7 @@ class Command:
             if entry.digest == outcome.digest:
                 transaction.discard_writes()
                 return entry
-        if transaction.writes and (other := next(filter(outcome.has_common_subject, later_entries), None)):
+        if transaction.writes and (other := next(filter(outcome.has_conflict, later_entries), None)):
             # ``prepare`` may have read before that commit, which can have left it nothing to do.
             transaction.discard_writes()
             outcome = await self._prepare_outcome(transaction, prepare)

@@ -1,8 +1,13 @@
 """The documents of the catalog's routes."""
 
+import unicodedata
+import zlib
+
 from pydantic import Field
 
 from fedmerge.formats.schema import Digest, Schema
+
+_MAX_SUBJECT_CLASS_COUNT = 100  # Bounds the size of the operator's request log.
 
 
 class Catalog(Schema):
@@ -19,6 +24,14 @@ class Catalog(Schema):
 
 class ClassList(Schema):
     class_names: tuple[str, ...] = Field(fail_fast=True)
+
+    @property
+    def subject_suffix(self) -> str:
+        """The classes as a segment of ``Route.subjects``. A long list stands for the whole catalog."""
+        if len(self.class_names) > _MAX_SUBJECT_CLASS_COUNT:
+            return ""
+        names = (ascii(unicodedata.normalize("NFC", name)) for name in self.class_names)
+        return "/" + ",".join(f"{zlib.crc32(name.encode()):x}" for name in names)
 
 
 class CatalogChange(Schema):

@@ -76,6 +76,11 @@ class ChangeLimits(Schema):
     deadline_seconds: DeadlineSeconds | None = None
     allow_small_quorum: AllowSmallQuorum = False
 
+    @property
+    def subject_suffix(self) -> str:
+        """The limits that the request sets, as a segment of ``Route.subjects``."""
+        return "/" + ",".join(self.model_dump(exclude_none=True, exclude={"allow_small_quorum"}))
+
 
 class ReplaceToken(Schema):
     token_hash: Digest

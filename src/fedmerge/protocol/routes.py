@@ -31,8 +31,9 @@ class Route:
 
     A route with ``subjects`` takes a request id. They name what it changes, as templates over the path's
     parameters, the request's ``body``, its id's ``nonce`` and the version's ``origin``. A subject includes
-    the paths below it. A request is refused if one with a common subject overtakes it. With ``is_renewable``,
-    concurrent calls are valid in either order, so the SDK then continues with a new id.
+    the paths below it, and a segment can list names with commas. A request is refused if one with a common
+    subject overtakes it, unless both have the same route and it ``is_commutative``. With ``is_renewable``,
+    the SDK continues with a new id after that refusal, and after an id has expired.
     """
 
     name: str
@@ -44,6 +45,7 @@ class Route:
     response: type[Schema] | type[bytes] | type[str] | type[dict[str, Any]] | None = None
     query: type[Schema] = messages.NoQuery
     subjects: tuple[str, ...] = ()
+    is_commutative: bool = False
     is_renewable: bool = False
 
     def format_path(self, **parameters: str | int) -> str:
@@ -63,7 +65,7 @@ _UPLOAD = _FEDERATION + "/uploads/{upload_id}"
 _VERSION = _FEDERATION + "/versions/{version}"
 _MEMBER = _FEDERATION + "/members/{member}"
 _ROUND = _FEDERATION + "/rounds/{round}"
-_CATALOG = _FEDERATION + "/catalog"
+_CLASSES = _FEDERATION + "/catalog{body.subject_suffix}"
 
 # fmt: off
 _ROUTES = (
@@ -180,7 +182,7 @@ _ROUTES = (
     Route("change_federation", "PATCH", _FEDERATION, "operator",
           "Change the quorum or the deadline of the rounds that open from now on.",
           request=operator_messages.ChangeLimits, response=messages.FederationInfo,
-          subjects=(_FEDERATION + "/limits",)),
+          subjects=(_FEDERATION + "/limits{body.subject_suffix}",)),
     Route("delete_federation", "DELETE", _FEDERATION, "operator",
           "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
           response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery,
@@ -191,15 +193,15 @@ _ROUTES = (
     Route("add_classes", "POST", _FEDERATION + "/catalog", "operator",
           "Add the classes that the catalog lacks or has retired, from the next merge on.",
           request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
-          subjects=(_CATALOG,), is_renewable=True),
+          subjects=(_CLASSES,), is_commutative=True),
     Route("retire_classes", "POST", _FEDERATION + "/catalog/retired", "operator",
           "Retire classes: from the next merge on, no version predicts them. No row moves.",
           request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
-          subjects=(_CATALOG,), is_renewable=True),
+          subjects=(_CLASSES,), is_commutative=True),
     Route("name_classes", "PUT", _FEDERATION + "/catalog", "operator",
           "Name each row of a classifier that has no class names.",
           request=catalog_messages.ClassList, response=catalog_messages.CatalogChange,
-          subjects=(_CATALOG,), is_renewable=True),
+          subjects=(_CLASSES,), is_commutative=True),
     Route("add_member", "POST", _FEDERATION + "/members", "operator",
           "Add a member from the next round on.",
           request=operator_messages.NewMember, response=messages.FederationInfo,
@@ -218,7 +220,7 @@ _ROUTES = (
     Route("change_round", "PATCH", _FEDERATION + "/rounds/{round}", "operator",
           "Change the quorum or the deadline of the open round.",
           request=operator_messages.ChangeLimits, response=messages.RoundStatus,
-          subjects=(_ROUND + "/limits",)),
+          subjects=(_ROUND + "/limits{body.subject_suffix}",)),
     Route("cancel_round", "POST", _FEDERATION + "/rounds/{round}/cancel", "operator",
           "Cancel the unpublished round, reject its uploads and schedule the next round.",
           request=operator_messages.CancelRound, response=messages.RoundStatus,
@@ -238,7 +240,7 @@ _ROUTES = (
     Route("prune_inputs", "POST", _FEDERATION + "/prune", "operator",
           "Delete the inputs of published versions. Models, manifests and receipts stay.",
           request=operator_messages.Prune, response=operator_messages.PruneResult,
-          subjects=(_FEDERATION + "/prune",)),
+          subjects=(_FEDERATION + "/prune",), is_commutative=True),
     Route("list_inputs", "GET", _VERSION + "/inputs", "operator",
           "Get the merge request of a version; 409 inputs_pruned after a prune.",
           response=operator_messages.VersionInputs),
