@@ -35,7 +35,9 @@ def compute_discriminant(
     squared_norms = dot_rows(means, means)
     rows = means if trained_weight is None else _blend_rows(classes, pairs, trained_weight, squared_norms)
     weight = classes.whitening.restore_weight(rows)
-    bias = parameters.uncertainty_bias * np.minimum(classes.errors, squared_norms) - squared_norms / 2
+    bias = parameters.uncertainty_bias * np.minimum(classes.errors, squared_norms)
+    # A class that was never described lies at the origin, and would take the samples between all others.
+    bias -= np.maximum(squared_norms, squared_norms[classes.measured_classes].min()) / 2
     bias -= multiply_vector(weight, classes.center)
     margin = pairs.measure_margin(weight)
     scale = choose_deviation(margin.separation) / (margin.deviation or 1.0)

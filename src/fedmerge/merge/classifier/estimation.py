@@ -1,5 +1,6 @@
 """Estimates every class's mean in the base's features, also of classes that no input describes."""
 
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -24,6 +25,7 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_row
 from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
+_MIN_TRAINED_CORRELATION = 0.3
 
 
 def estimate_classes(
@@ -50,8 +52,10 @@ def estimate_classes(
     for group in groups[1:]:
         _add_late_means(pooled, whiten_means(average_means(group, base_weight.shape)), parameters)
     errors = _shrink_means(pooled, parameters)
-    means = transport_vectors(whitening.whiten_weight(base_weight), pooled.means, pooled.counts, parameters)
-    _correct_prior(means, pooled, errors, parameters)
+    rows = whitening.whiten_weight(base_weight)
+    is_trained = _compute_correlation(rows, pooled, parameters) >= _MIN_TRAINED_CORRELATION
+    means = transport_vectors(rows, pooled.means, pooled.counts, parameters)
+    _correct_prior(means, pooled, errors, is_trained, parameters)
     return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
 
 
@@ -97,7 +101,16 @@ def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array
     return errors
 
 
-def _correct_prior(means: Array, pooled: ClassMeans, errors: Array, parameters: ClassifierParameters) -> None:
+def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> float:
+    """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
+    classes, weights = sample_classes(pooled.counts, parameters)
+    rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
+    return dot_all(rows, means) / (math.sqrt(dot_all(rows, rows) * dot_all(means, means)) or 1.0)
+
+
+def _correct_prior(
+    means: Array, pooled: ClassMeans, errors: Array, is_trained: bool, parameters: ClassifierParameters
+) -> None:
     """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
 
     A prior's error is the mean squared difference of the two, or more where the class's own difference
@@ -116,6 +129,8 @@ def _correct_prior(means: Array, pooled: ClassMeans, errors: Array, parameters: 
     # member's classes, so they regain the part of the variance that the priors of measured classes lack.
     prior_variance = dot_all(weights.astype(np.float64), dot_rows(means, means)[sample])
     scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
+    if not is_trained and prior_error >= variance:  # A random row would put its class beside a measured one.
+        scales[~is_measured] = 0
 
     def correct_rows(rows: slice) -> None:
         means[rows] *= scales[rows, None].astype(np.float32)
