@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader, TensorDataset, WeightedRandomSampler
 
 from fedmerge import InvalidInputError, merge_updates
 from fedmerge.torch import create_update, derive_spec, load_model, recipe, save_model, score_models
+from fedmerge.torch.model.snapshots import list_reachable_objects
 
 INPUTS = torch.randn(24, 6, generator=torch.Generator().manual_seed(0))
 LABELS = torch.arange(24) % 3
@@ -301,3 +302,11 @@ def test_round_momentum_keeps_the_frozen_weight_of_an_adapter_that_is_folded():
     weight = model[0].weight.requires_grad_(False).clone()
     recipe.extrapolate_model(model.eval(), get_arrays(create_classifier(Adapter())))
     torch.testing.assert_close(model.train()[0].weight, weight)
+
+
+def test_isolation_visits_no_class_name():
+    model = create_classifier(Adapter())
+    object_count = len(list_reachable_objects(model))
+    model.names = [f"product-{index}" for index in range(1000)]
+    model.id2label = dict(enumerate(model.names))
+    assert len(list_reachable_objects(model)) == object_count
