@@ -10,6 +10,7 @@ others could read.
 **Fix.** After 10 s of failures that may be its own, the coordinator lets the lease expire and defers to the others.
 That also covers a node that cannot start task processes or store a model. Data is unavailable only if no peer reaches a
 holder either, or if the holders report no intact replica. A replay is handed over in a partial partition.
+So is the choice of a repeated merge's noise, where the cut-off coordinator chose a variance of 2 instead of 0.
 
 **Cost.** A failure that every node has, such as full disks, moves the lease once per node in 10 minutes. Each move
 leaves 4 to 8 s without a coordinator, and clears `delay_reason` until the next failure. A node that has resigned takes

@@ -97,37 +97,76 @@ def test_rolling_restart_delays_no_merge_and_fails_no_replay(start_cluster, tmp_
     assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == [1]
 
 
-def publish_on_two_followers(cluster, federation):
-    """Store version 1 and its inputs on two of five nodes, and return those once another one coordinates."""
+def publish_on_two_followers(cluster, *federations, round_count=1):
+    """Store the first rounds on two nodes, and return those. They neither coordinate nor store later data."""
     holders, others = list(cluster.nodes)[:2], list(cluster.nodes)[2:]
     cluster.kill(*others)
-    federation.publish_round()
+    for federation in federations:
+        for index in range(round_count):
+            federation.publish_round(10 * index)
     cluster.restart(*others)
-    while (coordinator := wait_for_coordinator(federation)) in holders:
-        cluster.nodes[coordinator].stop()
-        cluster.restart(coordinator)
+    for name in holders:
+        cluster.write_control(f"{name}.disk-full")
+        cluster.write_control(f"{name}.follower")
+    wait_until(lambda: wait_for_coordinator(federations[0]) in others, "another coordinator")
     return holders
+
+
+def cut_off_coordinator(cluster, federation, names):
+    """Return the control file, once the coordinator's heartbeats to ``names`` have failed."""
+    coordinator = cluster.nodes[wait_for_coordinator(federation)]
+    path = cluster.write_control(f"{coordinator.name}.cut", " ".join(names))
+
+    def is_cut_noticed():
+        log = coordinator.log_path.read_text()
+        return all(log.rfind(f"{name} is unreachable") > log.rfind(f"{name} is live") for name in names)
+
+    wait_until(is_cut_noticed, "the heartbeats to fail")
+    return path
 
 
 def test_coordinator_that_is_cut_off_from_an_old_base_resigns(start_cluster, tmp_path):
     cluster = start_cluster(node_count=5)
     federation = Federation(cluster, tmp_path)
     holders = publish_on_two_followers(cluster, federation)
-    for name in holders:
-        cluster.write_control(f"{name}.disk-full")  # All later data is stored elsewhere.
     federation.publish_round(10)
-    cluster.write_control(f"{wait_for_coordinator(federation)}.cut", " ".join(holders))
-    coordinator_log = cluster.nodes[next(cluster.data_directory.glob("*.cut")).stem].log_path
-
-    def is_cut_noticed():
-        log = coordinator_log.read_text()
-        return all(log.rfind(f"{name} is unreachable") > log.rfind(f"{name} is live") for name in holders)
-
-    wait_until(is_cut_noticed, "the heartbeats to fail")
+    cut_path = cut_off_coordinator(cluster, federation, holders)
     receipts = federation.upload("a", 20, base_version=1) | federation.upload("bc", 21, base_version=2)
     version = wait_for_version(federation, receipts)
-    next(cluster.data_directory.glob("*.cut")).unlink()
+    cut_path.unlink()
     assert list_old_bases(federation, version, tmp_path) == [1]
+
+
+def test_partial_partition_does_not_change_the_noise_of_a_repeated_merge(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    control, federation = (Federation(cluster, tmp_path, "abcdefgh", quorum=3) for _ in range(2))
+    holders = publish_on_two_followers(cluster, control, federation, round_count=2)
+
+    def repeat_merge(item):
+        receipts = item.upload("abcdefg", 20, item.operator.roll_back(1, round_number=3).number)
+        item.operator.change_round(deadline_seconds=0.001, round_number=4)
+        return wait_for_version(item, receipts).manifest.noise_variance
+
+    expected_variance = repeat_merge(control)
+    cut_off_coordinator(cluster, federation, holders)
+    assert repeat_merge(federation) == expected_variance
+
+
+@pytest.mark.parametrize("is_holder_down", [False, True])
+def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
+    start_cluster, tmp_path, is_holder_down
+):
+    cluster = start_cluster(node_count=4)
+    federation = Federation(cluster, tmp_path)
+    holders = publish_on_two_followers(cluster, federation)
+    object_ids = {path.stem for path in list_replicas(cluster, "")}
+    federation.publish_round(10)
+    cluster.kill(*cluster.nodes)
+    for path in (path for object_id in object_ids for path in list_replicas(cluster, object_id)):
+        path.unlink()
+    cluster.restart(*cluster.nodes.keys() - holders[:is_holder_down])
+    receipts = federation.upload("a", 20, base_version=1) | federation.upload("bc", 21, base_version=2)
+    assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == []
 
 
 def test_coordinator_that_cannot_run_tasks_resigns(start_cluster, tmp_path):

@@ -61,6 +61,11 @@ async def read_lease(reader: StoreReader) -> Lease:
     return await reader.read_record(_LEASE_KEY) or Lease()
 
 
+async def is_partially_partitioned(node: NodeContext) -> bool:
+    """Whether a peer reaches a node that this one does not."""
+    return not all(map(node.membership.is_live, await node.membership.find_reachable_names()))
+
+
 class Election:
     """Runs ``coordinate`` from this node's election until it sees another holder."""
 

@@ -22,10 +22,10 @@ Cause = Literal["missing", "unreachable"]
 
 
 class AvailabilityTracker:
-    """Tracks the data of one request that no node can read. This node's failed read is no proof of that.
+    """Tracks the data of one request that no node can read.
 
-    A chunk is ``missing`` if its holders have told a repair that they have no intact replica, and
-    ``unreachable`` if they answer neither this node nor any of its peers.
+    A chunk is ``missing`` if all its holders have told a repair that they have no intact replica, and
+    ``unreachable`` if those that may have one answer neither this node nor any of its peers.
     """
 
     def __init__(self, node: NodeContext, federation_name: str) -> None:
@@ -48,24 +48,39 @@ class AvailabilityTracker:
         causes = {
             reference: cause
             for reference, stored_object in zip(references, objects, strict=True)
-            if (cause := await self._find_cause(stored_object, reachable_names))
+            if (cause := await self._find_cause(reference, stored_object, reachable_names))
         }
         if causes != self._causes:
             self._causes, self._change_time = causes, now
         return causes if now - self._change_time >= UNAVAILABLE_TIMEOUT_SECONDS else {}
 
-    async def _find_cause(self, stored_object: StoredObject, reachable_names: Set[str]) -> Cause | None:
+    async def _find_cause(
+        self, reference: Reference, stored_object: StoredObject, reachable_names: Set[str]
+    ) -> Cause | None:
         chunks = [(stored_object, index) for index in range(len(stored_object.chunks))]
         if stored_object.sources:
             chunks = [source_chunk for chunk in chunks for source_chunk in list_source_chunks(*chunk)]
+        cause: Cause | None = None
         for source, index in chunks:
+            holders = set(source.replicas[index])
             if index in source.missing_indices:
-                try:  # The replica can have returned since the repair.
-                    await self._node.storage.open_uncached_chunk(source, index, must_verify=True)
-                except UnavailableError:
+                if not await self._is_readable(source, index):  # A replica can return after the repair.
                     return "missing"
-        is_unreachable = any(reachable_names.isdisjoint(source.replicas[index]) for source, index in chunks)
-        return "unreachable" if is_unreachable else None
+            elif holders.isdisjoint(reachable_names):
+                cause = "unreachable"
+            elif isinstance(reference, ModelReference) and not holders <= reachable_names:
+                # No repair reports a missing chunk while one of its holders is down.
+                is_connected = all(map(self._node.membership.is_live, holders & reachable_names))
+                if is_connected and not await self._is_readable(source, index):
+                    cause = "unreachable"
+        return cause
+
+    async def _is_readable(self, stored_object: StoredObject, index: int) -> bool:
+        try:
+            await self._node.storage.open_uncached_chunk(stored_object, index, must_verify=True)
+        except UnavailableError:
+            return False
+        return True
 
 
 async def find_overflowing_inputs(

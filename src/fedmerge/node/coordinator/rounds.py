@@ -19,7 +19,7 @@ from fedmerge.merge.outliers.tasks import convert_to_report
 from fedmerge.node.activity import IDLE_INTERVAL_SECONDS
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.early_merge import EarlyMerger
-from fedmerge.node.coordinator.election import Activities, ResignLease
+from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
 from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.repetitions import measure_noise_variance
@@ -100,14 +100,19 @@ class RoundDriver:
             return
         await self._reject_lost_inputs(federation)
         if current.seal_id and not current.request_digest:
-            measure_variance = partial(measure_noise_variance, self._node)
             await self._create_request(
-                partial(progression.write_request, measure_noise_variance=measure_variance)
+                partial(progression.write_request, measure_noise_variance=self._measure_noise_variance)
             )
         state = (federation, last_acceptance, lifecycle.is_past_deadline(current, now))
         if current.is_open and state != self._counted_state and await self._try_sealing(federation, now):
             self._counted_state = state
         await self._early_merger.update_prediction(federation)
+
+    async def _measure_noise_variance(self, federation: Federation, request: MergeRequest) -> float:
+        """An update that only this node cannot read would count as the worst case, and add noise."""
+        if await is_partially_partitioned(self._node) and self._resign_lease(request.digest):
+            await asyncio.Event().wait()  # The election cancels this task.
+        return await measure_noise_variance(self._node, federation, request)
 
     async def _try_sealing(self, federation: Federation, now: float) -> bool:
         """Return whether the round has to wait for an upload, the deadline or the operator."""

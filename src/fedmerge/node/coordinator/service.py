@@ -6,7 +6,7 @@ from functools import partial
 from fedmerge.concurrency import TaskSet, repeat_step, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.node.context import NodeContext
-from fedmerge.node.coordinator.election import Activities, ResignLease
+from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.monitoring.service import monitor_cluster
@@ -79,8 +79,7 @@ async def _run_replay(
                     break
                 await asyncio.sleep(_REPLAY_RETRY_SECONDS)
         else:
-            reachable_names = await node.membership.find_reachable_names()
-            if not all(map(node.membership.is_live, reachable_names)) and resign_lease(replay_id):
+            if await is_partially_partitioned(node) and resign_lease(replay_id):
                 return
         await node.repository.run_transaction(
             partial(replays.finish_replay, name=name, version=version, replay_id=replay_id, outcome=outcome)
