@@ -1,13 +1,16 @@
 """A recovery respects what happened after an earlier one."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from fedmerge import Client
 from fedmerge.cluster import backup
 from fedmerge.node.revocations import load_record
+from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.cluster.test_revocations import list_stored_ids, start_metadata_only
 from tests.support.federations import start_federation
@@ -28,6 +31,52 @@ def test_restore_skips_version_numbers_that_are_ahead_of_the_clock(start_cluster
     document = restore_backup(cluster, tmp_path / "backup", *options)
     assert document["federations"][0]["restored_version"] == 1
     assert federation.operator.get_latest_version().number > seen.number
+
+
+@pytest.mark.xfail(reason="Without a revocation record, only the clock bounds the used numbers.", strict=True)
+def test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_clock(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=4)
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    with mock.patch.object(backup, "time", SimpleNamespace(time=lambda: time.time() + 1800)):
+        restore_backup(cluster, tmp_path / "backup")
+    seen_number = federation.operator.get_status().latest_version
+    cluster.kill(*cluster.nodes)
+    for node in cluster.nodes.values():
+        node.config.revocation_file.unlink()
+    restore_backup(cluster, tmp_path / "backup")
+    assert federation.operator.get_status().latest_version > seen_number
+
+
+def test_erasure_by_an_earlier_release_covers_no_later_holder(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, quorum=2, max_rounds_per_week=20)
+    operator, name = federation.operator, "member-02"
+    federation.run_round()
+    operator.remove_member(name)
+    operator.erase_member(name, confirm=name)
+
+    async def delete_generations(transaction):
+        stored = await transaction.read_federation(federation.name)
+        transaction.put_federation(stored, stored.model_copy(update={"erasure_stop_generations": {}}))
+
+    async def write_earlier_format():
+        async with cluster.nodes["node-1"].config.create_store() as store:
+            await Repository(store, time.time).run_transaction(delete_generations)
+
+    asyncio.run(write_earlier_format())
+    del federation.clients[name]
+    successor = Client(operator.add_member(name, tmp_path / "second"))
+    federation.run_round()
+    federation.clients[name] = successor
+    federation.run_round()
+    operator.remove_member(name)
+    operator.add_member(name, tmp_path / "third")
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    for _ in range(2):
+        restore_backup(cluster, tmp_path / "backup")
+    assert operator.export_version(3, tmp_path / "kept").path.is_dir()
 
 
 def test_record_from_before_undo_revocations_deletes_nothing(start_cluster, tmp_path):

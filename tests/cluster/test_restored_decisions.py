@@ -158,6 +158,30 @@ def test_restore_that_loses_the_best_version_deploys_the_one_approved_since_the_
     assert federation.operator.get_best_version().manifest.restores_version == 2
 
 
+def test_restore_that_loses_the_best_version_deploys_no_version_that_lost_its_comparison(cluster, tmp_path):
+    federation = start_federation(cluster, tmp_path, 4, max_rounds_per_week=20)
+    operator = federation.operator
+    for score in (0.8, 0.775):
+        version = federation.run_round()
+        backup = back_up_metadata(cluster, tmp_path / f"backup-{version.number}")
+        for client in federation.clients.values():
+            client.report_evaluation(version, score)
+    assert (operator.get_approved_version().number, operator.get_best_version().number) == (2, 1)
+    operator.approve_version(federation.run_round())
+    for _ in range(2):
+        assert restore_backup(cluster, backup)["federations"][0]["best_version"] == 1
+
+
+def test_best_version_outlasts_the_restore_of_an_earlier_and_then_a_later_backup(cluster, tmp_path):
+    federation, backups = start_federation(cluster, tmp_path, max_rounds_per_week=20), []
+    for name in ("earlier", "later"):
+        federation.operator.approve_version(federation.run_round())
+        backups.append(back_up_metadata(cluster, tmp_path / name))
+    for backup in backups:
+        restore_backup(cluster, backup)
+    assert federation.operator.get_best_version().manifest.restores_version == 2
+
+
 def test_prune_outlasts_the_restore_of_an_earlier_and_then_a_later_backup(cluster, tmp_path):
     federation, backups = start_federation(cluster, tmp_path, max_rounds_per_week=20), []
     for name in ("earlier", "later"):
@@ -186,6 +210,23 @@ def test_empty_store_does_not_advance_the_time_until_which_revocations_are_known
         path.unlink()
     cluster.restart(*cluster.nodes)
     assert restore_backup(cluster, backup)["revocations_known_until"] is None
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_federation_in_an_empty_store_does_not_advance_the_time_of_others(cluster, tmp_path, has_record):
+    start_federation(cluster, tmp_path)
+    record_path = cluster.nodes["node-1"].config.revocation_file
+    wait_until(lambda: load_record(record_path).federations, "the record")
+    backup = back_up_metadata(cluster, tmp_path / "backup")
+    delete_metadata(cluster)
+    loss_time = time.time()
+    if not has_record:
+        record_path.unlink()
+    cluster.restart(*cluster.nodes)
+    name = start_federation(cluster, tmp_path).name
+    wait_until(lambda: record_path.exists() and name in record_path.read_text(), "the new federation")
+    known_until = restore_backup(cluster, backup)["revocations_known_until"]
+    assert datetime.fromisoformat(known_until).timestamp() <= loss_time if has_record else known_until is None
 
 
 @pytest.mark.anyio

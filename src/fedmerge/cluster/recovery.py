@@ -23,7 +23,7 @@ from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
 from fedmerge.rounds.administration import read_token_table
-from fedmerge.rounds.keys import DELETION_PREFIX
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
@@ -105,12 +105,13 @@ def select_snapshots(records: Sequence[RevocationRecord]) -> dict[str, Federatio
 def compute_min_numbers(records: Sequence[RevocationRecord], now: float) -> dict[str, int]:
     """Return a version number above all that each federation has used, by id.
 
-    A federation is assumed to have had at most one version per second since a record's ``checked_at``.
+    A federation is assumed to have had at most one version per second since a record last saw it.
     """
     min_numbers: dict[str, int] = {}
     for record in records:
-        age_seconds = math.ceil(abs(now - record.checked_at.timestamp())) if record.checked_at else 0
         for federation_id, snapshot in record.federations.items():
+            check_time = record.get_check_time(federation_id)
+            age_seconds = math.ceil(abs(now - check_time.timestamp())) if check_time else 0
             latest = snapshot.federation.latest_version
             used_number = max(snapshot.federation.get_epoch(), latest.number if latest else 0)
             min_numbers[federation_id] = max(min_numbers.get(federation_id, 0), used_number + age_seconds + 1)
@@ -160,10 +161,13 @@ async def create_report(repository: Repository, records: Sequence[RevocationReco
     snapshots = select_snapshots(records)
     federations = [await repository.read_federation(n) for n in await repository.list_federation_names()]
     known_ids = {federation.id for federation in federations}.union(*(item.deletion_ids for item in records))
-    # An empty record can come from the empty store that preceded the restore.
-    check_times = [item.checked_at for item in records if item.federations or item.deletion_ids]
+    # A record can come from the empty store that preceded the restore, so each federation has its own time.
+    check_times = [
+        max(filter(None, (record.get_check_time(federation.id) for record in records)), default=None)
+        for federation in (await repository.list_records(FEDERATION_PREFIX, Federation)).values()
+    ]
     return RecoveryReport(
-        revocations_known_until=max(filter(None, check_times), default=None),
+        revocations_known_until=min(filter(None, check_times), default=None),
         federations_without_tokens=[
             federation.public_name
             for federation in federations

@@ -12,6 +12,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import cast
 
 from aiohttp import web
 from pydantic import ValidationError
@@ -44,6 +45,7 @@ class RevocationRecord(Schema):
 
     ``undo_ids`` are the audit entries of all restores with ``--undo-revocations`` that the node has seen.
     ``checked_at`` is when the node last compared the record with the store. On disk it is the file's mtime.
+    ``last_seen_times`` replaces it for the federations that the store lacked then.
     """
 
     federations: dict[str, FederationSnapshot] = {}  # noqa: RUF012 (pydantic copies the default)
@@ -52,10 +54,19 @@ class RevocationRecord(Schema):
     removed_webhooks: dict[str, str] = {}  # noqa: RUF012
     undo_ids: frozenset[str] = frozenset()
     checked_at: datetime | None = None
+    last_seen_times: dict[str, datetime] = {}  # noqa: RUF012
+
+    def get_check_time(self, federation_id: str) -> datetime | None:
+        """Return the time until which the record has the federation's changes, if it has any."""
+        is_known = federation_id in self.federations or federation_id in self.deletion_ids
+        return self.last_seen_times.get(federation_id, self.checked_at) if is_known else None
 
 
 def select_undo_ids(audit_entries: Mapping[str, AuditEntry]) -> frozenset[str]:
-    return frozenset(key for key, entry in audit_entries.items() if entry.details.get("undo_revocations"))
+    """A restore's entry lists those of the earlier restores, which its backup can lack."""
+    own_ids = frozenset(key for key, entry in audit_entries.items() if entry.details.get("undo_revocations"))
+    listed_ids = (cast(list[str], entry.details.get("undo_ids", [])) for entry in audit_entries.values())
+    return own_ids.union(*listed_ids)
 
 
 def load_record(path: Path) -> RevocationRecord | None:
@@ -111,14 +122,13 @@ class RevocationRecorder:
 
     async def _refresh_record(self) -> None:
         async with self._lock:
+            start_time = time.time()
             subscriptions = await read_subscriptions(self._repository.store)
             webhooks = {item.name: item.record.webhook for item in subscriptions}
             stored = (await self._repository.list_records(FEDERATION_PREFIX, Federation)).values()
             live = {federation.id: federation for federation in stored if not federation.is_deleted}
             record = await self._read_record(live, webhooks)
-            # A store without any of the federations awaits its restore, and confirms nothing.
-            if not record.federations or record.federations.keys() & live.keys():
-                self._checked_time = time.time()
+            self._checked_time = start_time
             await asyncio.to_thread(self._save_record, record)
             self._record, self._webhooks = record, webhooks
 
@@ -142,12 +152,15 @@ class RevocationRecorder:
                 for key, entry in entries.items()
                 if entry.action == "webhook_removed"
             }
+        checked_at = datetime.fromtimestamp(self._checked_time, UTC)
+        missing_ids = snapshots.keys() - live.keys() - deletion_ids
         return RevocationRecord(
             federations={key: value for key, value in snapshots.items() if key not in deletion_ids},
             deletion_ids=deletion_ids,
             nodes={**previous.nodes, **self._membership.get_nodes_by_name()},
             removed_webhooks=removals,
             undo_ids=undo_ids,
+            last_seen_times={key: previous.last_seen_times.get(key, checked_at) for key in missing_ids},
         )
 
     def _save_record(self, record: RevocationRecord) -> None:

@@ -107,6 +107,7 @@ class Federation(StoredRecord):
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
     best_origin: int | None = None
+    former_best_origins: tuple[int | None, ...] = ()  # For a recovery that loses best_origin.
     change_count: int = 0  # Orders copies of this record, since a restore restarts the store's revisions.
 
     def get_origin(self, number: int) -> int:
@@ -132,6 +133,14 @@ class Federation(StoredRecord):
             return self.get_approved_number()
         rollbacks = (n for n, origin in self.rollback_origins.items() if origin == self.best_origin)
         return max(rollbacks, default=self.best_origin)
+
+    def list_best_origins(self) -> tuple[int | None, ...]:
+        """Return every value that ``best_origin`` has had, the current one last."""
+        return *self.former_best_origins, self.best_origin
+
+    def replace_best_origin(self, origin: int | None) -> Self:
+        changes = {"best_origin": origin, "former_best_origins": self.list_best_origins()}
+        return self if origin == self.best_origin else self.model_copy(update=changes)
 
     def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
         """Return those of the latest version that ``viewer`` may read."""

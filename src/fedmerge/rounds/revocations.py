@@ -36,13 +36,10 @@ async def apply_snapshot(repository: Repository, snapshot: FederationSnapshot) -
 def _translate_erasure(stored: Federation, later: Federation, member: str) -> int:
     """Return the round of ``stored`` before which ``later`` has erased the updates of ``member``."""
     stop_round, holder = later.erasure_stop_rounds[member], stored.get_holder(member)
-    if later.get_epoch() == stored.get_epoch():
+    stop_generation = later.erasure_stop_generations.get(member)  # Earlier releases recorded only the round.
+    if later.get_epoch() == stored.get_epoch() or stop_generation is None:
         return stop_round
     # The round numbers of different epochs are not comparable, but the generations of holders are.
-    last_holder = later.get_holder(member)
-    stop_generation = later.erasure_stop_generations.get(
-        member, last_holder.generation + later.is_erased(member, last_holder.first_round)
-    )
     if holder.generation > stop_generation or stored.is_erased(member, holder.first_round):
         # The store has this erasure, unless an interrupted recovery has adopted only the later holder.
         return stored.erasure_stop_rounds.get(member, min(stop_round, holder.first_round))
@@ -92,7 +89,7 @@ def _adopt_version_decisions(
     transaction: Transaction, stored: Federation, snapshot: FederationSnapshot
 ) -> Federation:
     """Adopt the statuses, the best version and the prune, as far as the store has their versions."""
-    later, numbers = snapshot.federation, stored.list_version_numbers()
+    numbers = stored.list_version_numbers()
     statuses = stored.version_statuses | {n: snapshot.statuses[n] for n in numbers if n in snapshot.statuses}
     # The latest model cannot be withdrawn. The rollback that follows withdraws it if another one survives.
     if numbers and statuses.get(latest_origin := stored.get_origin(numbers[-1])) == "withdrawn":
@@ -102,13 +99,12 @@ def _adopt_version_decisions(
     )
     if pruned_number > stored.pruned_through_version:
         transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
-    best_origin = later.best_origin
-    if best_origin not in (None, *numbers):  # None stands for the latest approved version.
-        has_new_approval = any(statuses[n] == "approved" != stored.get_version_status(n) for n in statuses)
-        best_origin = None if has_new_approval else stored.best_origin
+    kept_origins = {None, *numbers}
+    best_origins = tuple(n for n in snapshot.best_origins if n in kept_origins) or stored.list_best_origins()
     changes = {
         "version_statuses": statuses,
-        "best_origin": best_origin,
+        "best_origin": best_origins[-1],
+        "former_best_origins": best_origins[:-1],
         "pruned_through_version": pruned_number,
     }
     changed = stored.model_copy(update=changes)

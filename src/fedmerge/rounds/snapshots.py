@@ -15,7 +15,7 @@ from fedmerge.rounds.repository import Repository
 class FederationSnapshot(Schema):
     """``tokens`` has the generation of ``federation``. ``statuses`` and ``reviews`` are by origin.
 
-    They and ``pruned_through_version`` include lost versions, which a later backup brings back.
+    They and the fields after them include lost versions, which a later backup brings back.
     """
 
     federation: Federation
@@ -24,6 +24,7 @@ class FederationSnapshot(Schema):
     statuses: dict[int, VersionStatus]
     reviews: dict[int, Review]
     pruned_through_version: int
+    best_origins: tuple[int | None, ...]
 
     @property
     def withdrawn_origins(self) -> frozenset[int]:
@@ -64,6 +65,7 @@ async def read_snapshot(
                 statuses=lost_statuses | federation.version_statuses,
                 reviews=lost_reviews | {int(origin): review for origin, review in reviews.items()},
                 pruned_through_version=_get_pruned_number(federation, previous),
+                best_origins=_list_best_origins(federation, previous),
             )
         federation = await repository.find_federation(federation.name)
     return None
@@ -74,6 +76,13 @@ def _get_pruned_number(federation: Federation, previous: FederationSnapshot | No
     number, earlier = federation.pruned_through_version, previous.pruned_through_version if previous else 0
     is_undone = any(number < n <= earlier for n in federation.list_version_numbers())
     return number if is_undone else max(number, earlier)
+
+
+def _list_best_origins(federation: Federation, previous: FederationSnapshot | None) -> tuple[int | None, ...]:
+    """Keep the lost origins, unless a restore has undone a change among the surviving ones."""
+    current, earlier = federation.list_best_origins(), previous.best_origins if previous else ()
+    kept = tuple(origin for origin in earlier if origin is None or not federation.is_lost_version(origin))
+    return earlier + current[len(kept) :] if current[: len(kept)] == kept else current
 
 
 async def _read_catalog(

@@ -22,7 +22,7 @@ def assign_status(federation: Federation, numbers: Collection[int], status: Vers
 def assign_best_version(federation: Federation, number: int) -> Federation:
     """Approve version ``number``, and make it the one that members deploy."""
     approved = assign_status(federation, [number], "approved")
-    return approved.model_copy(update={"best_origin": federation.get_origin(number)})
+    return approved.replace_best_origin(federation.get_origin(number))
 
 
 def apply_rollback(federation: Federation, number: int, restored_number: int) -> Federation:
@@ -107,7 +107,7 @@ async def change_status(
     if becomes_best:
         changed = assign_best_version(changed, number)
     elif request.status == "withdrawn" and _is_merged_from_best(federation, origin):
-        changed = changed.model_copy(update={"best_origin": None})
+        changed = changed.replace_best_origin(None)
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()
     )
