@@ -6,8 +6,8 @@ import pytest
 
 from fedmerge.cluster import administration
 from fedmerge.errors import ConflictError
-from fedmerge.membership.records import build_record_writes, read_node_records
-from fedmerge.storage.catalog import read_entry
+from fedmerge.membership.records import NodeState, build_record_writes, read_node_records
+from fedmerge.storage.catalog import build_object_writes, read_entry
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until, wait_until_async
 
@@ -65,3 +65,28 @@ async def test_input_is_rejected_if_its_holders_are_replaced_between_two_polls(s
         ]
         await store.commit([], writes)
     assert wait_until(lambda: client.get_upload(receipt).reason).code == "input_lost"
+
+
+@pytest.mark.anyio
+async def test_input_with_only_unrecorded_replicas_is_merged(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3)
+    federation = start_federation(cluster, tmp_path, 3)
+    first, *others = federation.clients.values()
+    receipt = first.upload(federation.create_update(0))
+    cluster.kill("node-3")
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        record = (await read_entry(store, receipt.upload_id)).stored_object
+        node = (await read_node_records(store))[-1]
+        # A drain leaves such replicas: it removes its node from the records, and deletes no file.
+        changes = {
+            "replicas": ((node.name,),) * len(record.chunks),
+            "disk_ids": {node.name: node.disk_id},
+            "displaced_chunks": (),
+        }
+        writes = build_object_writes(record.model_copy(update=changes))
+        await store.commit(
+            [], writes + build_record_writes(node.model_copy(update={"state": NodeState.LOST}))
+        )
+    for seed, client in enumerate(others, 1):
+        client.upload(federation.create_update(seed))
+    assert first.wait_for_version(receipt, timeout=300).number == 1

@@ -35,7 +35,7 @@ from fedmerge.storage.chunk_store import (
 from fedmerge.storage.collection import GarbageCollector, ListUploadIds
 from fedmerge.storage.composition import compose_object, list_source_chunks
 from fedmerge.storage.disk_check import DiskChecker
-from fedmerge.storage.health import StorageHealth, compute_health
+from fedmerge.storage.health import StorageHealth, compute_health, has_lost_chunk
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.placement import find_primary_node
 from fedmerge.storage.reader import ChunkReader
@@ -432,6 +432,13 @@ class StorageService:
 
     async def get_object(self, object_id: str) -> StoredObject:
         return (await read_entry(self._metadata, object_id)).stored_object
+
+    async def confirm_loss(self, stored_object: StoredObject) -> bool:
+        """Return whether a chunk stays lost after a search of the live nodes for unrecorded replicas."""
+        locations = await self._replicator.locate_chunks(stored_object.object_id, stored_object.chunks)
+        replicas = tuple(stored_object.replicas[index] for index in locations.list_missing_indices())
+        nodes = self._membership.get_nodes_by_name()
+        return has_lost_chunk(stored_object.model_copy(update={"replicas": replicas}), nodes)
 
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""

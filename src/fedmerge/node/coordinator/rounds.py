@@ -146,8 +146,10 @@ class RoundDriver:
             return
         participations = await self._repository.list_participations(self._name, federation.round.number)
         upload_ids = [entry.accepted.upload_id for entry in participations if entry.accepted]
-        for stored_object in await asyncio.gather(*map(self._node.storage.get_object, upload_ids)):
-            if has_lost_chunk(stored_object, nodes):
+        records = await asyncio.gather(*map(self._node.storage.get_object, upload_ids))
+        candidates = [record for record in records if has_lost_chunk(record, nodes)]
+        for stored_object in candidates:
+            if await self._node.storage.confirm_loss(stored_object):
                 await self._repository.run_transaction(
                     partial(
                         progression.reject_lost_input,
@@ -155,7 +157,8 @@ class RoundDriver:
                         upload_id=stored_object.object_id,
                     )
                 )
-        self._checked_change_counts = change_counts
+        if not candidates:  # Otherwise the next poll checks that each was rejected or repaired.
+            self._checked_change_counts = change_counts
 
     async def _publish_round(self, federation: Federation, seal_id: str) -> None:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
