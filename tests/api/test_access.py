@@ -22,7 +22,8 @@ PROTECTED_ROUTES = [route for route in ROUTES.values() if route.access != "publi
 def test_every_protected_route_refuses_unknown_tokens_and_those_of_another_federation(create_federation):
     federation, other = create_federation(), create_federation()
     for route in PROTECTED_ROUTES:
-        for token in ("wrong", "\xe9", other.members["a"].credentials.token):
+        foreign_tokens = [other.members["a"].credentials.token] if "{federation}" in route.path else []
+        for token in ("wrong", "\xe9", *foreign_tokens):
             response = federation.send(route.name, token=token, parameters=PARAMETERS)
             assert get_error(response) == (401, "invalid_token"), route.name
     assert get_error(federation.pool.request("GET", federation.urls[0] + "/v1/cluster")) == (
@@ -40,7 +41,7 @@ def test_members_cannot_call_operator_routes_and_the_operator_cannot_upload(crea
             response = federation.send(
                 route.name, "a" if route.access == "operator" else None, parameters=PARAMETERS
             )
-            assert response.status == (403 if "{federation}" in route.path else 401), route.name
+            assert response.status == (401 if route.access == "metrics" else 403), route.name
 
 
 def test_upload_of_another_member_is_indistinguishable_from_an_unknown_one(create_federation):

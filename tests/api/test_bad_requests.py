@@ -210,3 +210,13 @@ def test_member_with_too_many_requests_is_slowed_and_others_are_not(create_feder
         federation.upload("ab")
         federation.operator.change_round(deadline_seconds=0.1, round_number=1)
         assert sum(poll.result().status == 200 for poll in polls) == MAX_MEMBER_REQUEST_COUNT
+
+
+def test_malformed_node_url_is_refused(create_federation):
+    federation = create_federation()
+    authorities = ["a..invalid:1", f"{'a' * 64}.invalid:1", "[::1:1", "127.0.0.1:x", "127.0.0.1:65536", ":1"]
+    cases = [(field, authority) for field in ("url", "peer_url", "etcd_url") for authority in authorities]
+    for field, authority in [*cases, ("etcd_url", "127.0.0.1"), ("etcd_url", "127.0.0.1:65535")]:
+        body = {"url": federation.urls[0], "peer_url": federation.urls[0], field: f"https://{authority}"}
+        response = federation.send("add_node", None, body, parameters={"node": "node-1"})
+        assert get_error(response) == (400, "invalid_request"), body

@@ -1,7 +1,15 @@
 """One member's request rate is limited on each node, and the SDK waits instead of failing."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import urllib3
+
 from fedmerge import Client
+from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import create_update, get_error
+from tests.api.test_connection_limits import open_tls
+from tests.support.waiting import wait_until
 
 BURST_COUNT = 200
 MAX_REQUEST_COUNT = 5000
@@ -40,3 +48,33 @@ def test_sdk_with_one_endpoint_completes_an_upload_above_the_limit(create_federa
     poll_until_refused(federation, "a")
     assert all(client.get_status().round == 1 for _ in range(40))
     assert client.upload(create_update(1)).round == 1
+
+
+def test_changing_invalid_tokens_are_limited_and_valid_ones_of_that_address_are_not(create_federation):
+    federation = create_federation()
+    default_pool = federation.pool
+    federation.pool = urllib3.PoolManager(**default_pool.connection_pool_kw, source_address=("127.0.0.7", 0))
+
+    def send_token(index):
+        return get_error(federation.send("get_federation", token=f"invalid-{index}"))
+
+    errors = []
+    with ThreadPoolExecutor(20) as pool:
+        while (429, "rate_limited") not in errors:
+            assert len(errors) < MAX_REQUEST_COUNT
+            errors += pool.map(send_token, range(len(errors), len(errors) + 100))
+    assert set(errors[:400]) == {(401, "invalid_token")}
+    assert [federation.send("get_federation", caller).status for caller in ("a", None)] == [200, 200]
+    federation.pool = default_pool
+    assert send_token(0) == (401, "invalid_token")
+
+
+def test_abandoned_long_polls_do_not_count_as_in_progress(shared_cluster, create_federation):
+    federation = create_federation()
+    path = ROUTES["get_latest_version"].format_path(federation=federation.name)
+    token = federation.members["a"].credentials.token
+    request = f"GET {path}?wait=60 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+    with ExitStack() as connections:
+        while federation.send("get_federation", "a").status != 503:
+            connections.enter_context(open_tls(shared_cluster.nodes["node-1"].config)).sendall(request)
+    wait_until(lambda: federation.send("get_federation", "a").status == 200, timeout_seconds=30)

@@ -406,3 +406,22 @@ def test_removal_of_the_only_member_without_a_report_completes_the_review(create
     assert publish_with_scores(federation, 0.1, 0.1, 0.1) == "unreviewed"
     federation.operator.remove_member("d")
     wait_until(lambda: federation.operator.get_version(2).status == "withdrawn", "the withdrawal")
+
+
+def test_five_unreviewed_versions_raise_an_alert_although_none_was_ever_approved(create_federation):
+    federation = create_federation()
+    for seed in range(5):
+        assert "approval_stalled" not in get_alerts(federation)
+        report_scores(federation, federation.publish_round(10 * seed), [0.5])
+    assert list_statuses(federation.operator) == ["unreviewed"] * 5
+    assert "no version is approved" in get_alerts(federation)["approval_stalled"].message
+
+
+def test_withdrawal_by_the_operator_is_not_attributed_to_overruled_reports(federation):
+    operator = federation.operator
+    assert publish_with_scores(federation, 0.29) == "withdrawn"
+    assert get_alerts(federation)["version_withdrawn"].severity == "critical"
+    operator.roll_back(2, round_number=operator.get_status().round)
+    federation.publish_round(50)
+    operator.withdraw_version(2)
+    assert get_alerts(federation)["version_withdrawn"].severity == "warning"

@@ -189,3 +189,11 @@ def test_unsafe_state_change_is_refused(states, target, is_live, replica_count, 
             min_host_count=2,
         )
     assert caught.value.code == code
+
+
+async def test_stored_malformed_url_does_not_prevent_a_start(start_node, store):
+    url = "https://a..invalid:1"
+    record = NodeRecord(name="malformed", host="malformed", url=url, peer_url=url, disk_id="")
+    await store.commit([], build_record_writes(record))
+    node = await start_node("first")
+    assert node.membership.list_live_nodes() == [node.record]

@@ -6,13 +6,14 @@ import pytest
 
 from fedmerge.client import OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.cluster import backup
 from fedmerge.errors import LimitExceededError
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Put
 from fedmerge.node.monitoring import delivery, webhooks
 from fedmerge.protocol.monitoring_messages import Webhook
 from fedmerge.rounds.repository import Repository
-from tests.api.federation import Federation
+from tests.api.federation import Federation, create_update
 from tests.monitoring.receiver import Receiver
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.waiting import wait_until, wait_until_async
@@ -179,3 +180,43 @@ async def test_webhook_from_a_backup_with_higher_revisions_receives_new_events(t
         task.cancel()
         await asyncio.wait([task])
     assert [event["details"] for event in events] == [{"version": 1}]
+
+
+def test_each_refusal_is_posted_to_the_unchanged_url(start_cluster, tmp_path, receiver):
+    federation, target = Federation(start_cluster(), tmp_path), "/a%3Ab?scope=%2Frun&signature=a%2Fb%3Ac"
+    MonitoringClient(federation.operator).add_webhook("chat", receiver.origin + target)
+    descriptor = create_update(0).describe().model_dump(mode="json")
+    del descriptor["tensors"][0]
+    assert federation.send("start_upload", "a", descriptor).status == 400
+    receiver.wait_for_event("upload_rejected")
+    assert federation.send("start_upload", "a", descriptor).status == 400
+    wait_until(lambda: len(receiver.list_accepted_events()) == 3)
+    assert len(federation.operator.get_status().rejected_uploads) == 1
+    assert {entry.path for entry in receiver.deliveries} == {target}
+
+
+@pytest.mark.anyio
+async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_path, receiver):
+    cluster = start_cluster(node_count=2)
+    cluster.kill(*cluster.nodes)
+    webhook = Webhook(url=receiver.origin, secret="s", events=["version_published"])
+    for name in ("source", "restored"):
+        create_database(tmp_path / name)
+    async with SqliteStore(tmp_path / "source") as store:
+        for _ in range(6):  # The restored store gives this revision to a pending event.
+            revision = await store.commit([], [Put("unrelated", b"")])
+        for version in range(12):
+
+            async def publish_version(transaction, version=version):
+                transaction.add_event("version_published", "f", version=version)
+
+            await Repository(store, time.time).run_transaction(publish_version)
+        key = webhooks.get_webhook_key("chat")
+        record = webhooks.WebhookRecord(webhook=webhook, position=(revision, ""), failure_count=1)
+        await store.commit([], [Put(key.path, key.encode_record(record))])
+        await backup.back_up_metadata(store, tmp_path / "backup")
+    async with SqliteStore(tmp_path / "restored") as store:
+        await backup.restore_metadata(store, tmp_path / "backup", cluster.nodes["node-1"].config)
+        (subscription,) = await webhooks.read_subscriptions(store)
+        pending = filter(subscription.is_pending, await webhooks.read_outbox(store))
+    assert [entry.event.details["version"] for entry in pending] == list(range(12))

@@ -29,3 +29,21 @@ async def test_federation_with_many_versions_and_side_outputs_is_purged(tmp_path
         await purging.advance_deletions(Repository(store, time.time), None)
 
         assert (await store.list_prefix(keys.data_prefix)).entries == ()
+
+
+async def test_failing_deletion_does_not_block_a_later_one(tmp_path):
+    first_key, second_key = get_deletion_key("a" * 64), get_deletion_key("b" * 64)
+    records = {
+        first_key: Deletion(federation="damaged", member="a", requested_at=START_TIME),
+        second_key: Deletion(federation="intact", requested_at=START_TIME),
+    }
+    create_database(tmp_path / "metadata.sqlite")
+    async with SqliteStore(tmp_path / "metadata.sqlite") as store:
+        await store.commit([], [Put(key.path, key.encode_record(record)) for key, record in records.items()])
+        await store.commit([], [Put(FederationKeys("damaged").upload_prefix + "0", b"{}")])
+        repository = Repository(store, time.time)
+
+        with pytest.raises(ValueError, match="Upload"):
+            await purging.advance_deletions(repository, None)
+
+        assert [(await repository.read_record(key)).state for key in records] == ["purging", "collecting"]

@@ -88,7 +88,7 @@ def open_browser(cluster, trusts_cluster=True):
         options.add_argument(argument)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home_directory:
         if trusts_cluster:
-            _import_certificate_authority(home_directory, node.config.tls.ca_file)
+            _import_certificate_authority(home_directory, cluster.bundles.dashboard_ca_path)
         service = webdriver.ChromeService(driver_path, env=os.environ | {"HOME": home_directory})
         with webdriver.Chrome(options, service) as driver:
             browser = DashboardBrowser(driver)

@@ -18,7 +18,7 @@ from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.output_paths import check_output_path
 from fedmerge.formats.schema import Schema
 from fedmerge.metadata.etcd import INTERNAL_PREFIX
-from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.metadata.keys import AUDIT_PREFIX, OUTBOX_PREFIX
 from fedmerge.metadata.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -31,6 +31,7 @@ from fedmerge.metadata.store import (
     Write,
 )
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.monitoring.webhooks import reset_position
 from fedmerge.rounds.recovery import recover_federations
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.revocations import revoke_tokens_and_approvals
@@ -137,9 +138,9 @@ def _split_batches(records: Sequence[tuple[str, bytes]]) -> Iterator[list[Put]]:
     for key, value in records:
         byte_count += len(key) + len(value)
         is_full = len(batch) == MAX_TRANSACTION_OPERATIONS or byte_count > MAX_TRANSACTION_BYTES
-        # The audit log is ordered by revision, so each of its entries needs its own.
-        if is_full or key.startswith(AUDIT_PREFIX):
+        # The audit log and the outbox are ordered by revision, so each of their entries needs its own.
+        if is_full or key.startswith((AUDIT_PREFIX, OUTBOX_PREFIX)):
             yield batch
             batch, byte_count = [], len(key) + len(value)
-        batch.append(Put(key, value))
+        batch.append(Put(key, reset_position(key, value)))
     yield batch

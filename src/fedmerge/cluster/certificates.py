@@ -1,6 +1,7 @@
 """The cluster's certificate authority. Its key stays with the operator and is in no node's bundle."""
 
 import ipaddress
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -19,6 +20,8 @@ _AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 _NODE_LIFETIME = timedelta(days=2 * 365)
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 _AUTHORITY_NAME = "fedmerge cluster CA"
+# A name constraint permits every name of a type that it does not list. No site has one of these.
+_PLACEHOLDER_ADDRESSES = ("fedmerge.invalid", "0.0.0.0")
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,22 @@ class CertificateAuthority:
 
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
+
+    def encode_constrained_certificate(self, addresses: Iterable[str]) -> bytes:
+        """Return a CA certificate with the same key that is valid only for ``addresses`` and subdomains."""
+        subtrees = [
+            x509.IPAddress(ipaddress.ip_network(name.value)) if isinstance(name, x509.IPAddress) else name
+            for name in map(_parse_address, sorted({*addresses, *_PLACEHOLDER_ADDRESSES}))
+        ]
+        builder = (
+            _start_certificate(_AUTHORITY_NAME, self.key, self.key, _AUTHORITY_LIFETIME)
+            .add_extension(x509.NameConstraints(subtrees, None), critical=True)
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+        )
+        for extension in self.certificate.extensions:
+            if extension.critical:
+                builder = builder.add_extension(extension.value, critical=True)
+        return builder.sign(self.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
     def issue_certificate(self, name: str, address: str, directory: Path) -> TlsFiles:
         """Write a new key and a certificate for ``address``, valid for servers and for clients."""

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
+from functools import partial
 
 import uvloop
 
@@ -111,6 +112,10 @@ async def _serve_until_retired(config: NodeConfig) -> None:
 async def _run_server(config: NodeConfig) -> None:
     # Loading Numba takes about a second, which etcd uses for its election.
     server = await asyncio.to_thread(importlib.import_module, "fedmerge.node.server")
+    await server.run_node(config, partial(_prepare_store, config))
+
+
+async def _prepare_store(config: NodeConfig) -> None:
     async with config.create_store() as store:
         while True:
             try:
@@ -121,7 +126,6 @@ async def _run_server(config: NodeConfig) -> None:
             except UnavailableError as error:
                 logger.warning("Waiting for the metadata store: %s", error)
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-    await server.run_node(config)
 
 
 async def _watch_retirement(config: NodeConfig) -> None:

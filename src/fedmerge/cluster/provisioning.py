@@ -2,7 +2,6 @@
 
 import ipaddress
 import os
-import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,15 +9,15 @@ from pathlib import Path
 from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
-from fedmerge.formats.files import create_directory
+from fedmerge.formats.files import create_directory, write_file_durably
 from fedmerge.membership.tls import TlsFiles
 from fedmerge.node.config import EtcdConfig, NodeConfig, SqliteConfig, format_url
+from fedmerge.protocol.node_messages import HOSTNAME_PATTERN
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 # In order: the public API, the internal API, and a voter's three ports.
 PORTS_PER_NODE = 5
 _ETCD_PORT_OFFSET = 2
-_HOSTNAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,62}(\.[a-z0-9][a-z0-9-]{0,62})*")
 _MAX_NAME_LENGTH = 64
 
 
@@ -44,7 +43,7 @@ def locate_host(host: str, port: int) -> NodeLocation:
         address = ipaddress.ip_address(host)
     except ValueError:
         hostname = host.lower()
-        if not _HOSTNAME_PATTERN.fullmatch(hostname):
+        if not HOSTNAME_PATTERN.fullmatch(hostname):
             message = f"The host {host!r} is not a DNS name or an IP address. Set ports with --port."
             raise InvalidInputError("invalid_host", message) from None
         return NodeLocation(hostname[:_MAX_NAME_LENGTH], hostname, "0.0.0.0", port)
@@ -63,6 +62,7 @@ class ClusterDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         self.operator_config_path = self.path / "operator.toml"
+        self.dashboard_ca_path = self.path / "dashboard-ca.crt"
         self._authority_path = self.path / "ca.pem"
 
     def get_config_path(self, name: str) -> Path:
@@ -100,6 +100,7 @@ class ClusterDirectory:
         for location in locations:
             metadata = sqlite or _configure_etcd(location, voter_urls, is_voter=location in voters)
             self._write_bundle(location, metadata, token)
+        self._write_dashboard_ca()
         Credentials(
             endpoints=tuple(format_url(location.address, location.port) for location in locations),
             token=token,
@@ -112,6 +113,7 @@ class ClusterDirectory:
         config = self._write_bundle(
             location, _configure_etcd(location, voter_urls, is_voter), credentials.token
         )
+        self._write_dashboard_ca()
         endpoints = tuple(dict.fromkeys((*credentials.endpoints, config.url)))
         credentials.model_copy(update={"endpoints": endpoints}).save(self.operator_config_path)
         return config
@@ -119,6 +121,7 @@ class ClusterDirectory:
     def renew_certificates(self) -> list[TlsFiles]:
         """Issue a new key and certificate in every bundle, and return their files."""
         authority = CertificateAuthority.load(self._authority_path)
+        self._write_dashboard_ca()
         configs = {path.parent: NodeConfig.load(path) for path in self.list_config_paths()}
         return [
             authority.issue_certificate(config.name, config.address, directory)
@@ -141,6 +144,11 @@ class ClusterDirectory:
             config.model_copy(update={"operator_token_hash": hash_token(token)}).save(path)
         credentials.model_copy(update={"token": token}).save(self.operator_config_path)
         return [self.operator_config_path, *self.list_config_paths()]
+
+    def _write_dashboard_ca(self) -> None:
+        addresses = {NodeConfig.load(path).address for path in self.list_config_paths()}
+        authority = CertificateAuthority.load(self._authority_path)
+        write_file_durably(self.dashboard_ca_path, authority.encode_constrained_certificate(addresses))
 
     def _write_bundle(
         self, location: NodeLocation, metadata: SqliteConfig | EtcdConfig, token: str

@@ -86,7 +86,8 @@ class PeerClient:
                         yield response
                 finally:
                     self._pending_timeouts[node.name].discard(timeout)
-        except (aiohttp.ClientError, ssl.SSLError, TimeoutError) as error:
+        # The resolver raises UnicodeError for a host name with an empty or overlong label.
+        except (aiohttp.ClientError, ssl.SSLError, TimeoutError, UnicodeError) as error:
             raise PeerUnreachableError(node.name, error) from error
 
     async def request_bytes(self, node: NodeRecord, method: str, path: str, **options: Any) -> bytes:

@@ -55,6 +55,7 @@ class Heartbeat(BaseModel):
     certificate_expires_at: datetime | None = None
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
+    is_voter_failing: bool = False
 
 
 class Membership:
@@ -68,6 +69,7 @@ class Membership:
     ) -> None:
         self.process_id = uuid.uuid4().hex
         self.collected_revision = 0
+        self.is_voter_failing = False
         self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
@@ -265,6 +267,7 @@ class Membership:
             certificate_expires_at=self._certificate_expires_at,
             collected_revision=self.collected_revision,
             wall_time=time.time(),
+            is_voter_failing=self.is_voter_failing,
         )
 
     async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:

@@ -10,8 +10,8 @@ import resource
 import socket
 import ssl
 from collections import Counter
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import NoReturn
 
 from aiohttp import web
@@ -57,6 +57,22 @@ async def serve_application(
                 await listener.close()
     finally:
         await runner.cleanup()
+
+
+@contextmanager
+def limit_send_stall(request: web.Request, timeout_seconds: float) -> Iterator[None]:
+    """Let the kernel close the connection once the client has accepted no byte for ``timeout_seconds``."""
+
+    def set_timeout(milliseconds: int) -> None:
+        connection = request.get_extra_info("socket")
+        if connection is not None and connection.fileno() >= 0:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+
+    set_timeout(round(1000 * timeout_seconds))
+    try:
+        yield
+    finally:
+        set_timeout(_SEND_TIMEOUT_MILLISECONDS)
 
 
 def _create_socket(address: str, port: int) -> socket.socket:

@@ -27,6 +27,7 @@ from fedmerge.rounds.records import Federation, RoundOutcome
 
 _LISTED_CLASS_COUNT = 12
 _LISTED_CANCELLATION_COUNT = 5
+_MAX_LEASE_AGE_SECONDS = 10.0
 
 
 async def read_round_status(node: NodeContext, federation: Federation, viewer: str | None) -> RoundStatus:
@@ -82,7 +83,9 @@ async def read_cluster_status(node: NodeContext) -> ClusterStatus:
         state = "unreachable" if record.is_member and heartbeat is None else record.state.value
         reported = heartbeat.model_dump(include=set(NodeStatus.model_fields)) if heartbeat else {"pid": None}
         nodes.append(NodeStatus(name=record.name, url=record.url, state=state, **reported))
-    coordinator = lease.node if lease.node is not None and membership.is_live(lease.node) else None
+    # A live node does not renew its lease while it is not eligible, nor that of its previous process.
+    is_renewed = node.clock.get_time() - lease.time <= _MAX_LEASE_AGE_SECONDS
+    coordinator = lease.node if is_renewed and lease.node and membership.is_live(lease.node) else None
     return ClusterStatus(coordinator=coordinator, nodes=tuple(nodes))
 
 

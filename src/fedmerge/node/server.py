@@ -5,7 +5,8 @@ import gc
 import logging
 import shutil
 import sys
-from contextlib import AsyncExitStack
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, aclosing
 from functools import partial
 
 from aiohttp import web
@@ -16,12 +17,14 @@ from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.metadata.batching import BatchingStore
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.api.application import Api
+from fedmerge.node.api.startup import StartupApi
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Election
 from fedmerge.node.coordinator.service import coordinate_cluster
 from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.logs import log_event
+from fedmerge.node.monitoring.voter import monitor_voter
 
 logger = logging.getLogger(__name__)
 
@@ -31,10 +34,20 @@ _GARBAGE_COLLECTION_THRESHOLD = 20_000
 _SWITCH_INTERVAL_SECONDS = 0.0005
 
 
-async def run_node(config: NodeConfig) -> None:
-    """Serve until cancelled. Then hand over the lease, finish the requests in progress, and stop."""
+async def run_node(config: NodeConfig, prepare_store: Callable[[], Awaitable[None]]) -> None:
+    """Serve until cancelled. Then hand over the lease, finish the requests in progress, and stop.
+
+    The services start once ``prepare_store`` has returned.
+    """
     gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    async with aclosing(StartupApi(config)) as startup_api:
+        await startup_api.start()
+        await prepare_store()
+        await _serve_histories(config, startup_api)
+
+
+async def _serve_histories(config: NodeConfig, startup_api: StartupApi) -> None:
     while True:
         async with BatchingStore(config.create_store()) as store:
             try:
@@ -43,7 +56,7 @@ async def run_node(config: NodeConfig) -> None:
                 logger.warning("Waiting for the metadata store: %s", error)
                 await asyncio.sleep(error.retry_after_seconds)
                 continue
-            services = asyncio.create_task(_run_services(config, store))
+            services = asyncio.create_task(_run_services(config, store, startup_api))
             tasks = [services, asyncio.create_task(store.wait_for_new_history())]
             try:
                 finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -54,9 +67,11 @@ async def run_node(config: NodeConfig) -> None:
         logger.warning(
             "The metadata store was recovered. The node restarts its services to drop their caches"
         )
+        await startup_api.aclose()  # It still listens if the services had not started.
+        await startup_api.start()
 
 
-async def _run_services(config: NodeConfig, store: MetadataStore) -> None:
+async def _run_services(config: NodeConfig, store: MetadataStore, startup_api: StartupApi) -> None:
     async with AsyncExitStack() as stack:
         peers = PeerClient(config.tls.create_client_context())
         stack.push_async_callback(peers.close)
@@ -77,9 +92,11 @@ async def _run_services(config: NodeConfig, store: MetadataStore) -> None:
         for service in services:
             stack.push_async_callback(service.close)
             await service.start()
+        stack.push_async_callback(cancel_tasks, [asyncio.create_task(monitor_voter(node))])
 
         api = Api(node)
         api_context = config.tls.create_api_context()
+        await startup_api.aclose()
         await stack.enter_async_context(
             serve_application(api.application, config.bind_address, config.api_port, api_context)
         )

@@ -1,6 +1,11 @@
 """The JSON documents with which the operator changes the set of nodes."""
 
-from typing import Literal
+import ipaddress
+import re
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+from pydantic import AfterValidator
 
 from fedmerge.formats.credentials import Endpoint
 from fedmerge.formats.schema import Schema
@@ -8,12 +13,38 @@ from fedmerge.formats.schema import Schema
 NodeStateName = Literal["active", "draining", "lost", "removed"]
 
 
+HOSTNAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,62}(\.[a-z0-9][a-z0-9-]{0,62})*")
+
+_MAX_ETCD_PORT = 65533  # A voter also uses the next two ports.
+
+
+def _check_node_url(url: str) -> str:
+    parts = urlsplit(url)
+    if parts.port == 0:  # Reading ``port`` raises ValueError for any other invalid value.
+        raise ValueError("the port is 0")
+    if not HOSTNAME_PATTERN.fullmatch(host := parts.hostname or ""):
+        try:
+            ipaddress.ip_address(host)
+        except ValueError:
+            raise ValueError(f"the host {host!r} is not a DNS name or an IP address") from None
+    return url
+
+
+def _check_etcd_port(url: str) -> str:
+    if (port := urlsplit(url).port) is None or port > _MAX_ETCD_PORT:
+        raise ValueError(f"the port is {port}; expected 1 to {_MAX_ETCD_PORT}")
+    return url
+
+
+NodeUrl = Annotated[Endpoint, AfterValidator(_check_node_url)]
+
+
 class NewNode(Schema):
     """``etcd_url`` is set for a voter."""
 
-    url: Endpoint
-    peer_url: Endpoint
-    etcd_url: Endpoint | None = None
+    url: NodeUrl
+    peer_url: NodeUrl
+    etcd_url: Annotated[NodeUrl, AfterValidator(_check_etcd_port)] | None = None
 
 
 class ChangeNodeState(Schema):

@@ -171,6 +171,7 @@ class NodeStatus(Schema):
     free_bytes: int | None = None
     total_bytes: int | None = None
     certificate_expires_at: AwareDatetime | None = None
+    is_voter_failing: bool = Field(default=False, exclude_if=lambda value: not value)
 
 
 class ClusterStatus(Schema):

@@ -26,7 +26,9 @@ _BATCH_OPERATION_COUNT = MAX_TRANSACTION_OPERATIONS // 2  # The batch's last ite
 
 
 async def advance_deletions(repository: Repository, membership: Membership) -> None:
-    for deletion_id, deletion in (await repository.list_records(DELETION_PREFIX, Deletion)).items():
+    """Advance each deletion, and then raise the first error, so that a failing one blocks no other."""
+
+    async def advance_deletion(deletion_id: str, deletion: Deletion) -> None:
         if deletion.state == "purging":
             await (_purge_member if deletion.member else _purge_federation)(repository, deletion)
             await _purge_unrecorded_objects(repository, deletion_id)
@@ -34,8 +36,17 @@ async def advance_deletions(repository: Repository, membership: Membership) -> N
             deletion.state == "complete"
             or (await read_deletion_status(repository, membership, deletion_id)).pending_nodes
         ):
-            continue
+            return
         await repository.run_transaction(partial(_leave_state, deletion_id=deletion_id, state=deletion.state))
+
+    errors = []
+    for deletion_id, deletion in (await repository.list_records(DELETION_PREFIX, Deletion)).items():
+        try:
+            await advance_deletion(deletion_id, deletion)
+        except Exception as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
 
 
 async def read_deletion_status(

@@ -232,7 +232,9 @@ async def record_refusal(
     if not current.is_open or member not in current.members:
         return
     participation = await read_participation(transaction, federation_name, current.number, member)
-    if not participation.has_rejection(reason):
+    if participation.has_rejection(reason):
+        _add_rejection_event(transaction, federation, member, reason)
+    else:
         _add_rejection(transaction, federation, participation, reason)
 
 
@@ -300,10 +302,16 @@ def _add_rejection(
     participation = participation.add_rejection(reason, accepted_digest)
     key = FederationKeys(federation.name).get_participation_key(number, participation.member)
     transaction.put_record(key, participation)
-    transaction.add_event(
-        "upload_rejected", federation.name, round=number, member=participation.member, code=reason.code
-    )
+    _add_rejection_event(transaction, federation, participation.member, reason)
     return participation
+
+
+def _add_rejection_event(
+    transaction: Transaction, federation: Federation, member: str, reason: ErrorDetail
+) -> None:
+    transaction.add_event(
+        "upload_rejected", federation.name, round=federation.round.number, member=member, code=reason.code
+    )
 
 
 def _create_not_found_error(upload_id: str) -> NotFoundError:

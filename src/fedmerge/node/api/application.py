@@ -24,7 +24,7 @@ from fedmerge.node.api import (
     versions,
 )
 from fedmerge.node.api.call import Call
-from fedmerge.node.api.throttling import MemberThrottle
+from fedmerge.node.api.throttling import AuthenticationThrottle, MemberThrottle
 from fedmerge.node.context import NodeContext
 from fedmerge.node.dashboard import add_dashboard_routes
 from fedmerge.protocol.messages import (
@@ -60,11 +60,12 @@ class Api:
         self._node = node
         self._request_count = 0
         self._throttle = MemberThrottle()
+        self._authentication_throttle = AuthenticationThrottle()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
         self.application = web.Application(middlewares=[node.counters.count_request, self._encode_errors])
         add_dashboard_routes(self.application)
-        self.application.on_response_prepare.append(_add_headers)
+        self.application.on_response_prepare.append(add_headers)
         patterns = {name: f"{{{name}:{pattern}}}" for name, pattern in PARAMETER_PATTERNS.items()}
         for route in ROUTES.values():
             (handler,) = (
@@ -91,7 +92,9 @@ class Api:
         call = request[_CALL_KEY] = Call(self._node, route, request)
         is_exempt = route.access in ("public", "metrics") or call.is_operator
         async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
-            await call.authenticate_caller()
+            if route.access != "public":
+                async with self._authentication_throttle.admit_attempt(request.remote, call.token_hash):
+                    await call.authenticate_caller()
             if route.subjects:
                 await call.assign_request_id()
             result = await handler(call)
@@ -108,12 +111,7 @@ class Api:
         try:
             return await handler(request)
         except FedmergeError as error:
-            response = _create_error_response(error.http_status, error.code, error.message)
-            if isinstance(error, UnavailableError):
-                response.headers["Retry-After"] = str(math.ceil(error.retry_after_seconds))
-            elif isinstance(error, AuthenticationError):
-                response.headers["WWW-Authenticate"] = "Bearer"
-            return response
+            return encode_error(error)
         except web.HTTPClientError as error:
             code = {404: "route_not_found", 405: "method_not_allowed", 416: "invalid_range"}.get(error.status)
             message = f"{request.method} {request.rel_url.raw_path[:200]}: {error.reason}."
@@ -135,12 +133,21 @@ class Api:
                 self._is_idle.set()
 
 
+def encode_error(error: FedmergeError) -> web.Response:
+    response = _create_error_response(error.http_status, error.code, error.message)
+    if isinstance(error, UnavailableError):
+        response.headers["Retry-After"] = str(math.ceil(error.retry_after_seconds))
+    elif isinstance(error, AuthenticationError):
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response
+
+
 def _create_error_response(status: int, code: str, message: str) -> web.Response:
     body = ErrorResponse(error=ErrorDetail(code=code, message=message.encode(errors="replace").decode()))
     return web.json_response(text=body.model_dump_json(), status=status)
 
 
-async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.setdefault("Cache-Control", "no-store")  # A proxy must not serve an older version.
     response.headers["X-Content-Type-Options"] = "nosniff"
     call = request.get(_CALL_KEY)

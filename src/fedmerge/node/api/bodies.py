@@ -12,6 +12,7 @@ from aiohttp import web
 from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
 from fedmerge.formats.tensor_file import parse_header_size
+from fedmerge.node.listener import limit_send_stall
 from fedmerge.storage.chunk_store import require_free_space
 from fedmerge.storage.settings import StorageSettings
 
@@ -23,6 +24,22 @@ _MAX_PIECE_COUNT = 1024  # Bounds the memory of a body that arrives in tiny piec
 _RESERVED_DISK_BYTES = StorageSettings.reserved_disk_bytes // 2
 
 IterateRange = Callable[[int, int], AsyncIterator[memoryview]]
+
+
+class ChunkBody:
+    """A ``ByteStream`` that refuses a body of more than ``size`` bytes before it returns the last piece."""
+
+    def __init__(self, request: web.Request, size: int) -> None:
+        self._content = request.content
+        self._size = size
+        self._offset = 0
+
+    async def read(self, n: int, /) -> bytes:
+        piece = await self._content.read(n)
+        self._offset += len(piece)
+        if self._offset >= self._size and await self._content.read(1):
+            raise InvalidInputError("invalid_chunk", f"The chunk has {self._size} bytes; the body has more.")
+        return piece
 
 
 async def iterate_body(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
@@ -82,8 +99,10 @@ async def send_file(
     request: web.Request, size: int, etag: str, iterate_range: IterateRange
 ) -> web.StreamResponse:
     """Answer with an immutable file of ``size`` bytes, or with the one range that the request names."""
+    # With another validator in If-Range, the client's earlier bytes are those of another file.
+    is_partial = "Range" in request.headers and request.headers.get("If-Range") in (None, f'"{etag}"')
     try:
-        start, stop, _ = request.http_range.indices(size)
+        start, stop, _ = (request.http_range if is_partial else slice(None)).indices(size)
     except ValueError:
         start = stop = 0
     if start >= stop:
@@ -92,14 +111,15 @@ async def send_file(
         headers={"Accept-Ranges": "bytes", "Content-Type": "application/octet-stream"}
     )
     response.content_length, response.etag = stop - start, etag
-    if "Range" in request.headers:
+    if is_partial:
         response.set_status(206)
         response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
     try:
-        async for piece in iterate_range(start, stop):
-            await response.prepare(request)  # Only now, so that an unavailable first chunk gets a 503.
-            for offset in range(0, len(piece), _WRITE_BYTES):
-                async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+        # A write waits until megabytes of the socket's buffer are free, so only the kernel sees progress.
+        with limit_send_stall(request, STALL_TIMEOUT_SECONDS):
+            async for piece in iterate_range(start, stop):
+                await response.prepare(request)  # Only now, so that an unavailable first chunk gets a 503.
+                for offset in range(0, len(piece), _WRITE_BYTES):
                     await response.write(piece[offset : offset + _WRITE_BYTES])
     except (FedmergeError, ConnectionError, TimeoutError):
         if not response.prepared:

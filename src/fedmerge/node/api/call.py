@@ -5,6 +5,7 @@ import hashlib
 import hmac
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import TypeVar, TypeVarTuple, cast
 
 from aiohttp import web
@@ -28,7 +29,7 @@ from fedmerge.node.watcher import Condition
 from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId
 from fedmerge.protocol.routes import Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
-from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 
@@ -36,6 +37,18 @@ Document = TypeVar("Document", bound=Schema)
 Arguments = TypeVarTuple("Arguments")
 
 MAX_DOCUMENT_BYTES = 16 * 1024
+
+
+def hash_request_token(request: web.Request) -> str:
+    """Return an empty string if ``request`` has no bearer token."""
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return hash_token(token.strip()) if scheme.lower() == "bearer" else ""
+
+
+def check_metrics_token(token_hash: str, operator_token_hash: str) -> None:
+    if not hmac.compare_digest(token_hash, hash_token(derive_metrics_token(operator_token_hash))):
+        message = "The token is not the metrics token that `fedmerge prometheus-config` writes."
+        raise AuthenticationError("invalid_token", message)
 
 
 class Call:
@@ -48,8 +61,7 @@ class Call:
         self.node = node
         self.request = request
         self.member: str | None = None
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        self.token_hash = hash_token(token.strip()) if scheme.lower() == "bearer" else ""
+        self.token_hash = hash_request_token(request)
         self.is_operator = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
         self.body_digest = ""  # A handler that reads a binary body sets this before ``run_command``.
         self._body: Schema | None = None
@@ -58,22 +70,17 @@ class Call:
 
     async def authenticate_caller(self) -> None:
         """Check the token against a confirmed read, so that a revocation applies on every node at once."""
-        if self._route.access == "public":
-            return
         if not self.token_hash:
             raise AuthenticationError("invalid_token", "The request has no 'Authorization: Bearer' header.")
         token_hash, is_operator = self.token_hash, self.is_operator
         name = self.request.match_info.get("federation")
         if self._route.access == "metrics":
-            metrics_token = derive_metrics_token(self.node.config.operator_token_hash)
-            if not hmac.compare_digest(token_hash, hash_token(metrics_token)):
-                message = "The token is not the metrics token that `fedmerge prometheus-config` writes."
-                raise AuthenticationError("invalid_token", message)
+            check_metrics_token(token_hash, self.node.config.operator_token_hash)
             return
         # The operator's routes without a federation read too, because that makes their later reads current.
         repository = self.node.repository
         federation = await repository.find_confirmed_federation(name or "") if name or is_operator else None
-        if not is_operator:
+        if not is_operator and (name or not await self._is_member_token()):
             get_owners = self.node.get_token_owners
             owners = await get_owners(federation.name, federation.token_generation) if federation else {}
             if token_hash not in owners:
@@ -92,6 +99,16 @@ class Call:
             raise PermissionDeniedError(
                 "permission_denied", f"{self._route.name} needs the {self._route.access}'s credentials."
             )
+
+    async def _is_member_token(self) -> bool:
+        """Whether the token is that of a member of any federation."""
+        for federation in (await self.node.repository.list_records(FEDERATION_PREFIX, Federation)).values():
+            with suppress(NotFoundError):  # The federation was deleted since the listing.
+                if not federation.is_deleted and self.token_hash in await self.node.get_token_owners(
+                    federation.name, federation.token_generation
+                ):
+                    return True
+        return False
 
     def get_member(self) -> str:
         assert self.member is not None, "only for routes with member access"
@@ -213,9 +230,13 @@ class Call:
             await self.node.watcher.wait_until(
                 self.federation.name,
                 lambda federation, generation=generation: (  # type: ignore[misc]
-                    condition(federation) or federation.token_generation != generation
+                    condition(federation)
+                    or federation.token_generation != generation
+                    or self.request.transport is None
                 ),
                 timeout_seconds,
             )
+            if self.request.transport is None:  # The request would count against the member's limit.
+                raise ConnectionResetError("The client closed the connection.")
             await self.authenticate_caller()
         return True

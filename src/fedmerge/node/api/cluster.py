@@ -12,6 +12,7 @@ from fedmerge.protocol.openapi import render_openapi_document
 from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
 from fedmerge.protocol.request_ids import NewRequestId
 from fedmerge.storage.records import MIN_REPLICA_COUNT
+from fedmerge.storage.settings import StorageSettings
 
 
 async def get_health(call: Call) -> Health:
@@ -23,7 +24,13 @@ async def get_readiness(call: Call) -> Health:
     await read_lease(call.node.repository)
     if not membership.local_node.is_member:
         raise UnavailableError("node_retired", f"The node is {membership.local_node.state}.")
-    if len({node.host for node in membership.list_writable_nodes()}) < MIN_REPLICA_COUNT:
+    hosts = {
+        node.host
+        for node in membership.list_writable_nodes()
+        if (heartbeat := membership.get_heartbeat(node.name))
+        and heartbeat.free_bytes > StorageSettings.reserved_disk_bytes
+    }
+    if len(hosts) < MIN_REPLICA_COUNT:
         raise UnavailableError("too_few_nodes", f"Fewer than {MIN_REPLICA_COUNT} hosts accept replicas.")
     return await get_health(call)
 

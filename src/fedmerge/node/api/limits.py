@@ -1,5 +1,6 @@
 """Upper bounds on the size of request bodies, from the spec that their content must match."""
 
+import json
 import math
 
 from fedmerge.formats.digest import BLOCK_BYTES
@@ -35,8 +36,10 @@ def compute_update_limit(spec: ModelSpec) -> int:
 
 def compute_descriptor_limit(spec: ModelSpec) -> int:
     block_count = compute_update_limit(spec) // BLOCK_BYTES
+    keys = list_expected_tensors(spec, "diagonal") | list_expected_tensors(spec, "kronecker")
     return (
         _MIN_DESCRIPTOR_BYTES
         + len(spec.tensors) * _DESCRIPTOR_BYTES_PER_TENSOR
+        + len(json.dumps(list(keys)))
         + block_count * _DESCRIPTOR_BYTES_PER_BLOCK
     )

@@ -4,11 +4,9 @@ from aiohttp import web
 
 from fedmerge.node.api.call import Call
 from fedmerge.node.monitoring import webhooks
-from fedmerge.node.monitoring.metrics import render_metrics
+from fedmerge.node.monitoring.metrics import METRICS_HEADERS, render_metrics
 from fedmerge.node.monitoring.report import read_report
 from fedmerge.protocol.monitoring_messages import MonitoringReport, Webhook, WebhookList
-
-_METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
 async def get_overview(call: Call) -> MonitoringReport:
@@ -16,7 +14,7 @@ async def get_overview(call: Call) -> MonitoringReport:
 
 
 async def get_metrics(call: Call) -> web.Response:
-    return web.Response(body=await render_metrics(call.node), headers={"Content-Type": _METRICS_CONTENT_TYPE})
+    return web.Response(body=await render_metrics(call.node), headers=METRICS_HEADERS)
 
 
 async def list_webhooks(call: Call) -> WebhookList:

@@ -1,4 +1,4 @@
-"""Limits on one member's requests to one node. See journal/request-limits.md."""
+"""Limits on one member's requests and one address's invalid tokens. See journal/request-limits.md."""
 
 import asyncio
 import time
@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 
-from fedmerge.errors import RateLimitedError, UnavailableError
+from fedmerge.errors import AuthenticationError, RateLimitedError, UnavailableError
 from fedmerge.protocol.routes import Route
 
 MAX_MEMBER_REQUEST_COUNT = 64
@@ -28,6 +28,8 @@ class RateLimit:
 DOCUMENT_LIMIT = RateLimit("requests", 20, 200)
 # A file takes one request per chunk or range, so this limit is above what a member's link carries.
 TRANSFER_LIMIT = RateLimit("chunk and file requests", 200, 2000)
+# One revoked token that polls at DOCUMENT_LIMIT does not exhaust the limit of its address.
+INVALID_TOKEN_LIMIT = RateLimit("requests with an invalid token", 20, 400)
 
 
 class _TokenBucket:
@@ -36,11 +38,14 @@ class _TokenBucket:
         self._balance = float(limit.burst_count)
         self._update_time = time.monotonic()
 
-    def try_charge(self) -> bool:
+    def is_empty(self) -> bool:
         limit, now = self._limit, time.monotonic()
         refill = (now - self._update_time) * limit.requests_per_second
         self._balance, self._update_time = min(self._balance + refill, limit.burst_count), now
-        if self._balance < 1:
+        return self._balance < 1
+
+    def try_charge(self) -> bool:
+        if self.is_empty():
             return False
         self._balance -= 1
         return True
@@ -72,3 +77,30 @@ class MemberThrottle:
             self._request_counts[token_hash] -= 1
             if not self._request_counts[token_hash]:
                 del self._request_counts[token_hash]
+
+
+class AuthenticationThrottle:
+    """Limits the failed token checks of one address. It never refuses a valid token from that address."""
+
+    def __init__(self) -> None:
+        self._get_bucket = lru_cache(_MAX_BUCKET_COUNT)(lambda address: _TokenBucket(INVALID_TOKEN_LIMIT))
+        self._valid_hashes: set[str] = set()
+
+    @asynccontextmanager
+    async def admit_attempt(self, address: str | None, token_hash: str) -> AsyncIterator[None]:
+        bucket = self._get_bucket(address)
+        is_limited = token_hash not in self._valid_hashes and bucket.is_empty()
+        if is_limited:  # All delayed checks resume at the same time, so their metadata reads are batched.
+            await asyncio.sleep(_REFUSAL_DELAY_SECONDS - time.monotonic() % _REFUSAL_DELAY_SECONDS)
+        try:
+            yield
+        except AuthenticationError as error:
+            self._valid_hashes.discard(token_hash)
+            if bucket.try_charge() and not is_limited:
+                raise
+            limit = INVALID_TOKEN_LIMIT
+            raise RateLimitedError(
+                "rate_limited",
+                f"{address} exceeds {limit.requests_per_second} {limit.subject} per second. {error.message}",
+            ) from None
+        self._valid_hashes.add(token_hash)

@@ -29,7 +29,7 @@ from fedmerge.formats.update_schema import (
 )
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.node.api import limits
-from fedmerge.node.api.bodies import send_file, spool_tensor_file
+from fedmerge.node.api.bodies import ChunkBody, send_file, spool_tensor_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
@@ -55,6 +55,8 @@ from fedmerge.storage.records import StoredObject
 _VALUE_ERROR_CODES = (
     "non_finite_value",
     "negative_value",
+    "invalid_labels",
+    "invalid_file",
     "unknown_class",
     "duplicate_class",
     "invalid_class_names",
@@ -100,7 +102,9 @@ async def put_chunk(call: Call) -> None:
             raise InvalidInputError(
                 "invalid_chunk", f"Chunk {index} has {size} bytes; Content-Length is {declared_size}."
             )
-        await call.node.storage.receive_chunk(plan, index, call.request.content, owner=_get_owner(call))
+        await call.node.storage.receive_chunk(
+            plan, index, ChunkBody(call.request, size), owner=_get_owner(call)
+        )
 
 
 async def commit_upload(call: Call) -> Receipt:

@@ -77,7 +77,11 @@ def _check_webhooks(report: MonitoringReport) -> Iterator[Alert]:
 def _check_liveness(node: NodeStatus) -> Iterator[Alert]:
     if node.state == "unreachable":
         message = f"The node at {node.url} does not answer heartbeats."
-        yield Alert(name="node_unreachable", severity="warning", subject=node.name, message=message)
+    elif node.is_voter_failing:
+        message = f"The node at {node.url} runs, but its etcd member serves no reads."
+    else:
+        return
+    yield Alert(name="node_unreachable", severity="warning", subject=node.name, message=message)
 
 
 def _check_disk(node: NodeStatus, round_bytes: int) -> Iterator[Alert]:
@@ -166,14 +170,17 @@ def _check_approvals(federation: FederationOverview) -> Iterator[Alert]:
     pending = [
         item
         for item in federation.versions
-        if approved is not None
-        and item.version > approved
+        if (approved is None or item.version > approved)
         and item.status == "unreviewed"
         and item.version in reported
     ]
     version, review = next(((item.version, item.review) for item in pending[::-1] if item.review), (0, None))
     severity: Severity = "warning"
-    if review is not None and review.is_withdrawal_suspended:
+    if approved is None:
+        if len(pending) <= _MAX_UNAPPROVED_VERSION_COUNT:
+            return
+        message = f"{len(pending):,} versions have reports, and no version is approved."
+    elif review is not None and review.is_withdrawal_suspended:
         severity = "critical"
         message = (
             f"Version {version} {_describe_decrease(review)}. After {MAX_WITHDRAWAL_COUNT} withdrawals in a "

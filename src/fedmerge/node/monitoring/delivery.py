@@ -10,6 +10,7 @@ import time
 from dataclasses import replace
 
 import aiohttp
+from yarl import URL
 
 from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.metadata.store import Delete, KeyUnchanged, Put
@@ -120,7 +121,7 @@ async def _post_event(session: aiohttp.ClientSession, webhook: Webhook, event: W
     headers = {"Content-Type": "application/json", SIGNATURE_HEADER: f"sha256={signature}"}
     try:
         async with session.post(
-            str(webhook.url), data=body, headers=headers, allow_redirects=False
+            URL(str(webhook.url), encoded=True), data=body, headers=headers, allow_redirects=False
         ) as response:
             return None if 200 <= response.status < 300 else f"HTTP status {response.status}"
     except TimeoutError:

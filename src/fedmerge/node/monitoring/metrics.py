@@ -15,11 +15,15 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from fedmerge.errors import UnavailableError
+from fedmerge.node.config import NodeConfig
 from fedmerge.node.context import NodeContext
+from fedmerge.node.monitoring.counters import NodeCounters
 from fedmerge.node.monitoring.report import read_report
 from fedmerge.protocol.messages import RoundState
 from fedmerge.protocol.monitoring_messages import MonitoringReport
 from fedmerge.protocol.operator_messages import FederationOverview
+
+METRICS_HEADERS = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
 
 _REPORT_TIMEOUT_SECONDS = 5.0  # Half of Prometheus's default scrape timeout.
 
@@ -102,22 +106,30 @@ async def render_metrics(node: NodeContext) -> bytes:
     with suppress(UnavailableError, TimeoutError):
         report = await asyncio.wait_for(read_report(node), _REPORT_TIMEOUT_SECONDS)
     metrics = [
-        _create_gauge("metadata_up", "Whether this node read the metadata store.", report is not None),
-        *_collect_node_metrics(node),
+        *_collect_node_metrics(node.config, node.certificate_expires_at, is_metadata_up=report is not None),
+        *_collect_storage_metrics(node),
         *(_collect_cluster_metrics(report) if report else ()),
     ]
     return generate_latest(node.counters.registry) + generate_latest(_Snapshot(metrics))
 
 
-def _collect_node_metrics(node: NodeContext) -> Iterator[Metric]:
-    usage = shutil.disk_usage(node.config.data_directory)
+def render_startup_metrics(config: NodeConfig, counters: NodeCounters, expires_at: datetime) -> bytes:
+    """For a node whose services have not started. ``expires_at`` is the expiry of its certificate."""
+    metrics = list(_collect_node_metrics(config, expires_at, is_metadata_up=False))
+    return generate_latest(counters.registry) + generate_latest(_Snapshot(metrics))
+
+
+def _collect_node_metrics(config: NodeConfig, expires_at: datetime, is_metadata_up: bool) -> Iterator[Metric]:
+    yield _create_gauge("metadata_up", "Whether this node read the metadata store.", is_metadata_up)
+    usage = shutil.disk_usage(config.data_directory)
     yield _create_gauge("disk_free_bytes", "Free space of the data directory's disk.", usage.free)
     yield _create_gauge("disk_size_bytes", "Size of the data directory's disk.", usage.total)
     yield _create_gauge(
-        "certificate_expiry_timestamp_seconds",
-        "Expiry of the certificate in use.",
-        node.certificate_expires_at,
+        "certificate_expiry_timestamp_seconds", "Expiry of the certificate in use.", expires_at
     )
+
+
+def _collect_storage_metrics(node: NodeContext) -> Iterator[Metric]:
     for name, value in node.storage.get_counters().items():
         description = f"Storage: {name.replace('_', ' ')} since the node started."
         yield CounterMetricFamily(f"fedmerge_storage_{name}", description, value)

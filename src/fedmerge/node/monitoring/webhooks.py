@@ -66,6 +66,15 @@ def get_webhook_key(name: str) -> Key[WebhookRecord]:
     return Key(_WEBHOOK_PREFIX + name, WebhookRecord)
 
 
+def reset_position(path: str, value: bytes) -> bytes:
+    """Return a backup's record for a store with other revisions: a webhook starts at the oldest event."""
+    if not path.startswith(_WEBHOOK_PREFIX):
+        return value
+    key = Key(path, WebhookRecord)
+    record = key.decode_record(value)
+    return key.encode_record(record.model_copy(update={"position": record.position and (0, "")}))
+
+
 async def read_outbox(store: MetadataStore) -> list[OutboxEntry]:
     listing = await store.list_prefix(OUTBOX_PREFIX)
     entries = (

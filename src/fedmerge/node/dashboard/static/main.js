@@ -111,7 +111,7 @@ async function pollOverview() {
   isPolling = true;
   const response = await fetchOverview(token);
   isPolling = false;
-  if (response.status === 401) {
+  if ([401, 403].includes(response.status)) {
     if (report !== null) return signOut(); // The token was rotated.
     sessionStorage.clear();
     showError(WRONG_TOKEN_MESSAGE);

@@ -1,0 +1,21 @@
+"""Checks the node's own etcd member. Requests fail over to the other voters, which hides its failure."""
+
+from fedmerge.concurrency import repeat_step
+from fedmerge.node.context import NodeContext
+
+_CHECK_INTERVAL_SECONDS = 3.0
+
+
+async def monitor_voter(node: NodeContext) -> None:
+    """Set ``is_voter_failing`` in the node's heartbeat after two failed reads in a row."""
+    if (url := node.config.etcd_url) is None:
+        return
+    has_failed = False
+
+    async def check_voter() -> None:
+        nonlocal has_failed
+        had_failed, has_failed = has_failed, not await gateway.find_current_members([url])
+        node.membership.is_voter_failing = had_failed and has_failed
+
+    async with node.config.create_etcd_gateway() as gateway:
+        await repeat_step(check_voter, _CHECK_INTERVAL_SECONDS)

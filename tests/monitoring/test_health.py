@@ -1,0 +1,93 @@
+"""Health, readiness and alerts of nodes that run but cannot do all of their work."""
+
+from contextlib import suppress
+
+import urllib3
+
+from fedmerge.client.monitoring import MonitoringClient
+from tests.api.federation import Federation, create_update, get_error
+from tests.monitoring.test_metrics_and_alerts import scrape_node, wait_for_alerts
+from tests.support.waiting import wait_until
+
+# Python imports this at its start. A test cannot mount a small file system.
+FULL_DISK_MODULE = """
+import shutil
+from pathlib import Path
+
+def get_disk_usage(path, read_usage=shutil.disk_usage):
+    is_full = any((parent / "disk-is-full").exists() for parent in Path(path, "file").parents)
+    return read_usage(path)._replace(free=200 * 2**20) if is_full else read_usage(path)
+
+shutil.disk_usage = get_disk_usage
+"""
+
+
+def list_readiness(federation):
+    return [federation.send("get_readiness", node=node).status for node in range(3)]
+
+
+def test_readiness_needs_two_hosts_with_space_above_the_reserve(start_cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(FULL_DISK_MODULE)
+    cluster = start_cluster(environment={"PYTHONPATH": str(tmp_path)})
+    federation = Federation(cluster, tmp_path)
+    markers = [node.config.data_directory / "disk-is-full" for node in cluster.nodes.values()][:2]
+    for marker in markers:
+        marker.touch()
+    create_update(0).save(tmp_path / "update")
+    response = federation.send("upload_file", "a", (tmp_path / "update").read_bytes())
+    assert get_error(response) == (503, "insufficient_replicas")
+    wait_until(lambda: list_readiness(federation) == [503] * 3)
+    markers[0].unlink()
+    wait_until(lambda: list_readiness(federation) == [200] * 3)
+
+
+def test_node_that_starts_without_a_quorum_serves_health_and_metrics(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = Federation(cluster, tmp_path)
+    first, *others = cluster.nodes
+    cluster.kill(*cluster.nodes)
+    cluster.start(first)
+
+    def is_healthy():
+        with suppress(urllib3.exceptions.HTTPError):
+            return federation.send("get_health").status == 200
+
+    wait_until(is_healthy)
+    for route_name in ("get_readiness", "get_status"):
+        response = federation.send(route_name)
+        assert get_error(response) == (503, "metadata_unavailable") and "Retry-After" in response.headers
+    samples = scrape_node(federation)
+    assert samples["fedmerge_metadata_up",] == 0 and samples["fedmerge_disk_size_bytes",] > 0
+    assert get_error(federation.send("get_metrics", "a")) == (401, "invalid_token")
+    assert federation.pool.request("GET", federation.urls[0] + "/dashboard/").status == 200
+    cluster.restart(*others)
+    assert federation.send("get_status").status == 200
+
+
+def test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator(start_cluster, tmp_path):
+    cluster = start_cluster()
+    operator = Federation(cluster, tmp_path).operator
+    coordinator = wait_until(lambda: operator.get_cluster_status().coordinator)
+    others = cluster.nodes.keys() - {coordinator}
+    cluster.kill(*cluster.nodes)
+    cluster.start(coordinator)
+    wait_until(lambda: operator.get_cluster_status().coordinator is None)
+    wait_for_alerts(cluster, "no_coordinator")
+    cluster.start(*others)
+    wait_until(lambda: operator.get_cluster_status().coordinator)
+
+
+def test_paused_etcd_member_of_a_live_node_raises_an_alert(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    monitoring = MonitoringClient(Federation(cluster, tmp_path).operator)
+
+    def list_subjects():
+        return [alert.subject for alert in monitoring.get_report().alerts if "etcd member" in alert.message]
+
+    process = cluster.find_etcd_process("node-3")
+    process.suspend()
+    try:
+        wait_until(lambda: list_subjects() == ["node-3"])
+    finally:
+        process.resume()
+    wait_until(lambda: list_subjects() == [])
