@@ -67,7 +67,7 @@ groups:
         expr: max by (job, subject, severity) (fedmerge_alert{alert="node_unreachable"})
         for: 3m
         annotations:
-          summary: "{{ $labels.subject }} does not answer another node's heartbeats."
+          summary: "{{ $labels.subject }} does not answer another node's heartbeats, or its etcd member fails."
           runbook: node_unreachable
       - alert: FedmergeNoCoordinator
         expr: max by (job, subject, severity) (fedmerge_alert{alert="no_coordinator"})

@@ -3,10 +3,13 @@
 import http.client
 import time
 
+import numpy as np
 import pytest
 
-from fedmerge import ModelSpec, create_mlp_spec
+from fedmerge import ModelSpec, Update, create_mlp_spec
+from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import plan_chunks
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, list_class_statistics
 from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import create_update, get_error
 from tests.api.test_connection_limits import open_tls
@@ -77,3 +80,21 @@ def test_slow_download_completes_and_a_stalled_one_is_closed(shared_cluster, cre
         assert content + slow.read() == expected
         with pytest.raises((http.client.IncompleteRead, OSError)):
             stalled.read()
+
+
+@pytest.mark.parametrize(
+    ("valid_key", "code"),
+    [(FEATURE_MAP_KEYS.base_units, "invalid_labels"), (CLASS_STATISTIC_KEYS.classes, "invalid_file")],
+)
+def test_chunk_with_repeated_indices_rejects_its_upload(create_federation, valid_key, code):
+    federation = create_federation(importance="kronecker")
+    spec = federation.spec
+    arrays = create_random_update(spec, importance="kronecker").arrays | {
+        key: np.ones(tensor.shape, NUMPY_DTYPES[tensor.dtypes[0]])
+        for key, tensor in list_class_statistics(spec, 3, 2).items()
+    }
+    update = Update(arrays | {valid_key: np.arange(arrays[valid_key].size, dtype=np.int32)}, 3)
+    upload_id = federation.start_upload("a", update).json()["upload_id"]
+    (payload,) = encode_chunks(spec, update)
+    assert get_error(federation.send("put_chunk", "a", payload, upload_id=upload_id, index=0))[1] == code
+    assert [item.code for item in federation.operator.get_status().rejected_uploads] == [code]
