@@ -211,28 +211,26 @@ def test_round_is_shown_as_scheduled_sealed_and_merging(tmp_path):
         hold = Hold.create("shelves", "merge", time.time() + 3600, cluster.control_directory)
         operator = OperatorClient(cluster.operator_config_path)
         options = {"importance": "diagonal", "max_rounds_per_week": 1}
-        paths = operator.create_federation(hold.federation, SMALL_SPEC, "abc", 3, 1e7, tmp_path, **options)
+        paths = operator.create_federation(
+            hold.federation, SMALL_SPEC, "abcd", 3, 2 * 86400, tmp_path, **options
+        )
         browser.open_federation(operator)
 
         def set_clocks(day_count):
             for name in cluster.nodes:
                 (cluster.control_directory / f"{name}.clock-offset").write_text(str(day_count * 86400))
 
-        def upload_updates(base_version):
-            updates = [
-                create_random_update(seed=base_version * 3 + i, base_version=base_version) for i in range(3)
-            ]
-            return [
-                Client(path).upload(item, wait=True)
-                for path, item in zip(paths.values(), updates, strict=True)
-            ]
+        def upload_updates(base_version, members):
+            for index, member in enumerate(members):
+                update = create_random_update(seed=base_version * 3 + index, base_version=base_version)
+                Client(paths[member]).upload(update, wait=True)
 
-        # Round 1 opens on day 0 and publishes on day 3, so round 2 opens on day 7 and publishes on day 10.
+        # After uploads on day 0 and a publication on day 3, round 2 opens on day 7 and publishes on day 10.
+        upload_updates(0, "abc")
         set_clocks(3)
-        upload_updates(0)
         browser.wait_for_text("#round .badge", "Scheduled")
         set_clocks(8)
-        upload_updates(1)
+        upload_updates(1, "abcd")
         browser.wait_for_text("#round .badge", "Sealed")
         assert "Publishes" in browser.list_texts("#round dt")
 
