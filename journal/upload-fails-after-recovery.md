@@ -2,7 +2,8 @@
 
 **Found by** an independent test of [request ids](k53-late-requests.md).
 
-**Symptom.** `upload` raised `request_expired`. `Member` takes such a conflict as the end of its pending update.
+**Symptom.** `upload` raised `request_expired` instead of getting the recovered federation's answer. That answer is
+`base_version_too_old` if the recovery has restored a version.
 
 **Cause.** A recovery expires all request ids, and the SDK renewed only a superseded one.
 

@@ -12,7 +12,7 @@ from fedmerge import Client, create_mlp_spec
 from fedmerge.client.connection import Endpoint
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.transport import RetryTimeoutError
-from fedmerge.errors import ConflictError, NotFoundError
+from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.metadata.request_log import MAX_MEMBER_ENTRY_COUNT
 from fedmerge.protocol.node_messages import ChangeNodeState, NewNode
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
@@ -321,6 +321,35 @@ def test_refused_request_stays_refused(create_federation):
 
     assert get_error(recorder.deliver_attempt(federation)) == (404, "version_not_found")
     assert federation.send("list_inputs", version=1).status == 200
+
+
+@pytest.mark.parametrize("outcome", ["accepted", "already_uploaded", "invalid"])
+def test_repeated_upload_adds_no_rejection_to_the_next_round(create_federation, outcome):
+    federation, recorder = create_federation(), AttemptRecorder(True, True)
+    if outcome == "already_uploaded":
+        federation.upload("a")
+    update = create_update(9, spec=create_mlp_spec([6, 4, 3]) if outcome == "invalid" else federation.spec)
+    with nullcontext() if outcome == "accepted" else pytest.raises(FedmergeError), recorder.record_attempt():
+        federation.members["a"].upload(update)
+    assert len(federation.operator.get_status().rejected_uploads) == (outcome != "accepted")
+    federation.operator.cancel_round(round_number=1)
+
+    assert recorder.deliver_attempt(federation).status in (400, 422)
+
+    assert federation.operator.get_status().rejected_uploads == ()
+
+
+def test_repeated_upload_keeps_the_reason_of_a_later_rejection(create_federation):
+    federation, recorder = create_federation(), AttemptRecorder(True, True)
+    with recorder.record_attempt():
+        federation.upload("a")
+    federation.operator.reject_input("a", "first")
+    federation.upload("a", seed=9)
+    rejections = federation.operator.reject_input("a", "second").rejected_uploads
+
+    assert get_error(recorder.deliver_attempt(federation)) == (422, "rejected_by_operator")
+
+    assert federation.operator.get_status().rejected_uploads == rejections
 
 
 def test_rejection_spares_an_upload_that_the_caller_cannot_have_meant(create_federation):

@@ -224,12 +224,18 @@ async def revoke_upload(
 
 
 async def record_refusal(
-    transaction: Transaction, federation_name: str, member: str, reason: ErrorDetail
+    transaction: Transaction, federation_name: str, member: str, reason: ErrorDetail, start_revision: int
 ) -> None:
-    """Record that an update was refused before it became an upload, so that the status shows why."""
+    """Record that an update was refused before it became an upload, so that the status shows why.
+
+    The request began at ``start_revision``. A later round records nothing, because it can be a repetition.
+    """
     federation = await transaction.read_federation(federation_name)
     current = federation.round
     if not current.is_open or member not in current.members:
+        return
+    outcome_key = FederationKeys(federation_name).get_outcome_key(current.number - 1)
+    if (outcome := await transaction.read_entry(outcome_key.path)) and outcome.revision > start_revision:
         return
     participation = await read_participation(transaction, federation_name, current.number, member)
     if participation.has_rejection(reason):

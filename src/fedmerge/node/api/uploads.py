@@ -68,7 +68,7 @@ async def start_upload(call: Call) -> UploadStatus:
     async with _record_refusal(call):
         max_bytes = limits.compute_descriptor_limit(await node.get_spec(name, call.federation.spec_digest))
         status, is_new = await _register_update(call, await call.read_document(UpdateDescriptor, max_bytes))
-    if status.state != "pending":
+    if status.raise_if_rejected().state != "pending":
         return status
     async with _explain_failure(call, status.upload_id):
         plan = await node.get_upload_plan(name, status.upload_id)
@@ -200,6 +200,7 @@ def _load_update(
 
 
 async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[UploadStatus, bool]:
+    """A repeated request can return a rejected upload. Raising here would record that rejection again."""
     federation = call.federation
     spec = await call.node.get_spec(federation.name, federation.spec_digest)
     if spec.class_names is not None and CLASS_NAMES_KEY not in descriptor.tensors_by_key:
@@ -231,7 +232,9 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
 
     # A repeated request continues the upload of its first attempt, even if that was rejected since.
     upload_id = await call.run_federation_command(write_upload)
-    return results.get(upload_id) or (await _advance_upload(call, upload_id), False)
+    if upload_id in results:
+        return results[upload_id]
+    return await call.run_transaction(uploads.advance_upload, upload_id, call.get_member()), False
 
 
 async def _advance_upload(call: Call, upload_id: str) -> UploadStatus:
@@ -273,7 +276,9 @@ async def _record_refusal(call: Call) -> AsyncIterator[None]:
     except (InvalidInputError, LimitExceededError, UploadRejectedError) as error:
         if error.code not in ("incomplete_body", "digest_mismatch"):  # These concern only the transfer.
             reason = ErrorDetail(code=error.code, message=error.message[:1000])
-            await call.run_transaction(uploads.record_refusal, call.get_member(), reason)
+            await call.run_transaction(
+                uploads.record_refusal, call.get_member(), reason, call.request_id.revision
+            )
         raise
 
 
