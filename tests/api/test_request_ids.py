@@ -9,7 +9,7 @@ import pytest
 from safetensors.numpy import save, save_file
 
 from fedmerge import Client, create_mlp_spec
-from fedmerge.client.connection import Endpoint
+from fedmerge.client.connection import ConnectionFailedError, Endpoint
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.transport import RetryTimeoutError
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
@@ -132,6 +132,11 @@ def correct_upload(federation):
 def upload_in_chunks(federation):
     federation.members["a"]._max_single_request_bytes = 0
     federation.upload("a")
+
+
+def fill_request_log(federation):
+    for _ in range(MAX_MEMBER_ENTRY_COUNT + 1):
+        federation.members["a"].report_evaluation(1, 0.5)
 
 
 def add_webhook(federation):
@@ -461,13 +466,30 @@ def test_overtaken_commands_succeed_unless_they_conflict(create_federation):
 def test_upload_continues_after_its_id_has_expired(create_federation):
     federation = create_federation()
     federation.publish_round()
-
-    def fill_request_log():
-        for _ in range(MAX_MEMBER_ENTRY_COUNT + 1):
-            federation.members["a"].report_evaluation(1, 0.5)
-
-    with overtake_request(federation.members["a"], "upload_file", fill_request_log):
+    with overtake_request(federation.members["a"], "upload_file", lambda: fill_request_log(federation)):
         assert federation.upload("a", seed=9, base_version=1)["a"].round == 2
+
+
+def test_expired_id_is_not_renewed_after_a_lost_response(create_federation, monkeypatch):
+    federation = create_federation()
+    federation.publish_round()
+    open_response = Endpoint.open_response
+
+    def discard_response(endpoint, method, *arguments):
+        if method == "GET":
+            return open_response(endpoint, method, *arguments)
+        monkeypatch.setattr(Endpoint, "open_response", open_response)
+        with open_response(endpoint, method, *arguments) as response:
+            response.read()
+        federation.operator.reject_input("a")
+        fill_request_log(federation)
+        raise ConnectionFailedError("cluster_unreachable", "No response arrived.")
+
+    monkeypatch.setattr(Endpoint, "open_response", discard_response)
+    with pytest.raises(ConflictError) as error:
+        federation.upload("a", seed=9, base_version=1)
+    assert error.value.code == "request_expired"
+    assert federation.operator.get_status().accepted_members == ()
 
 
 def test_upload_continues_after_another_one_has_started(create_federation):

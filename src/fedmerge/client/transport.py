@@ -31,6 +31,7 @@ LONG_POLL_SECONDS = MAX_WAIT_SECONDS / 2
 _STALL_TIMEOUT_SECONDS = 120.0  # For a node that answers health probes but not the request.
 _MIN_UNANSWERED_SECONDS = 3.0  # Exceeds the probe interval, so a short retry timeout ends no long poll.
 _MAX_SERVER_ERROR_COUNT = 3
+_THROTTLING_CODES = ("rate_limited", "too_many_requests")  # The node did not execute the request.
 _MIN_FAILOVER_SECONDS = 5.0  # Exceeds the time in which health probes detect a paused node.
 
 _wait_deadline: ContextVar[float | None] = ContextVar("wait_deadline", default=None)
@@ -48,6 +49,7 @@ class RetryTimer:
         self.timeout_seconds = timeout_seconds
         self.earliest_expiry_time = earliest_expiry_time
         self.is_cancelled = False
+        self.has_unknown_outcome = False  # Whether a failed attempt may have taken effect.
         self._first_failure_time: float | None = None
 
     def record_progress(self) -> None:
@@ -182,10 +184,12 @@ class Transport:
         route = ROUTES[route_name]
         while True:
             headers = self._fetch_id_headers(route, path_parameters, timer) if route.subjects else {}
+            timer.has_unknown_outcome = False
             try:
                 return send_attempts(headers)
             except ConflictError as error:
-                if not (route.is_renewable and error.code in (SUPERSEDED_CODE, EXPIRED_CODE)):
+                has_expired_unused = error.code == EXPIRED_CODE and not timer.has_unknown_outcome
+                if not (route.is_renewable and (error.code == SUPERSEDED_CODE or has_expired_unused)):
                     raise
 
     def _fetch_id_headers(
@@ -239,10 +243,12 @@ class Transport:
                 self._report_warnings(response.headers)
                 yield response
         except UnavailableError as error:
+            timer.has_unknown_outcome |= error.code not in _THROTTLING_CODES
             selector.record_failure(endpoint, error)
             raise
         except FedmergeError as error:
             if error.http_status == 500:
+                timer.has_unknown_outcome = True
                 selector.record_failure(endpoint, UnavailableError(error.code, error.message, 0))
             raise
         selector.record_success(endpoint)
