@@ -19,9 +19,12 @@ feature map of its only holder, which the merged backbone does not follow if tha
 - The classifier keeps the holders' move as a bias only. On 119 saved rounds, that raised the mean accuracy from 69.9% to 72.1%.
 - Algorithm 3 carries no updates, so the script about a carried update was adapted to a late update from version 0.
 
-**Cost.** Among three inputs, privacy bounds the discount, so a wrong rate or start that used to be rejected can now cost accuracy;
+**Cost.** [Among three inputs](accident-among-three-inputs.md), a wrong rate or start that used to be rejected can now cost accuracy;
 [docs/influence.md](../docs/influence.md#measurements) has the figures. A discounted input counts toward the quorum. On seed 100 of
 `benchmarks.class_retention`, classes with one holder score 58.9% instead of 62.8% in version 2, and 76.1% instead of 72.6% in version 4.
+
+**Open.** On seed 5116, two of three honest members lose over 20 points on their own samples and are rejected as diverged, although
+their merge would score 79%. Ten times the rate has shown the same gain and change.
 
 **Tests.** `tests/properties`, and in `tests/merge/test_outliers.py` those on weight decay, a small base, a late input's features
 and small changes that lose accuracy.

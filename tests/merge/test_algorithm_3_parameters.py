@@ -27,11 +27,12 @@ FIRST_CASES = {
     "min_noise_rank": ["rare-classes"],
     "rare_class_variance": ["rare-classes"],
     "rare_row_variance": ["untrained-majority"],
+    "discounted_row_variance": ["discounted-third"],
     "initial_scale": ["no-base-comparison"],
     "large_sample_size": ["33000-classes-1"],
 }
 """These only shorten the search for a case that depends on the parameter."""
-OUTLIER_DIGEST = "bd533e5521d5e4e8"
+OUTLIER_DIGEST = "b17f55467d1dd587"
 
 
 def draw_measurements(generator, count):

@@ -6,6 +6,8 @@ import pytest
 from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import permute_tensor
+from tests.merge.released.cases import NETWORK_SPEC, perturb_model
+from tests.merge.test_outliers import train_member, train_peers
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
     BASE,
@@ -71,6 +73,37 @@ def test_class_of_one_member_is_blinded_as_by_a_third_input_of_the_least_weight(
         for item in (merge_updates(spec, updates, base_model=base), updates[0])
     )
     assert compute_explained_shares([published], [trained]) == pytest.approx(16 / 17, abs=0.01)
+
+
+@pytest.mark.parametrize("sample_counts", [(500, 500, 500), (500, 5000, 100)])
+@pytest.mark.parametrize(("change_ratio", "decay"), [(1.8, 0), (5.1, 0), (1, 0.5)])
+def test_discounted_third_input_reveals_no_more_than_one_of_the_least_size_weight(
+    change_ratio, decay, sample_counts
+):
+    changes = [create_change(0), create_change(1), change_ratio * create_change(2) - decay * BASE[WEIGHT]]
+    updates = [create_update(BASE, c, 0, count) for c, count in zip(changes, sample_counts, strict=True)]
+    result = merge_updates(SPEC, updates, base_model=BASE)
+    assert 0 < result.input_reports[updates[2].digest].weight_factor <= 1 / 4
+    assert compute_explained_shares([*list_downloads(result), BASE[WEIGHT], changes[0]], changes[1:2]) < 0.945
+
+
+def test_discounted_fourth_input_does_not_allow_a_mean_step():
+    changes = [create_change(member) for member in range(4)]
+    assert merge_changes(changes).mean_step is not None
+    result = merge_changes([3 * changes[0], *changes[1:]])
+    assert all(report.weight_factor for report in result.input_reports.values())
+    assert result.mean_step is None
+
+
+@pytest.mark.xfail(reason="Only parameters get blinding noise.", strict=True)
+def test_discounted_third_input_does_not_reveal_a_buffer():
+    base, name = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0)), "range"
+    options = {"start": base, "spec": NETWORK_SPEC, "step_count": 9}
+    first, second = train_peers(2, step=0.1, rate=0.1, **options)
+    updates = [first, second, train_member(0, 0.5, rate=0.5, **options)]
+    estimate = 2 * merge_updates(NETWORK_SPEC, updates, base_model=base).tensors[name] - first.tensors[name]
+    error, change = (np.linalg.norm(array - second.tensors[name]) for array in (estimate, base[name]))
+    assert error > 0.1 * change
 
 
 def test_noise_follows_the_rows_of_a_permuted_late_input():

@@ -246,10 +246,10 @@ def test_random_weights_are_rejected_even_if_training_moves_further(scale):
     assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
 
 
-@pytest.mark.parametrize(("step_count", "expected"), [(100, 1 / 4), (1000, 1)])
+@pytest.mark.parametrize(("step_count", "expected"), [(100, 1 / 256), (1000, 1)])
 def test_only_long_training_explains_weights_that_lost_the_base(step_count, expected):
     update = train_member(0, start=OTHER_MODEL, gain=0.2, step_count=step_count, rate=0.1)
-    peers = train_peers(2, step=4 * STEP, gain=0.1, step_count=100, rate=0.1)
+    peers = train_peers(2, step=9 * STEP, gain=0.1, step_count=100, rate=0.1)
     assert get_weight_factor(update, peers) == expected
 
 
@@ -262,7 +262,7 @@ def test_random_matrices_are_unrelated_although_the_normalisation_gains_agree():
     assert_rejected([update], peers, "outlier_random", spec=NETWORK_SPEC, base_model=base)
 
 
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, [1 / 8, 1 / 8]), (5, [1 / 1024, 1 / 32])])
+@pytest.mark.parametrize(("peer_count", "expected"), [(2, [1 / 1024, 1 / 8]), (5, [1 / 1024, 1 / 32])])
 def test_a_tripled_rate_squares_the_discount_of_a_tripled_change(peer_count, expected):
     peers = train_peers(peer_count, step_count=9, rate=0.1)
     updates = (train_member(0, 3 * STEP, step_count=9, rate=rate) for rate in (0.3, 0.1))
@@ -276,19 +276,66 @@ def test_no_gain_excuses_a_change_above_the_limit_at_a_tripled_rate(peer_count, 
     assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 1 / 2
 
 
-@pytest.mark.xfail(reason="Among three inputs, privacy bounds the discount of an accident.", strict=True)
-def test_a_tripled_rate_among_three_inputs_hardly_moves_the_merged_weights():
-    peers, name = train_peers(2, step_count=9, rate=0.1), "layers.0.weight"
-    weight = merge_members([train_member(0, 3 * STEP, step_count=9, rate=0.3), *peers]).tensors[name]
-    expected = merge_members(peers).tensors[name]
-    assert np.linalg.norm(weight - expected) < 0.05 * np.linalg.norm(expected - BASE[name])
+def measure_retained_change(update, peers, name="layers.0.weight"):
+    """Return the merged change's component along that of ``update``, relative to the peers' merged change."""
+    weight, expected = (merge_members(updates).tensors[name] for updates in ([update, *peers], peers))
+    change = update.tensors[name] - BASE[name]
+    return np.vdot(weight - expected, change) / np.linalg.norm(change) / np.linalg.norm(expected - BASE[name])
 
 
-def test_a_high_rate_that_replaces_the_base_is_rejected_only_if_no_discount_can_bound_it():
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param({"step": 3 * STEP, "rate": 0.3}, id="rate x 3"),
+        pytest.param({"step": 20 * STEP, "rate": 10}, id="rate x 100"),
+        pytest.param({"start": OTHER_MODEL, "rate": 0.1}, id="another start"),
+    ],
+)
+def test_an_accident_among_three_inputs_hardly_enters_the_merged_weights(options):
+    peers = train_peers(2, step_count=9, rate=0.1, gain=0.1)
+    assert abs(measure_retained_change(train_member(0, step_count=9, gain=0.1, **options), peers)) < 0.05
+
+
+@pytest.mark.xfail(reason="Without a reported rate, one of three inputs keeps a least factor.", strict=True)
+def test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights():
+    assert abs(measure_retained_change(train_member(0, 3 * STEP), train_peers(2))) < 0.05
+
+
+@pytest.mark.parametrize("peer_count", [2, 3])
+def test_a_deliberately_high_rate_that_replaces_the_base_is_not_rejected(peer_count):
     update = train_member(0, 8 * STEP, step_count=9, rate=0.8, gain=0.1)
-    peers = train_peers(3, step_count=9, rate=0.1, gain=0.1)
-    assert get_weight_factor(update, peers) == 2**-20
-    assert_rejected([update], peers[:2], "outlier_distance")
+    assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 2**-20
+
+
+@pytest.mark.parametrize("peer_count", [2, 5])
+def test_another_start_is_discounted_even_if_training_moves_almost_as_far(peer_count):
+    options = {"step": 12 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
+    update = train_member(0, start=OTHER_MODEL, **options)
+    assert 0 < get_weight_factor(update, train_peers(peer_count, **options)) <= 1 / 16
+
+
+def test_weight_decay_is_not_rejected_as_random_weights_without_a_gain():
+    start = {name: 0.3 * array for name, array in BASE.items()}
+    peers = train_peers(4, step=STEP / 2, importance="diagonal")
+    assert get_weight_factor(train_member(0, 3 * STEP, start=start, importance="diagonal"), peers)
+
+
+@pytest.mark.parametrize("start_scale", [0, 0.01])
+def test_the_only_input_that_outgrew_a_small_base_is_not_rejected_without_a_gain(start_scale):
+    base, start = ({name: scale * array for name, array in BASE.items()} for scale in (0.01, start_scale))
+    update = train_member(0, STEP / 2, start=start, importance="diagonal")
+    peers = train_peers(4, step=STEP / 1000, start=base, importance="diagonal")
+    assert get_weight_factor(update, peers, base_model=base)
+
+
+@pytest.mark.parametrize(("base_scale", "expected"), [(0, "outlier_random"), (0.25, None)])
+def test_a_lone_classifier_is_random_only_if_it_is_uncorrelated_with_its_base(base_scale, expected):
+    spec = create_mlp_spec([100, 12])
+    base, other = (create_model(spec, np.random.default_rng(seed)) for seed in (100, 101))
+    start = {name: base_scale * base[name] + array for name, array in other.items()}
+    update = train_member(0, start=start, spec=spec, importance="diagonal")
+    peers = train_peers(4, start=base, spec=spec, importance="diagonal")
+    assert merge_members([update, *peers], spec, base).input_reports[update.digest].rejection_code == expected
 
 
 @pytest.mark.parametrize(
@@ -335,6 +382,11 @@ def test_a_late_input_may_have_the_large_features_of_its_own_base():
 def test_large_coefficients_of_a_feature_map_are_no_fault_if_the_features_are_usual():
     update, *peers = (scale_arrays(item, 1e-3, "class_statistics/means") for item in train_peers(3))
     assert_none_is_discounted([scale_arrays(update, 1e3, "feature_map/slopes"), *peers])
+
+
+def test_scaled_statistics_get_the_same_discount_among_three_inputs_as_among_more():
+    update, peers = scale_arrays(train_member(0), 25, "class_statistics/means"), train_peers(4)
+    assert get_weight_factor(update, peers[:2]) == get_weight_factor(update, peers) == 2**-13
 
 
 def test_discounted_class_means_hardly_move_the_classifier():
@@ -491,3 +543,9 @@ def test_members_that_all_see_the_classes_differently_are_not_mislabelled():
     }
     assert compute_conflicts(samples, OutlierParameters())[7] > OutlierParameters().max_label_conflict
     assert find_mislabelled_inputs(samples, OutlierParameters()) == {}
+
+
+@pytest.mark.xfail(reason="Without an accuracy_gain, a fast optimizer looks like divergence.", strict=True)
+def test_a_diagonal_update_that_moved_twenty_times_as_far_is_not_rejected():
+    update = train_member(0, 20 * STEP, importance="diagonal")
+    assert get_weight_factor(update, train_peers(4, importance="diagonal"))

@@ -31,6 +31,22 @@ def test_unit_order_has_no_effect_after_strong_weight_decay():
     assert check_seed(5)[1]["permutation"] == []
 
 
+def test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected():
+    assert check_seed(5049)[1]["rejection"] == []
+
+
+@pytest.mark.xfail(reason="A diagonal update has no accuracy_gain that excuses its change.", strict=False)
+def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
+    federation = Federation(draw_plan(5058))
+    reports = federation.merge_updates(federation.train_members()).reports
+    assert min(report.weight_factor for report in reports.values()) >= 1 / 4
+
+
+@pytest.mark.xfail(reason="Most members' own classifiers lose 20 points, as in divergence.", strict=False)
+def test_members_whose_backbones_improve_the_merge_are_not_rejected_as_diverged():
+    assert check_seed(5116)[1]["rejection"] == []
+
+
 @pytest.fixture
 def federation():
     """Five members with the same recipe and overlapping classes, after round 1."""

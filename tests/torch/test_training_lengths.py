@@ -1,4 +1,4 @@
-"""Real members on a cluster: long training is merged, and a wrong rate or label order is rejected."""
+"""Real members on a cluster: long training is merged, and a mistake is discounted or rejected."""
 
 import pytest
 import torch
@@ -6,7 +6,7 @@ from torch import nn
 
 from fedmerge import UploadRejectedError
 from fedmerge.formats.tensor_file import write_model_file
-from fedmerge.torch import Member, derive_spec
+from fedmerge.torch import Member, derive_spec, load_model
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 CLASS_COUNT = 20
@@ -62,7 +62,7 @@ def test_member_with_ten_times_the_epochs_is_merged_in_every_round(
 
 @pytest.mark.parametrize(
     ("mistake", "code"),
-    [({"learning_rate": 0.3}, "outlier_distance"), ({"label_shift": 1}, "outlier_labels")],
+    [({"learning_rate": 1.0}, "outlier_distance"), ({"label_shift": 1}, "outlier_labels")],
 )
 def test_member_with_a_mistake_is_rejected_and_can_train_again(create_federation, tmp_path, mistake, code):
     clients = create_clients(create_federation, tmp_path, 3)
@@ -72,6 +72,15 @@ def test_member_with_a_mistake_is_rejected_and_can_train_again(create_federation
         clients[0].wait_for_version(train_member(clients[0], 0, 5, **mistake), DEFAULT_TIMEOUT_SECONDS)
     assert error.value.code == code
     assert clients[0].wait_for_version(train_member(clients[0], 0, 5), DEFAULT_TIMEOUT_SECONDS).number == 1
+
+
+def test_ten_times_the_rate_among_three_members_is_discounted_and_harmless(create_federation, tmp_path):
+    clients = create_clients(create_federation, tmp_path, 3)
+    receipts = [train_member(client, seed, 5, 0.03 if seed else 0.3) for seed, client in enumerate(clients)]
+    version, model = clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS), create_model()
+    assert clients[0].get_upload(receipts[0]).discount.weight_factor < 2**-10
+    load_model(model, clients[0].download_model(version))
+    assert model(CENTERS).argmax(dim=1).tolist() == list(range(CLASS_COUNT))
 
 
 def test_round_in_which_every_member_diverged_is_refused_and_can_be_repeated(create_federation, tmp_path):

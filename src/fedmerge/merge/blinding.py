@@ -1,8 +1,9 @@
 """Adds secret noise to a change that is not merged with two other new changes.
 
 That is a row which fewer than three inputs changed, and every row of a merge that repeats an undone one,
-because members can repeat their changes. The noise's seed is a hash of the input's own weights, which no
-other member knows. journal/cross-version-privacy.md explains the variances.
+because members can repeat their changes. A strongly discounted input is not one of the three. The noise's
+seed is a hash of the input's own weights, which no other member knows.
+journal/cross-version-privacy.md explains the variances.
 """
 
 import hashlib
@@ -30,6 +31,7 @@ from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index
+from fedmerge.merge.shares import find_hiding_inputs
 from fedmerge.merge.views import ContextView
 
 MIN_CONTRIBUTOR_COUNT = 3
@@ -41,6 +43,8 @@ class BlindingParameters:
     rare_row_variance: float = 1.0
     rare_class_variance: float = 1 / 16
     """That of a third input with the least size weight. At 1, a class of one member loses accuracy."""
+    discounted_row_variance: float = 1 / 16
+    """The same, for a row that has three contributors only with strongly discounted inputs."""
 
 
 class _Noise(NamedTuple):
@@ -112,13 +116,14 @@ def _find_exposed_rows(inputs: AlignedInputs, name: str) -> tuple[Array, Array]:
     row_count, column_count = math.prod(shape[:1]), math.prod(shape[1:])
     is_changed, counts = np.zeros((len(inputs.indices), row_count), bool), np.zeros(row_count, int)
     safe_count = math.inf if inputs.plan.noise_variance else MIN_CONTRIBUTOR_COUNT
+    is_hiding = find_hiding_inputs(inputs.shares)
     for block in list_row_blocks(row_count, column_count):
         for index in inputs.indices:  # Usually three inputs decide every row.
             rows = block.start + np.flatnonzero(counts[block] < safe_count)
             if not rows.size:
                 break
             is_changed[index, rows] = _read_change(inputs, index, name, rows).any(axis=1)
-            counts[rows] += is_changed[index, rows]
+            counts[rows] += is_changed[index, rows] & is_hiding[index]
     rows = np.flatnonzero(counts < safe_count)
     return rows, is_changed[:, rows]
 
@@ -133,14 +138,17 @@ def _create_noise(
 ) -> _Noise:
     """The noise is isotropic within each row, and proportional to the norm of that row's change."""
     plan, tensor = inputs.plan, inputs.get_tensor_spec(name)
-    rows, counts = rows[is_changed[index]], is_changed[:, is_changed[index]].sum(axis=0)
+    rows, is_changed = rows[is_changed[index]], is_changed[:, is_changed[index]]
+    counts = is_changed[find_hiding_inputs(inputs.shares)].sum(axis=0)
     # A member knows its own noise, so the row's other contributors supply the whole variance and rank.
     other_counts = np.maximum(counts - 1, 1)
     is_class_tensor = name in plan.spec.class_tensor_names
     rare_variance = parameters.rare_class_variance if is_class_tensor else parameters.rare_row_variance
-    variances = (
-        np.maximum(plan.noise_variance, rare_variance * (counts < MIN_CONTRIBUTOR_COUNT)) / other_counts
+    min_variances = np.select(
+        [is_changed.sum(axis=0) < MIN_CONTRIBUTOR_COUNT, counts < MIN_CONTRIBUTOR_COUNT],
+        [rare_variance, parameters.discounted_row_variance],
     )
+    variances = np.maximum(plan.noise_variance, min_variances) / other_counts
     change, stored_rows = (
         _read_change(inputs, index, name, rows),
         _find_stored_rows(inputs, index, name, rows),

@@ -21,6 +21,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, add_differences, create_permuted_matrix
 from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.shares import find_hiding_inputs
 
 MIN_AVERAGED_COUNT = 4
 
@@ -46,6 +47,8 @@ def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
     With Kronecker importance the model holds no member's classifier rows, so each of them has the scale 0.
     """
     plan, arrays = inputs.plan, Arrays()
+    if sum(find_hiding_inputs(inputs.shares)) < MIN_AVERAGED_COUNT:
+        return arrays
     for name in list_mean_step_tensors(plan, component):
         shape = inputs.get_tensor_spec(name).shape
         if plan.settings.importance == "kronecker" and name in plan.spec.class_tensor_names:

@@ -25,6 +25,12 @@ def weigh_sample_counts(sample_counts: Sequence[int]) -> list[float]:
     return [1.0 if size < median else 2.0 if size == median else MAX_SIZE_WEIGHT for size in size_classes]
 
 
+def find_hiding_inputs(shares: Sequence[float]) -> list[bool]:
+    """Return whether each share is large enough to hide any other input, as it is without a discount."""
+    min_share = max(shares) / MAX_SIZE_WEIGHT
+    return [share >= min_share for share in shares]
+
+
 def normalize_weights(weights: Sequence[float]) -> tuple[float, ...]:
     total = math.fsum(weights)
     return tuple(weight / total for weight in weights)

@@ -16,7 +16,7 @@ class OutlierParameters:
     significant_gain: float = 0.2
     """A difference in ``accuracy_gain`` that neither noise nor a member's class mix explains."""
     min_private_weight_factor: float = 1 / 4
-    """For the three most typical inputs, which hide each other's weights in the published model."""
+    """For the three most typical inputs, if only the size of the change is unusual."""
 
     max_magnitude_ratio: float = 30.0
     """For the scale of a layer's parameters or activations, or of a buffer, over the round's median."""

@@ -151,15 +151,20 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     # A classifier's norm follows the scale of its inputs, so only hidden matrices can be replaced.
     is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
     is_unexplained = np.isnan(measured.accuracy_gains) & (change_excesses > parameters.max_excess)
+    is_unexplained &= ~_find_outgrown_bases(measured, parameters)
     is_valid &= ~(is_unrelated | (is_replaced & (comparison.has_failed | is_unexplained)))
 
     kinds = np.array([Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS])
     by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
-    excesses = np.max(by_kind, axis=0)
-    factors = _invert_to_power_of_two(np.square(np.square(np.minimum(excesses, _MAX_DISCOUNTED_EXCESS))))
-    indices = np.argsort(np.where(is_valid, excesses, np.inf), kind="stable")[:MIN_CONTRIBUTOR_COUNT]
-    factors[indices] = np.maximum(factors, _compute_private_factors(is_valid, measured, parameters))[indices]
-    is_valid[indices] &= ~(is_replaced & comparison.has_high_rate)[indices]  # That factor cannot bound it.
+    factors, *other_factors = _invert_to_power_of_two(
+        np.square(np.square(np.minimum(by_kind, _MAX_DISCOUNTED_EXCESS)))
+    )
+    excesses = np.where(is_valid, np.max(by_kind, axis=0), np.inf)
+    indices = np.argsort(excesses, kind="stable")[:MIN_CONTRIBUTOR_COUNT]
+    # The lower bound yields to evidence of a fault. Blinding noise then hides the other inputs.
+    min_factors = _compute_private_factors(is_valid, measured, parameters) * ~is_replaced
+    factors[indices] = np.maximum(factors, min_factors)[indices]
+    factors = np.min([factors, *other_factors], axis=0)
     factors[~is_valid] = 0
     faults = np.select(
         [factors == 1, is_exploded, is_mislabelled, is_unrelated, is_diverged],
@@ -174,10 +179,17 @@ def _list_other_excesses(
 ) -> list[Array]:
     """Return the excess of a change with evidence of a fault, of the magnitudes, and of the labels."""
     is_suspect = comparison.has_high_rate | comparison.has_other_start
+    excesses = is_suspect * divide_or_default(measured.changes, comparison.limits, 0.0)
+    # If training moves far, another start is no further away, and only its base scale shows it.
+    is_lost = (
+        comparison.lacks_base & comparison.has_other_start & _find_orthogonal_inputs(measured, parameters)
+    )
+    is_lost &= np.square(comparison.length_factors) < parameters.fault_ratio
+    scale_ratios = np.maximum(parameters.fault_ratio * measured.base_scales, 1 / _MAX_DISCOUNTED_EXCESS)
     ratios = measured.magnitudes / np.maximum(typical_magnitudes, measured.magnitude_floors[:, None])
     max_ratios = parameters.fault_ratio * comparison.length_factors * comparison.gain_factors
     return [
-        np.square(is_suspect * divide_or_default(measured.changes, comparison.limits, 0.0)),
+        np.maximum(np.square(excesses), is_lost / scale_ratios),
         np.fmax.reduce(ratios, initial=0) / max_ratios,
         np.square(measured.label_excesses),
     ]
@@ -190,7 +202,7 @@ def _invert_to_power_of_two(values: Array) -> Array:
 
 
 def _compute_private_factors(is_valid: Array, measured: Measurements, parameters: OutlierParameters) -> Array:
-    """Return the least factor at which each input hides the others' changes, in every layer that changed."""
+    """Return ``min_private_weight_factor`` / n for a change of at least n limits in every layer."""
     squares = measured.squared_distances
     medians = np.array([_compute_median(row[is_valid]) for row in squares])
     ratios = np.sqrt(squares[medians > 0] / medians[medians > 0, None]) / parameters.max_change_ratio
@@ -330,12 +342,31 @@ def _compare_inputs(is_valid: Array, measured: Measurements, parameters: Outlier
     )
 
 
+def _find_orthogonal_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs that share the base's direction no more than aligned random weights do.
+
+    Weight decay keeps that direction. Without hidden layers nothing is aligned, and only chance remains.
+    """
+    ratio = parameters.fault_ratio
+    min_tangent = ratio if measured.standard_norm else np.sqrt(measured.parameter_count) / ratio
+    return np.asarray(min_tangent * measured.parallel_norms < measured.orthogonal_norms)
+
+
+def _find_outgrown_bases(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs whose base is far smaller than their new weights and a default initialisation."""
+    norms = np.minimum(measured.orthogonal_norms, measured.standard_norm or np.inf)
+    return np.asarray(parameters.fault_ratio * measured.matrix_base_norms < norms)
+
+
 def _find_unrelated_inputs(
     measured: Measurements, comparison: _Comparison, parameters: OutlierParameters
 ) -> Array:
     """Return the inputs that lack the base, and whose other weights show no sign of training."""
-    is_far = (measured.orthogonal_norms > parameters.fault_ratio * comparison.limits) | (measured.norms == 0)
+    ratio = parameters.fault_ratio
+    is_far = measured.orthogonal_norms > ratio * comparison.limits
+    is_far &= _find_orthogonal_inputs(measured, parameters) & ~_find_outgrown_bases(measured, parameters)
+    is_far |= measured.norms == 0
     # A new initialisation can be small beside a trained base.
-    is_initialized = parameters.fault_ratio * measured.orthogonal_norms > (measured.standard_norm or np.inf)
+    is_initialized = ratio * measured.orthogonal_norms > (measured.standard_norm or np.inf)
     has_failed = (comparison.has_other_start | is_initialized) & comparison.has_failed
     return np.asarray(comparison.lacks_base & np.where(np.isnan(measured.accuracy_gains), is_far, has_failed))
