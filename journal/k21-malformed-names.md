@@ -11,8 +11,8 @@ full and taller than wide.
 **Fix.** `formats/class_list.py` refuses a line that differs in form. `create_federation` converts a spec's names to
 NFC, and a node refuses other ones. A members file with several columns needs a header.
 
-**Cost.** A typed list with several names on each of several lines is refused as a table. A title above class names that
-are free text cannot be told from a name.
+**Cost.** A typed list with several names on each of several lines is refused as a table, unless they differ only in a
+final number. A title above class names that are free text cannot be told from a name.
 
 **Test.** `tests/formats/test_class_list.py`, `tests/cli/test_user_files.py`,
 `tests/end_to_end/test_unusual_documents.py`.

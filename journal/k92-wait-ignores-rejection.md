@@ -9,7 +9,6 @@
 **Fix.** It also checks the round's rejections, the latest manifest's, and the last kept receipt. The status has
 `had_receipt`, so that a refused update, such as one with an old base, does not block the download of a new base.
 
-**Cost.** The call repeats the rejection until the member uploads again or a later round has a version. A machine
-without the receipt cannot see a cancellation that precedes the call.
+**Cost.** The call repeats the rejection until the member uploads again or a later round has a version.
 
 **Test.** `tests/client/test_waits.py`.

@@ -13,6 +13,6 @@ disk. The id is a comment; for a reused name it also follows the CA certificate,
 in both earlier SDKs.
 
 **Cost.** If a member of an existing federation with a reused name gets a new token before it upgrades, its SDK starts a
-new state directory.
+new state directory, unless the new file replaces the earlier one in the operator's output directory.
 
 **Test.** `tests/client/test_cache.py`, `tests/client/test_state.py`.

@@ -9,6 +9,7 @@ import pytest
 
 from fedmerge import Client, FedmergeError, verify_evidence
 from fedmerge.cluster.certificates import CertificateAuthority
+from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME
 from fedmerge.formats.credentials import Credentials
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import SMALL_SPEC
@@ -192,3 +193,44 @@ def test_json_document_is_printed_for_a_usage_error_and_an_interrupt(monkeypatch
     }.items():
         result = run_command("status", option, "--json")
         assert (result.exit_code, json.loads(result.stdout)["error"]["code"]) == expected
+
+
+def test_backup_replaces_no_file_of_its_node(start_cluster):
+    node = next(iter(start_cluster(node_count=2, metadata="sqlite").nodes.values()))
+    config, command = node.config, ("cluster", "backup", "--config", node.config_path, "--output")
+    for path in (config.metadata.path, config.tls.ca_file, config.data_directory / FORMAT_MARKER_NAME):
+        assert_command_fails("invalid_output", "also an input", *command, path)
+    for _ in range(2):
+        assert run_json_command(*command, config.data_directory / "backup")["record_count"]
+
+
+def test_no_output_replaces_the_clients_state_or_the_metrics_token(create_federation, tmp_path):
+    federation = create_federation(1)
+    federation.run_round()
+    client = federation.clients["member-00"]
+    run_json_command(
+        "prometheus-config", "--output-dir", tmp_path, "--config", federation.operator_config_path
+    )
+    for command in (["download"], ["evidence", "export"]):
+        arguments = (*command, "--config", federation.config_paths["member-00"], "--output")
+        assert_command_fails("output_exists", "credentials", *arguments, tmp_path / "token")
+        for path in (client.get_state_path("versions.json"), *client.evidence_directory.iterdir()):
+            assert_command_fails("invalid_output", "client's state", *arguments, path)
+
+
+def test_spec_show_does_not_rewrite_its_input(tmp_path):
+    path, content = tmp_path / "spec.json", SMALL_SPEC.model_dump_json(indent=4)
+    path.write_text(content)
+    run_json_command("spec", "show", path, "--output", path)
+    assert path.read_text() == content
+
+
+def test_repeated_prometheus_config_keeps_the_owner_and_the_mode(shared_cluster, tmp_path):
+    command = ("prometheus-config", "--output-dir", tmp_path, "--config", shared_cluster.operator_config_path)
+    paths = [*map(Path, run_json_command(*command)["files"])]
+    user_id = os.getuid() or 1234  # Only root can change an owner.
+    for path in paths:
+        os.chown(path, user_id, -1)
+        path.chmod(0o640)
+    run_json_command(*command)
+    assert {(path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) for path in paths} == {(user_id, 0o640)}

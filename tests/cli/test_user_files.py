@@ -77,6 +77,12 @@ def test_an_ambiguous_members_file_is_refused_with_its_cause(create_command, con
     assert_command_fails("invalid_members_file", text, *create_command, "--members-file=names")
 
 
+def test_numbered_names_may_wrap_over_several_lines(create_command):
+    Path("names").write_text("chain-1, chain-2,\nchain-3, chain-4,\nchain-5")
+    document = run_json_command(*create_command, "--members-file=names")
+    assert [item["member"] for item in document["credentials"]] == [f"chain-{n}" for n in range(1, 6)]
+
+
 def test_a_spec_or_credentials_in_another_encoding_are_refused_with_that_cause(create_command):
     Path("spec.json").write_text(Path("spec.json").read_text(), "utf-16")
     assert_command_fails("invalid_spec", "Save it with the encoding UTF-8", *create_command, MEMBERS_OPTION)

@@ -13,6 +13,7 @@ from fedmerge.formats.credentials import Credentials
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 
 def recreate_federation(federation):
@@ -55,6 +56,59 @@ def test_every_call_refuses_a_cluster_below_a_version_that_any_call_reported(tmp
             assert set(json.loads(path.read_text())) == {"manifest_digests"}  # SDK 0.1.0 refuses other keys.
             path.unlink()
             assert call_method(name) == call_method(name)
+
+
+def test_statuses_lists_and_round_actions_refuse_a_fork(tmp_path):
+    data_directory = tmp_path / "cluster"
+    with LocalCluster(data_directory, 2, thread_count=1) as cluster:
+        federation = start_federation(cluster, tmp_path, 1, max_rounds_per_week=10)
+        operator = OperatorClient(cluster.operator_config_path, state_directory=tmp_path / "operator")
+    shutil.copytree(data_directory, tmp_path / "copy")
+    with LocalCluster(data_directory, thread_count=1):
+        operator.get_version(federation.run_round())
+    shutil.rmtree(data_directory)
+    (tmp_path / "copy").rename(data_directory)
+    calls = (
+        lambda _: operator.get_status(),
+        lambda _: operator.list_versions(),
+        lambda number: operator.change_round(deadline_seconds=7200, round_number=number),
+        lambda number: operator.cancel_round(round_number=number),
+        lambda number: operator.roll_back(1, round_number=number),
+    )
+    with LocalCluster(data_directory, thread_count=1):
+        uploader = Client(federation.config_paths["member-00"], state_directory=tmp_path / "fork")
+        for base_version in (0, 1):
+            receipt = uploader.upload(federation.create_update(base_version, base_version))
+            uploader.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+            for call in calls:
+                with pytest.raises(IntegrityError, match="has forked"):
+                    call(receipt.round + 1)
+            assert uploader.get_status().round == receipt.round + 1
+
+
+@pytest.mark.parametrize(
+    "replaces_file",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="Only the earlier file shows which form the member has.", strict=True
+            ),
+        ),
+    ],
+)
+def test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state(
+    create_federation, tmp_path, replaces_file
+):
+    federation = create_federation(1)
+    credentials, path = federation.clients["member-00"].credentials, federation.config_paths["member-00"]
+    delete_federation(federation)
+    federation_id = recreate_federation(federation).get_federation().id
+    Credentials(**credentials.model_dump() | {"federation_id": federation_id}).save(path)
+    output_directory = path.parent if replaces_file else tmp_path / "empty"
+    rotated = Credentials.load(federation.operator.rotate_token("member-00", output_directory))
+    assert (rotated.federation_id, rotated.ca_certificate) == (federation_id, credentials.ca_certificate)
 
 
 def test_running_operator_client_follows_a_recreated_federation(create_federation):

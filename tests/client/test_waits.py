@@ -7,12 +7,13 @@ from unittest.mock import patch
 
 import pytest
 
-from fedmerge import Client, FedmergeError, UploadRejectedError, create_mlp_spec
+from fedmerge import Client, FedmergeError, NotFoundError, UploadRejectedError, create_mlp_spec
 from fedmerge.client import OperatorClient
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.tensor_file import write_model_file
+from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import assert_command_fails
-from tests.support.federations import create_random_update
+from tests.support.federations import create_random_update, start_federation
 from tests.support.links import Link, write_config_with_endpoints
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
@@ -98,6 +99,43 @@ def test_end_of_the_round_is_reported_during_and_after_the_wait(federation, tmp_
     with run_after_first_status(remote, lambda: action(federation.operator, argument, round_number=2)):
         assert_wait_fails(remote, "round_cancelled")
     assert_wait_fails(client, "round_cancelled")
+    assert_wait_fails(remote, "round_cancelled")
+    assert federation.clients["member-01"].wait_for_pending_version() == client.get_version()
+    assert federation.run_round() == remote.wait_for_pending_version()
+
+
+def test_rejection_is_reported_without_the_receipt_after_several_cancellations(federation, tmp_path):
+    federation.clients["member-00"].upload(federation.create_update(1, 1))
+    code = federation.operator.reject_input("member-00").rejected_uploads[0].code
+    for number in (2, 3):
+        federation.operator.cancel_round(round_number=number)
+    assert_wait_fails(Client(federation.config_paths["member-00"], state_directory=tmp_path / "other"), code)
+    assert federation.clients["member-01"].get_status().previous_rejection is None
+
+
+def test_damaged_receipt_does_not_fail_the_wait(federation, caplog):
+    client = federation.clients["member-00"]
+    (path,) = client.evidence_directory.glob("receipt-*.json")
+    path.write_bytes(b"")
+    assert client.wait_for_pending_version().number == 1
+    assert str(path) in caplog.text
+
+
+def test_upload_that_a_restore_lost_is_reported_as_rejected(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    published, unpublished = (start_federation(cluster, tmp_path) for _ in range(2))
+    published.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    clients = [item.clients["member-00"] for item in (published, unpublished)]
+    receipts = [client.upload(published.create_update(1, client.get_latest_version())) for client in clients]
+    for item, receipt in zip((published, unpublished), receipts, strict=True):
+        with pytest.raises(NotFoundError):
+            item.clients["member-01"].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+    restore_backup(cluster, tmp_path / "backup")
+    for client, receipt in zip(clients, receipts, strict=True):
+        with pytest.raises(UploadRejectedError, match="A restore of the cluster lost"):
+            client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+        assert_wait_fails(client, "round_cancelled")
 
 
 def test_absent_member_stops_waiting_when_the_sealed_round_is_cancelled(federation):

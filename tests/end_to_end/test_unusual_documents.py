@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedmerge import InvalidInputError, ModelSpec, Update, create_mlp_spec
+from fedmerge.formats.class_list import read_class_list
 from tests.support.commands import run_json_command
 from tests.support.federations import create_random_update
 
@@ -48,3 +49,18 @@ def test_class_names_of_a_spec_file_are_normalized(create_federation):
         pytest.raises(InvalidInputError, match="NFC"),
     ):
         create_federation(2, spec=spec)
+
+
+@pytest.mark.xfail(reason="A stored catalog is not converted to NFC.", raises=InvalidInputError, strict=True)
+def test_update_can_name_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd():
+    names = [unicodedata.normalize("NFD", name) for name in ("Müsli", "salt", "tea")]
+    spec = ModelSpec(**create_mlp_spec((4, 4, 3)).model_dump(), class_names=names)
+    arrays = {tensor.name: np.ones(tensor.shape, np.float32) for tensor in spec.tensors}
+    Update.from_arrays(arrays, arrays, 10, class_names=names).validate(spec, "diagonal")
+
+
+@pytest.mark.xfail(reason="A title has the same form as a free-text class name.", strict=True)
+def test_title_of_a_class_file_is_refused(tmp_path):
+    (tmp_path / "classes.txt").write_text("New products this week\nOat milk\nRye bread\nGreen tea\n")
+    with pytest.raises(InvalidInputError):
+        read_class_list(tmp_path / "classes.txt")

@@ -9,7 +9,7 @@ import typer
 from fedmerge.cli.connect import create_client
 from fedmerge.cli.options import ConfigOption, FederationOption, JsonOption, VersionOption
 from fedmerge.cli.output import print_document, print_result, show_progress
-from fedmerge.errors import InvalidInputError, NotFoundError
+from fedmerge.errors import InvalidInputError, NotFoundError, UploadRejectedError
 
 app = typer.Typer()
 evaluation_app = typer.Typer(no_args_is_help=True, help="Report and list members' scores of the versions.")
@@ -73,7 +73,11 @@ def download_model(
     if wait:
         with show_progress("Waiting for the version"):
             if version is None:
-                version = client.wait_for_pending_version().number
+                try:
+                    version = client.wait_for_pending_version().number
+                except UploadRejectedError as error:
+                    message = f"{error.message} Without --wait, the command downloads the latest version."
+                    raise UploadRejectedError(error.code, message) from None
             elif version > 0:
                 client.wait_for_newer_version(version - 1)
     selected = client.get_version(version)

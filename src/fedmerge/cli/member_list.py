@@ -82,7 +82,13 @@ def _select_column(rows: list[list[str]], header_row: int, source: str) -> list[
 
 
 def _resembles_table(rows: list[list[str]]) -> bool:
-    """Whether the rows have several columns. A short typed list, such as ``a,b`` and ``c``, has none."""
+    """Whether the rows have several columns. A short typed list, such as ``a,b`` and ``c``, has none.
+
+    Neither has a wrapped list of numbered names, such as ``chain-01`` to ``chain-60``.
+    """
+    stems = {re.sub("[0-9]+$", "", cell) for row in rows for cell in row if cell}
+    if len(stems) == 1 and "" not in stems:
+        return False
     column_count = len({index for row in rows for index, cell in enumerate(row) if cell})
     is_rectangular = len(rows) > 1 and len({*map(len, rows)}) == 1
     wide_row_count = sum(len([*filter(None, row)]) > 1 for row in rows)

@@ -1,6 +1,8 @@
 """The operator's commands for alerts, Prometheus and webhooks."""
 
 import json
+import os
+import stat
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import urlsplit
@@ -45,6 +47,19 @@ def list_alerts(
         raise typer.Exit(_ALERT_EXIT_CODE)
 
 
+def _write_prometheus_file(path: Path, content: str, is_secret: bool) -> None:
+    """Keep the owner and the mode that let Prometheus read ``path``, unless all users can read a secret."""
+    from fedmerge.formats.files import replace_file
+
+    with replace_file(path.resolve(), 0o600) as file:
+        if path.exists():
+            previous = path.stat()
+            os.fchown(file.fileno(), previous.st_uid, previous.st_gid)
+            if not (is_secret and previous.st_mode & stat.S_IRWXO):
+                os.fchmod(file.fileno(), stat.S_IMODE(previous.st_mode))
+        file.write(content.encode())
+
+
 @app.command("prometheus-config")
 def write_prometheus_config(
     config_path: ConfigOption,
@@ -55,7 +70,6 @@ def write_prometheus_config(
 ) -> None:
     """Write the files with which Prometheus scrapes the nodes: token, CA certificate and targets."""
     from fedmerge.client.monitoring import MonitoringClient
-    from fedmerge.formats.files import write_file_durably
     from fedmerge.formats.output_paths import prepare_output_path
 
     operator = create_operator_client(config_path)
@@ -67,9 +81,9 @@ def write_prometheus_config(
         "targets.json": json.dumps(targets, indent=2),
     }
     for name in contents:
-        prepare_output_path(output_directory / name)
+        prepare_output_path(output_directory / name, replaces_token=name == "token")
     for name, content in contents.items():
-        write_file_durably(output_directory / name, content.encode())
+        _write_prometheus_file(output_directory / name, content, is_secret=name == "token")
     print_result({"files": [str(output_directory / name) for name in contents]}, as_json)
 
 

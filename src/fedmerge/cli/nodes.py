@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 commands = typer.Typer()
 
 DEFAULT_PORT = 8440
+_GZIP_MAGIC_NUMBER = b"\x1f\x8b"
 
 _Result = TypeVar("_Result")
 
@@ -135,6 +136,23 @@ def rotate_operator_token(cluster_directory: DirectoryOption, as_json: JsonOptio
     print_result({"files": [{"path": str(path)} for path in paths]}, as_json)
 
 
+def _check_backup_path(config_path: Path, output_path: Path) -> None:
+    """Refuse a file of the node. An earlier backup in its data directory is not one."""
+    from fedmerge.formats.output_paths import prepare_output_path
+    from fedmerge.node.config import NodeConfig, SqliteConfig
+
+    config = NodeConfig.load(config_path)
+    node_paths = [config.tls.ca_file, config.revocation_file]
+    if isinstance(config.metadata, SqliteConfig):
+        node_paths += [Path(f"{config.metadata.path}{suffix}") for suffix in ("", "-wal", "-shm")]
+    if output_path.is_file() and output_path.resolve().is_relative_to(config.data_directory.resolve()):
+        with output_path.open("rb") as file:
+            if file.read(len(_GZIP_MAGIC_NUMBER)) != _GZIP_MAGIC_NUMBER:
+                node_paths.append(output_path)
+    if output_path.is_file():  # A missing directory can be an unmounted disk, so it is not created.
+        prepare_output_path(output_path, node_paths)
+
+
 @commands.command("backup")
 def back_up_cluster(
     config_path: NodeConfigOption,
@@ -147,6 +165,7 @@ def back_up_cluster(
     """Write all metadata to a file, and keep the chunks that it names on the disks while you copy them."""
     from fedmerge.cluster.backup import back_up_metadata
 
+    _check_backup_path(config_path, output_path)
     back_up = partial(back_up_metadata, hold_seconds=parse_duration(hold, "--hold"))
     record_count = _run_on_store(back_up, config_path, output_path)
     print_result({"backup": str(output_path), "record_count": record_count}, as_json)

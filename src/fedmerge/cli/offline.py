@@ -194,7 +194,7 @@ def show_spec(
     from fedmerge.formats.spec import ModelSpec
 
     spec = ModelSpec.load(file) if file else _require_client(config, federation, "a spec file").get_spec()
-    if output is not None:
+    if output is not None and not (file and output.exists() and output.samefile(file)):
         spec.save(output)
     tensor_counts = Counter(
         group

@@ -4,6 +4,7 @@ import operator
 import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -220,6 +221,8 @@ class BaseClient:
         """
         info, selected = self._fetch_version(self.get_version() if version is None else version)
         _warn_if_withdrawn(selected)
+        if output_path:
+            self._state.check_output_path(Path(output_path))
         if refitted or (isinstance(version, Version) and version.is_refitted):
             return self._files.download_refitted_model(info, output_path, on_progress)
         return self._files.download_file(info, "model", output_path, on_progress)
@@ -288,6 +291,7 @@ class BaseClient:
                 self._state_root, self.credentials, self._federation
             )
             self._cached_state = self._open_state(directory, None)
+        self._state.check_output_path(Path(output_path))
         statements = self._evidence.list_statements()
         write_evidence(Path(output_path), statements)
         return len(statements)
@@ -333,18 +337,34 @@ class BaseClient:
     def _fetch_monotonic(
         self, fetch_response: Callable[[], Document], get_latest_number: Callable[[Document], int | None]
     ) -> Document:
-        """Return a response whose latest version is not below any seen earlier, and record that number."""
+        """Return a response of a cluster that has every version seen earlier, and record its latest one."""
         while True:
             state = self._state
             highest_number = state.history.get_highest_version()
             response = fetch_response()
-            if (number := get_latest_number(response)) == highest_number:
-                return response
-            if self._refresh_state().federation_id == state.federation_id:
-                state.history.check_not_older(number, highest_number)
-                if number is not None and not isinstance(response, messages.LatestVersion):
-                    state.history.record_number(number)  # The caller records a response's manifest.
-                return response
+            number = get_latest_number(response)
+            if number == highest_number or self._refresh_state().federation_id == state.federation_id:
+                break
+        state.history.check_not_older(number, highest_number)
+        # The caller checks and records the manifest of a LatestVersion.
+        if number is not None and not isinstance(response, messages.LatestVersion):
+            digest = response.latest_manifest_digest if isinstance(response, messages.RoundStatus) else None
+            self._check_not_forked(state.history, digest)
+            if number != highest_number:
+                state.history.record_number(number)
+        return response
+
+    def _check_not_forked(self, history: VersionHistory, latest_digest: str | None) -> None:
+        """Compare the newest manifest of ``history`` with the cluster's. Only a fork writes to the disk.
+
+        ``latest_digest`` is that of the cluster's latest manifest; if known, it can save the request.
+        """
+        if (newest := history.get_newest_entry()) is None or newest[1] == latest_digest:
+            return
+        with suppress(NotFoundError):  # A restore lost the version.
+            info = self._fetch("get_version", messages.VersionInfo, version=newest[0])
+            if info.manifest.digest != newest[1]:
+                self._accept_version(info, newest[0])
 
     def _fetch(
         self, route_name: str, response_type: type[Document], request: Schema | None = None, **path: str | int

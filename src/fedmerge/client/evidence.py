@@ -11,9 +11,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from fedmerge.client.files import translate_state_errors
-from fedmerge.client.transport import Transport
+from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
-from fedmerge.errors import IntegrityError, NotFoundError
+from fedmerge.errors import IntegrityError, InvalidInputError, NotFoundError
 from fedmerge.formats.evidence import EvidenceReport, compare_statements
 from fedmerge.formats.files import create_directory, read_text_file, write_file_durably
 from fedmerge.formats.manifest import Manifest, compute_document_digest
@@ -100,13 +100,21 @@ class EvidenceStore:
 
     @translate_state_errors()
     def find_last_receipt(self) -> ReceiptStatement | None:
-        """Return the kept receipt of the latest round, and of several the one that was kept last."""
-        paths = sorted(self.path.glob("receipt-*.json"), key=os.path.getmtime, reverse=True)
-        subjects = (
-            Statement.parse_document(signed.statement, "invalid_evidence", str(path), is_stored=True).subject
-            for path in paths
-            for signed in _read_statements(path)
-        )
+        """Return the kept receipt of the latest round, and of several the one that was kept last.
+
+        A file that is damaged or private to another user is skipped with a warning.
+        """
+        subjects = []
+        for path in sorted(self.path.glob("receipt-*.json"), key=os.path.getmtime, reverse=True):
+            try:
+                subjects += [
+                    Statement.parse_document(
+                        item.statement, "invalid_evidence", str(path), is_stored=True
+                    ).subject
+                    for item in _read_statements(path)
+                ]
+            except (InvalidInputError, PermissionError) as error:
+                logger.warning("Skipping an unreadable receipt: %s", error)
         receipts = (subject for subject in subjects if isinstance(subject, ReceiptStatement))
         return max(receipts, key=lambda receipt: (receipt.epoch, receipt.round), default=None)
 

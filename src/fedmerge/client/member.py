@@ -128,7 +128,12 @@ class Client(BaseClient):
             )
 
         def poll_upload(deadline: float) -> Version | None:
-            status = self._poll("get_upload", UploadStatus, deadline, upload_id=receipt.upload_id)
+            try:
+                status = self._poll("get_upload", UploadStatus, deadline, upload_id=receipt.upload_id)
+            except NotFoundError as error:
+                if error.code == "upload_not_found" and self._is_lost_in_restore(receipt):
+                    raise self._create_loss_error(receipt.round) from None
+                raise
             self._keep_receipt(status)
             if status.raise_if_rejected().version is None:
                 return None
@@ -286,6 +291,8 @@ class Client(BaseClient):
                 revocations = [item for item in rejections if item.had_receipt]
                 for item in reversed(revocations or (rejections if had_upload else [])):
                     raise self._create_rejection_error(item.code, item.message)
+                if (previous := status.previous_rejection) and not had_upload:
+                    raise self._create_rejection_error(previous.code, previous.message)
                 if status.state != "sealed":
                     break
             self._poll_latest_version(known_number, time.monotonic() + _STATUS_POLL_SECONDS)
@@ -307,14 +314,24 @@ class Client(BaseClient):
             try:
                 self._fetch("get_upload", UploadStatus, upload_id=receipt.upload_id).raise_if_rejected()
             except NotFoundError:  # The receipt precedes a restore, or is an earlier member's of this name.
-                if manifest is not None and manifest.first_lost_version and not manifest.inputs:
-                    message = f"A restore of the cluster lost the upload of round {receipt.round}."
-                    raise self._create_rejection_error("round_cancelled", message) from None
+                if manifest is None or (manifest.first_lost_version and not manifest.inputs):
+                    raise self._create_loss_error(receipt.round) from None
         for item in reversed(manifest.rejected_uploads if manifest and not is_included else ()):
             if item.member == member and item.digests != ():
                 raise self._create_rejection_error(item.code)
         if upload_round:
             raise self._create_rejection_error("round_cancelled")
+
+    def _is_lost_in_restore(self, receipt: Receipt) -> bool:
+        """Whether a restore explains that the cluster lacks ``receipt``, which may be another member's."""
+        if (latest := self.get_latest_version()) is None:  # No manifest declares the restore yet.
+            kept = self._evidence.find_last_receipt()
+            return kept is not None and kept.upload_id == receipt.upload_id
+        return any(version.manifest.first_lost_version for version in self._list_chain(latest, 0))
+
+    def _create_loss_error(self, round_number: int) -> UploadRejectedError:
+        message = f"A restore of the cluster lost the upload of round {round_number}."
+        return self._create_rejection_error("round_cancelled", message)
 
     def _create_rejection_error(self, code: str, message: str | None = None) -> UploadRejectedError:
         default_message = f"The upload of member {self.credentials.member!r} was rejected: {code}."

@@ -82,8 +82,12 @@ class NewCredentials:
     def publish_files(self, info: FederationInfo) -> None:
         """Write the files at ``paths``. The pending ones stay until all exist, so a crash loses no token."""
         template = self._template.bind_federation(info.id, is_name_reused=info.generation > 0)
+        keyed_template = self._template.model_copy(update={"federation_id": info.id})
         for member, path in self.paths.items():
-            self._save_file(path, member, template)
+            previous = self._load_own_file(path, member)
+            # The key federation_id selects a state directory, which a new token must not change.
+            has_id_key = previous is not None and previous.federation_id == info.id
+            self._save_file(path, member, keyed_template if has_id_key else template)
         for member in self.paths:
             self._get_pending_path(member).unlink(missing_ok=True)
 

@@ -254,6 +254,8 @@ class OperatorClient(BaseClient):
                     status, self.get_version(status.latest_version).manifest, self._fetch_cluster_time()
                 )
             round_number = status.round
+        else:
+            round_number = self._resolve_round(round_number)
         return self._fetch("cancel_round", RoundStatus, request, round=round_number)
 
     def reject_input(self, member: str, reason: str = "", *, round_number: int | None = None) -> RoundStatus:
@@ -268,6 +270,8 @@ class OperatorClient(BaseClient):
         """
         if round_number is None:
             round_number = self._get_unambiguous_status().round
+        else:
+            round_number = self._resolve_round(round_number)
         request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
@@ -328,7 +332,8 @@ class OperatorClient(BaseClient):
         return export
 
     def _resolve_round(self, round_number: int | None) -> int:
-        return self.get_status().round if round_number is None else round_number
+        status = self.get_status()  # Refuses a regressed or forked cluster before the action changes it.
+        return status.round if round_number is None else round_number
 
     def _get_unambiguous_status(self) -> RoundStatus:
         status = self.get_status()

@@ -16,6 +16,14 @@ from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.credentials import Credentials, compute_cluster_id
 
 _OPERATOR_NAME = "_operator"
+_IRREPLACEABLE_PATTERNS = (
+    "versions.json",
+    REPORTED_VERSION_FILE_NAME,
+    "noise-seed",
+    "evidence/ca.crt",
+    "evidence/manifest-*.json",
+    "evidence/receipt-*.json",
+)
 _FEDERATION_ID = re.compile(rb"federation_id\W+([0-9a-f]{64})")  # A damaged file must not fail every call.
 
 
@@ -27,6 +35,15 @@ class FederationState:
     directory: Path
     evidence: EvidenceStore
     history: VersionHistory
+
+    def check_output_path(self, path: Path) -> None:
+        """Raise if ``path`` is a file of this state that no download can replace."""
+        if path.exists() and any(
+            path.samefile(state_path)
+            for pattern in _IRREPLACEABLE_PATTERNS
+            for state_path in self.directory.glob(pattern)
+        ):
+            raise InvalidInputError("invalid_output", f"The output path {path} holds the client's state.")
 
 
 @translate_state_errors()

@@ -87,6 +87,11 @@ class VersionHistory:
         return max((number for number in numbers if number is not None), default=None)
 
     @translate_state_errors()
+    def get_newest_entry(self) -> tuple[int, str] | None:
+        """Return the version number and the digest of the newest recorded manifest."""
+        return max(self._read_digests().items(), default=None)
+
+    @translate_state_errors()
     def has_manifest(self, manifest: Manifest) -> bool:
         return self._read_digests().get(manifest.version) == manifest.digest
 

@@ -13,14 +13,19 @@ _SECRET_LINE = re.compile(
     rb"""(?mx) ^(\xef\xbb\xbf)? [ \t]*
     ( -----BEGIN[ A-Z]*PRIVATE[ ]KEY----- | ["']?(token|operator_token_hash)["']? [ \t]* = )"""
 )
+_TOKEN_FILE = re.compile(rb"[0-9a-f]{64}\s*")
 _INSPECTED_BYTES = 2**16
 
 
-def check_output_path(path: str | os.PathLike[str]) -> None:
-    """Raise if ``path`` is a special file, a credentials file, a private key or a node's configuration."""
+def check_output_path(path: str | os.PathLike[str], *, replaces_token: bool = False) -> None:
+    """Raise if ``path`` is a special file, a credentials file, a private key or a node's configuration.
+
+    A file that holds only a token passes with ``replaces_token``.
+    """
     if os.path.isfile(path):
         with open(path, "rb") as file:
-            if _SECRET_LINE.search(file.read(_INSPECTED_BYTES)):
+            content = file.read(_INSPECTED_BYTES)
+            if _SECRET_LINE.search(content) or (_TOKEN_FILE.fullmatch(content) and not replaces_token):
                 raise ConflictError(
                     "output_exists", f"{path} holds credentials or a private key; choose another output path."
                 )
@@ -28,11 +33,13 @@ def check_output_path(path: str | os.PathLike[str]) -> None:
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
 
 
-def prepare_output_path(path: Path, input_paths: Iterable[str | os.PathLike[str]] = ()) -> None:
+def prepare_output_path(
+    path: Path, input_paths: Iterable[str | os.PathLike[str]] = (), *, replaces_token: bool = False
+) -> None:
     """Check ``path`` before the work that produces its content, and create its parent directory."""
     if path.is_dir():
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
-    check_output_path(path)
-    if path.exists() and any(map(path.samefile, input_paths)):
+    check_output_path(path, replaces_token=replaces_token)
+    if path.exists() and any(map(path.samefile, filter(os.path.exists, input_paths))):
         raise InvalidInputError("invalid_output", f"--output {path} is also an input of the command.")
     create_directory(path.parent)

@@ -140,6 +140,9 @@ class RoundStatus(Schema):
     lets a scheduled round open or a sealed round publish. ``delay_reason`` says why a round does not
     advance. ``previously_missing_members`` are those that the last published round did not include,
     and ``discounts`` are those of that round.
+
+    ``previous_rejection`` is for a member whose last accepted upload was in a cancelled or rolled back round.
+    It is null once a later round has a version.
     """
 
     federation: Identifier
@@ -157,6 +160,8 @@ class RoundStatus(Schema):
     latest_version: int | None
     merge_progress: MergeProgress | None
     discounts: tuple[Discount, ...] = ()
+    latest_manifest_digest: Digest | None = None
+    previous_rejection: ErrorDetail | None = None
 
 
 class Receipt(Schema):

@@ -120,6 +120,9 @@ def describe_round(
         ),
         previously_missing_members=federation.previously_missing_members,
         latest_version=federation.latest_version.number if federation.latest_version else None,
+        latest_manifest_digest=federation.latest_version.manifest_digest
+        if federation.latest_version
+        else None,
         merge_progress=activity.progress,
         discounts=federation.list_discounts(viewer),
     )

@@ -33,6 +33,7 @@ from fedmerge.protocol.operator_messages import (
 )
 from fedmerge.rounds import administration
 from fedmerge.rounds.keys import get_staged_model_key
+from fedmerge.rounds.previous_rejection import read_previous_rejection
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.status import describe_federation
@@ -61,7 +62,14 @@ async def get_status(call: Call) -> RoundStatus:
         return federation.round.is_open and (call.member is None or call.member in federation.round.members)
 
     await call.wait_until(accepts_uploads, call.parse_query(StatusQuery).wait)
-    return await queries.read_round_status(call.node, call.federation, call.member)
+    node, federation = call.node, call.federation
+    status = await queries.read_round_status(node, federation, call.member)
+    if call.member is None:
+        return status
+    number = status.latest_version
+    latest = await node.get_version_overview(federation.name, number) if number else None
+    rejection = await read_previous_rejection(node.repository, federation, latest, call.member)
+    return status.model_copy(update={"previous_rejection": rejection})
 
 
 async def stage_model(call: Call) -> StagedModel:
