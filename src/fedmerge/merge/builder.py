@@ -38,7 +38,7 @@ CHOICE_KEY = "choice"
 
 # Core-seconds per element and input, at width 2048. They only guide scheduling.
 DIAGONAL_COST = 1e-9
-KRONECKER_COST = 5e-8
+KRONECKER_COST = 5e-8  # For about 10 solver steps. The scheduler measures by how much tasks exceed this.
 
 _InputPreparer = Callable[[TaskContext], AlignedInputs | None]
 

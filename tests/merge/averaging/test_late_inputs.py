@@ -58,3 +58,10 @@ def test_late_input_does_not_amplify_a_channel_that_died_after_its_base(importan
     base = {name: arrays[f"weight/{name}"] for name in old_base}
     row = fold_tensors(merge_late_members(members, 1, base, old_base))[0, :-1]
     assert np.linalg.norm(row) < 2 * np.linalg.norm(fold_tensors(old_base)[0, :-1])
+
+
+def test_only_input_of_a_round_is_rebased(importance):
+    (member, *_), old_base = create_round(SPEC, importance)
+    base = {name: 1.05 * array for name, array in old_base.items()}
+    expected = base["weight"] + (member["weight/weight"] - old_base["weight"]) / 2
+    np.testing.assert_allclose(merge_late_members([member], 1, base, old_base)["weight"], expected, atol=1e-6)

@@ -17,3 +17,20 @@ def test_unstocked_classes_take_no_samples_from_the_stocked_ones(stocked_count, 
         ).tensors
         logits = compute_logits(federation.base, federation.draw_samples(np.repeat(stocked, 1000)))
         assert np.mean(logits.argmax(axis=1) >= stocked_count) < 0.02
+
+
+@pytest.mark.parametrize("old_count", [0, 1, 2, 5, 20])
+def test_round_of_mostly_new_classes_learns_them_and_keeps_the_others(old_count):
+    federation = GaussianFederation()
+    for classes in (np.arange(160), np.arange(160), np.arange(160 - old_count, 200)):
+        federation.run_round(classes, change=0.2)
+    assert federation.compute_accuracy(federation.base, np.arange(140)) > 0.7
+    assert federation.compute_accuracy(federation.base, np.arange(160, 200)) > 0.7
+
+
+@pytest.mark.xfail(reason="A few new classes do not give the others' centre and scale.", strict=True)
+def test_round_of_only_four_new_classes_keeps_the_others():
+    federation = GaussianFederation()
+    for classes in (np.arange(196), np.arange(196), np.arange(196, 200)):
+        federation.run_round(classes, change=0.2)
+    assert federation.compute_accuracy(federation.base, np.arange(196)) > 0.7

@@ -36,7 +36,9 @@ def rebase_late_inputs(inputs: AlignedInputs, component: Component) -> AlignedIn
         return inputs
     old_indices = list_rebased_inputs(inputs.plan)
     kept_names = set(filter(inputs.is_frozen, {key.removeprefix(WEIGHT_PREFIX) for _, key in reads}))
-    if len(old_indices) == len(inputs.shares):  # An old base's tensor must not replace the newer one.
+    if len(inputs.shares) == 1:  # Every tensor counts as frozen, also the trained ones.
+        kept_names = set()
+    elif len(old_indices) == len(inputs.shares):  # An old base's tensor must not replace the newer one.
         kept_names = {name for name in kept_names if not inputs.has_equal_tensor(0, old_indices[0], name)}
     context = _LateInputContext(inputs.context, inputs.plan, inputs.permutations, kept_names)
     rebased = replace(inputs, context=context)

@@ -15,6 +15,7 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, su
 from fedmerge.merge.parallel import map_row_blocks
 
 _TINY = np.finfo(np.float32).tiny
+_MIN_BLENDED_SEPARATION_RATIO = 0.75
 
 
 def compute_discriminant(
@@ -52,7 +53,8 @@ def _blend_rows(
 
     The trained rows have the weight ρ², where ρ is their separation over the discriminant's.
     Only their part that is orthogonal to the class's mean is used, and less of one above the median norm,
-    as of a new class.
+    as of a new class. The means are returned if the result separates the classes far worse, as when most
+    pairs are new classes with nearly equal trained rows.
     """
     means, trained, best = classes.means, pairs.measure_margin(trained_weight), pairs.measure_discriminant()
     if not trained.separation > 0:
@@ -69,10 +71,11 @@ def _blend_rows(
 
     map_row_blocks(project_rows, rows.shape)
     squared_changes = np.maximum(dot_rows(rows, rows), _TINY)
-    factors = np.minimum(np.median(squared_changes) / squared_changes, 1)
+    factors = np.minimum(np.median(squared_changes[classes.measured_classes]) / squared_changes, 1)
     rows *= (factors * (fraction * trained.separation / trained.deviation)).astype(np.float32)[:, None]
     rows += means
-    return rows
+    separation = pairs.measure_whitened_margin(rows).separation
+    return rows if separation >= _MIN_BLENDED_SEPARATION_RATIO * best.separation else means
 
 
 def absorb_bias(

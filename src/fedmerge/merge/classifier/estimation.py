@@ -26,6 +26,7 @@ from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
+_MIN_RELATIVE_SQUARED_NORM = 0.2
 
 
 def estimate_classes(
@@ -53,9 +54,14 @@ def estimate_classes(
         _add_late_means(pooled, whiten_means(average_means(group, base_weight.shape)), parameters)
     errors = _shrink_means(pooled, parameters)
     rows = whitening.whiten_weight(base_weight)
-    is_trained = _compute_correlation(rows, pooled, parameters) >= _MIN_TRAINED_CORRELATION
-    means = transport_vectors(rows, pooled.means, pooled.counts, parameters)
-    _correct_prior(means, pooled, errors, is_trained, parameters)
+    fitted_counts = pooled.counts * _find_encoded_classes(rows)
+    if np.count_nonzero(fitted_counts) < 2:
+        means = _rescale_rows(rows, pooled)
+    else:
+        correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
+        is_trained = correlation >= _MIN_TRAINED_CORRELATION
+        means = transport_vectors(rows, pooled.means, fitted_counts, parameters)
+        _correct_prior(means, pooled, fitted_counts, errors, is_trained, parameters)
     return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
 
 
@@ -101,6 +107,31 @@ def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array
     return errors
 
 
+def _center_rows(rows: Array) -> Array:
+    centered: Array = rows - (sum_rows(rows) / len(rows)).astype(np.float32)
+    return centered
+
+
+def _find_encoded_classes(rows: Array) -> Array:
+    """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
+    centered = _center_rows(rows)
+    squared_norms = dot_rows(centered, centered)
+    return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
+
+
+def _rescale_rows(rows: Array, pooled: ClassMeans) -> Array:
+    """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
+
+    The encoded classes get the centre and the variance of the measured ones.
+    """
+    means, is_measured = _center_rows(rows), pooled.counts > 0
+    measured = pooled.means[is_measured]
+    row_variance = dot_all(means, means) / np.count_nonzero(_find_encoded_classes(rows))
+    means *= np.float32(math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance))
+    means[is_measured] = measured
+    return means
+
+
 def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> float:
     """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
     classes, weights = sample_classes(pooled.counts, parameters)
@@ -109,15 +140,21 @@ def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: Classifier
 
 
 def _correct_prior(
-    means: Array, pooled: ClassMeans, errors: Array, is_trained: bool, parameters: ClassifierParameters
+    means: Array,
+    pooled: ClassMeans,
+    fitted_counts: Array,
+    errors: Array,
+    is_trained: bool,
+    parameters: ClassifierParameters,
 ) -> None:
     """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
 
     A prior's error is the mean squared difference of the two, or more where the class's own difference
     exceeds it, as for a new product. Priors that explain none of the variance between classes get no weight.
     The base may have been fitted to the same samples, so the average keeps the error of the measured mean.
+    ``fitted_counts`` (C,) weights the classes in the mean squared difference and in the variances.
     """
-    sample, weights = sample_classes(pooled.counts, parameters)
+    sample, weights = sample_classes(fitted_counts, parameters)
     variance = dot_all(weights.astype(np.float64), dot_rows(pooled.means, pooled.means)[sample]) + _EPSILON
     differences, is_measured = np.subtract(pooled.means, means, pooled.means), pooled.counts > 0
     squared_differences = dot_rows(differences, differences)

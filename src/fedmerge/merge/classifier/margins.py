@@ -35,6 +35,9 @@ class NeighborPairs:
         """
         return self._measure_rows(self._whitening.whiten_weight(weight[self._first] - weight[self._second]))
 
+    def measure_whitened_margin(self, rows: Array) -> Margin:
+        return self._measure_rows(rows[self._first] - rows[self._second])
+
     def measure_discriminant(self) -> Margin:
         return self._measure_rows(self._mean_differences)
 
