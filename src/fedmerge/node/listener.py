@@ -55,6 +55,8 @@ async def serve_application(
                 yield
             finally:
                 await listener.close()
+                # Until its exec, a child process has a copy of the socket that would keep listening.
+                server_socket.shutdown(socket.SHUT_RDWR)
     finally:
         await runner.cleanup()
 
