@@ -16,4 +16,5 @@ record's age, even with `--undo-revocations`.
 update's `base_version` has.
 
 **Tests.** `test_survivor_does_not_start_before_force_quorum_has_finished`,
-`test_restore_skips_version_numbers_that_are_ahead_of_the_clock`.
+`test_restore_skips_version_numbers_that_are_ahead_of_the_clock`, and the expected failure
+`test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_clock`.

@@ -79,6 +79,25 @@ def test_erasure_by_an_earlier_release_covers_no_later_holder(start_cluster, tmp
     assert operator.export_version(3, tmp_path / "kept").path.is_dir()
 
 
+def test_record_that_began_after_undo_revocations_repeats_its_deletion(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    absent_path, new_path = (node.config.revocation_file for node in cluster.nodes.values())
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", "--undo-revocations")
+    wait_until(lambda: load_record(absent_path).undo_ids)
+    cluster.kill(*cluster.nodes)
+    new_path.unlink()
+    restore_backup(cluster, tmp_path / "backup")
+    outdated_record = absent_path.read_bytes()
+    federation.operator.delete_federation(confirm=federation.name, wait_seconds=0)
+    wait_until(lambda: (record := load_record(new_path)) and record.deletion_ids)
+    delete_metadata(cluster)
+    absent_path.write_bytes(outdated_record)
+    start_metadata_only(cluster.nodes["node-2"])
+    assert run_cluster_command(cluster, "restore", tmp_path / "backup")["federations"] == []
+
+
 def test_record_from_before_undo_revocations_deletes_nothing(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation, absent_node = start_federation(cluster, tmp_path, 3), cluster.nodes["node-2"]

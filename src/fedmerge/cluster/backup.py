@@ -112,11 +112,14 @@ async def restore_metadata(
     records = await recovery.collect_records(config, repository)
     min_numbers = recovery.compute_min_numbers(records, repository.get_time())
     details: dict[str, JsonValue] = {"backup_digest": digest}
+    if undo_ids := sorted({key for record in records for key in record.undo_ids}):
+        details["undo_ids"] = [*undo_ids]
     if undo_revocations:
         records, details["undo_revocations"] = [], True
     if stored_value != revoked_marker.value:
         for name in [] if undo_revocations else await recovery.repeat_revocations(repository, records):
             await repository.run_transaction(partial(revoke_tokens_and_approvals, name=name))
+        await recovery.mark_voters_restored(repository)
         await commit_writes(loaded_marker, [revoked_marker])
     await recover_federations(
         repository, recovery.select_snapshots(records), min_numbers, "metadata_restored", **details

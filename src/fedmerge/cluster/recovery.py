@@ -149,6 +149,14 @@ async def request_orphan_deletion(repository: Repository, records: Sequence[Revo
         await repository.store.commit([], [Put(ORPHAN_DELETION_KEY, min(lost_ids).encode())])
 
 
+async def mark_voters_restored(repository: Repository) -> None:
+    """Some may have left since the backup, and admission must not wait for those."""
+    for node in await read_node_records(repository.store):
+        if node.etcd_url:
+            restored = node.model_copy(update={"is_restored": True})
+            await repository.store.commit([], build_record_writes(restored))
+
+
 def _select_current_records(
     records: Sequence[RevocationRecord], audit_entries: Mapping[str, AuditEntry]
 ) -> list[RevocationRecord]:

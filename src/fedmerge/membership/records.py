@@ -39,6 +39,7 @@ class NodeRecord(StoredRecord):
 
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
     ``certificate_serials``: those of every certificate with which a node has started.
+    ``is_restored`` marks a voter that has not started since the restore of this record.
     """
 
     name: str
@@ -52,6 +53,7 @@ class NodeRecord(StoredRecord):
     generation: int = 0
     certificate_serials: tuple[str, ...] = ()
     revoked_serials: tuple[str, ...] = ()
+    is_restored: bool = False
 
     @property
     def is_member(self) -> bool:

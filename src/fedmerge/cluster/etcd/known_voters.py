@@ -75,9 +75,9 @@ def select_member_urls(change_counts: Mapping[str, int]) -> set[str]:
 
 
 def _get_change_counts(nodes: Iterable[NodeRecord]) -> dict[str, int]:
-    """A node that has never started has no disk id, and no log."""
+    """Omit a node that has not started in this etcd cluster, because it has no log of it."""
     return {
         node.etcd_url: node.membership_change_count
         for node in sorted(nodes, key=lambda node: node.is_member)
-        if node.etcd_url and (node.disk_id or not node.is_member)
+        if node.etcd_url and ((node.disk_id and not node.is_restored) or not node.is_member)
     }
