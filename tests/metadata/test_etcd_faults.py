@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 import pytest
+from aiohttp import web
 from yarl import URL
 
 from fedmerge.concurrency import cancel_tasks
@@ -112,6 +113,30 @@ async def test_burst_of_calls_starts_few_handshakes_with_a_slow_voter(cluster):
     for resource in (*writers, server):
         resource.close()
     assert connection_count <= MAX_CONCURRENT_HANDSHAKES
+
+
+async def test_slower_attempt_of_an_answered_call_keeps_its_connection(cluster):
+    config, release, peers = cluster.nodes["node-1"].config, asyncio.Event(), asyncio.Queue()
+
+    async def answer_slowly(request):
+        await release.wait()
+        peers.put_nowait(request.transport)
+        return web.json_response({})
+
+    application = web.Application()
+    application.router.add_post("/v3/kv/range", answer_slowly)
+    async with AsyncExitStack() as stack:
+        runner = web.AppRunner(application)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        await web.TCPSite(runner, config.address, 0).start()
+        urls = [f"http://{config.address}:{runner.addresses[0][1]}", config.etcd_url]
+        gateway = EtcdGateway(config.tls.create_client_context(), lambda: urls, urls[0])
+        await stack.enter_async_context(gateway)
+        for _ in range(2):  # The second call gives the server time to see a closed connection.
+            await gateway.call("/v3/kv/range", {"key": "AA=="})
+        release.set()
+        assert await peers.get() is not None
 
 
 async def test_queued_commits_fail_unsent_when_an_outage_is_detected(cluster):

@@ -13,11 +13,13 @@ import random
 import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
+from functools import partial
 from typing import Any, Self
 
 import aiohttp
 
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, IntegrityError, UnavailableError
 from fedmerge.metadata.checksums import verify_checksum
 
@@ -30,6 +32,9 @@ _RETRY_DELAY_SECONDS = 0.1
 MAX_CONCURRENT_CALLS = 32
 # Per voter. Slow handshakes cause more attempts, whose own handshakes would slow all of them further.
 MAX_CONCURRENT_HANDSHAKES = 4
+# If all voters are slow, a hedge for each call would multiply their load.
+_MAX_CONCURRENT_HEDGES = 4
+_HEDGE_POLL_SECONDS = 0.05
 # Makes a member without a leader refuse at once.
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 # The gRPC codes INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse.
@@ -98,6 +103,8 @@ class EtcdGateway:
         self._get_urls = get_urls
         self._preferred_url = first_url or random.choice(get_urls())  # Spreads the other nodes' load.
         self._call_permits = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        self._hedge_permits = asyncio.Semaphore(_MAX_CONCURRENT_HEDGES)
+        self._detached_attempts: set[asyncio.Task[Any]] = set()
         self._last_timeout_error: EtcdUnavailableError | None = None
 
     async def call(self, path: str, request: dict[str, Any]) -> Any:
@@ -123,10 +130,7 @@ class EtcdGateway:
         try:
             async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
                 for attempt_index in itertools.count():
-                    attempts[asyncio.create_task(self._post_request(url, path, body))] = url
-                    finished, _ = await asyncio.wait(
-                        attempts, timeout=_HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                    )
+                    finished = await self._add_attempt(attempts, url, path, body)
                     for attempt in finished:
                         attempt_url = attempts.pop(attempt)
                         try:
@@ -137,6 +141,8 @@ class EtcdGateway:
                             last_error, was_sent = error.message, was_sent or error.was_sent
                         else:
                             self._preferred_url = attempt_url
+                            while attempts:
+                                self._detach_attempt(attempts.popitem()[0])
                             return response
                     urls = self._get_urls()
                     url = urls[(urls.index(url) + 1) % len(urls)] if url in urls else urls[0]
@@ -150,6 +156,31 @@ class EtcdGateway:
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()  # Marks it as retrieved, so that asyncio does not log it.
+
+    async def _add_attempt(
+        self, attempts: dict[asyncio.Task[Any], str], url: str, path: str, body: bytes
+    ) -> set[asyncio.Task[Any]]:
+        """Start an attempt, unless a pending one finishes first. Return the finished ones."""
+        wait_for_attempts = partial(asyncio.wait, attempts, return_when=asyncio.FIRST_COMPLETED)
+        while attempts and self._hedge_permits.locked():
+            if finished := (await wait_for_attempts(timeout=_HEDGE_POLL_SECONDS))[0]:
+                return finished
+        async with self._hedge_permits if attempts else nullcontext():
+            attempts[asyncio.create_task(self._post_request(url, path, body))] = url
+            return (await wait_for_attempts(timeout=_HEDGE_DELAY_SECONDS))[0]
+
+    def _detach_attempt(self, attempt: asyncio.Task[Any]) -> None:
+        """Let ``attempt`` finish. Cancelling it closes its connection, and costs a slow voter a handshake."""
+        timer = asyncio.get_running_loop().call_later(_CALL_TIMEOUT_SECONDS, attempt.cancel)
+
+        def discard_attempt(_: object) -> None:
+            timer.cancel()
+            self._detached_attempts.discard(attempt)
+            if not attempt.cancelled():
+                attempt.exception()
+
+        self._detached_attempts.add(attempt)
+        attempt.add_done_callback(discard_attempt)
 
     async def call_member(
         self, url: str, path: str, request: dict[str, Any], timeout_seconds: float = _CALL_TIMEOUT_SECONDS
@@ -170,6 +201,7 @@ class EtcdGateway:
         return [url for url, error in zip(urls, errors, strict=True) if error is None]
 
     async def close(self) -> None:
+        await cancel_tasks(list(self._detached_attempts))
         await self._session.close()
 
     async def __aenter__(self) -> Self:
