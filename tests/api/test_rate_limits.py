@@ -3,9 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import pytest
 import urllib3
 
 from fedmerge import Client
+from fedmerge.errors import AuthenticationError, RateLimitedError
+from fedmerge.node.api import throttling
 from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import create_update, get_error
 from tests.api.test_connection_limits import open_tls
@@ -78,3 +81,14 @@ def test_abandoned_long_polls_do_not_count_as_in_progress(shared_cluster, create
         while federation.send("get_federation", "a").status != 503:
             connections.enter_context(open_tls(shared_cluster.nodes["node-1"].config)).sendall(request)
     wait_until(lambda: federation.send("get_federation", "a").status == 200, timeout_seconds=30)
+
+
+@pytest.mark.anyio
+async def test_valid_token_is_admitted_while_the_bucket_of_its_address_is_empty(monkeypatch):
+    monkeypatch.setattr(throttling, "INVALID_TOKEN_LIMIT", throttling.RateLimit("requests", 0, 0))
+    throttle = throttling.AuthenticationThrottle()
+    async with throttle.admit_attempt("127.0.0.1", "token hash"):
+        pass
+    with pytest.raises(RateLimitedError, match="revoked"):
+        async with throttle.admit_attempt("127.0.0.1", "token hash"):
+            raise AuthenticationError("invalid_token", "The token is revoked.")

@@ -2,8 +2,10 @@
 
 from contextlib import suppress
 
+import pytest
 import urllib3
 
+from fedmerge import create_mlp_spec
 from fedmerge.client.monitoring import MonitoringClient
 from tests.api.federation import Federation, create_update, get_error
 from tests.monitoring.test_metrics_and_alerts import scrape_node, wait_for_alerts
@@ -16,7 +18,7 @@ from pathlib import Path
 
 def get_disk_usage(path, read_usage=shutil.disk_usage):
     is_full = any((parent / "disk-is-full").exists() for parent in Path(path, "file").parents)
-    return read_usage(path)._replace(free=200 * 2**20) if is_full else read_usage(path)
+    return read_usage(path)._replace(free={free_mebibytes} * 2**20) if is_full else read_usage(path)
 
 shutil.disk_usage = get_disk_usage
 """
@@ -26,18 +28,34 @@ def list_readiness(federation):
     return [federation.send("get_readiness", node=node).status for node in range(3)]
 
 
-def test_readiness_needs_two_hosts_with_space_above_the_reserve(start_cluster, tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(FULL_DISK_MODULE)
+@pytest.mark.parametrize("free_mebibytes", [200, 260])
+def test_readiness_needs_two_hosts_with_space_above_the_reserve(start_cluster, tmp_path, free_mebibytes):
+    (tmp_path / "sitecustomize.py").write_text(FULL_DISK_MODULE.format(free_mebibytes=free_mebibytes))
     cluster = start_cluster(environment={"PYTHONPATH": str(tmp_path)})
-    federation = Federation(cluster, tmp_path)
+    federation = Federation(cluster, tmp_path, spec=create_mlp_spec([4096, 512, 3]))
     markers = [node.config.data_directory / "disk-is-full" for node in cluster.nodes.values()][:2]
     for marker in markers:
         marker.touch()
-    create_update(0).save(tmp_path / "update")
+    create_update(0, spec=federation.spec).save(tmp_path / "update")
     response = federation.send("upload_file", "a", (tmp_path / "update").read_bytes())
     assert get_error(response) == (503, "insufficient_replicas")
     wait_until(lambda: list_readiness(federation) == [503] * 3)
     markers[0].unlink()
+    wait_until(lambda: list_readiness(federation) == [200] * 3)
+
+
+def test_readiness_needs_two_hosts_whose_writes_succeed(start_cluster, tmp_path):
+    cluster = start_cluster()
+    federation = Federation(cluster, tmp_path)
+    paths = [node.config.data_directory / "chunks" / "incomplete" for node in cluster.nodes.values()][:2]
+    for path in paths:
+        path.rmdir()
+        path.touch()
+    create_update(0).save(tmp_path / "update")
+    response = federation.send("upload_file", "a", (tmp_path / "update").read_bytes())
+    assert get_error(response) == (503, "insufficient_replicas")
+    wait_until(lambda: list_readiness(federation) == [503] * 3)
+    paths[0].unlink()
     wait_until(lambda: list_readiness(federation) == [200] * 3)
 
 

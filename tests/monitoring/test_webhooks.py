@@ -220,3 +220,18 @@ async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_p
         (subscription,) = await webhooks.read_subscriptions(store)
         pending = filter(subscription.is_pending, await webhooks.read_outbox(store))
     assert [entry.event.details["version"] for entry in pending] == list(range(12))
+
+
+def test_events_of_one_transaction_arrive_in_order(start_cluster, tmp_path, receiver):
+    federation = Federation(start_cluster(), tmp_path)
+    operator = federation.operator
+    for seed in (0, 10):
+        federation.publish_round(seed)
+    MonitoringClient(operator).add_webhook("chat", receiver.origin)
+    for version in (1, 2) * 6:
+        operator.roll_back(version, round_number=operator.get_status().round)
+    expected = ["webhook_added", "version_published", "version_withdrawn", "version_approved"]
+    for status in ["approved", "withdrawn"] * 5 + ["approved"]:
+        expected += ["version_published", f"version_{status}"]
+    wait_until(lambda: len(receiver.list_accepted_events()) >= len(expected))
+    assert [event["event"] for event in receiver.list_accepted_events()] == expected

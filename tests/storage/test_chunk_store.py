@@ -72,6 +72,7 @@ def test_no_write_outlives_the_deletion_of_its_object(tmp_path):
 
 def test_repeated_checks_reach_the_size_of_every_replica(tmp_path, monkeypatch):
     monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_COUNT", 2)
+    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_SECONDS", 0)
     store, expected = ChunkStore(tmp_path, 0), [("upload", index, 1000) for index in range(6)]
     for index in range(6):
         store.write_replica(create_replica(1000, index=index))
@@ -79,3 +80,12 @@ def test_repeated_checks_reach_the_size_of_every_replica(tmp_path, monkeypatch):
     (tmp_path / "chunks" / "upload.5").write_bytes(b"")
     results = [store.find_missing_replicas(expected) for _ in range(4)]
     assert results[2:] == [{"upload": {5}}] * 2
+
+
+def test_check_compares_all_sizes_while_time_remains(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_SECONDS", 3600)
+    store, expected = ChunkStore(tmp_path, 0), [("upload", index, 1) for index in range(300)]
+    for content, missing in (b"payload", {}), (b"", {"upload": set(range(300))}):
+        for index in range(300):
+            (tmp_path / "chunks" / f"upload.{index}").write_bytes(content)
+        assert store.find_missing_replicas(expected) == missing

@@ -56,6 +56,7 @@ class Heartbeat(BaseModel):
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
     is_voter_failing: bool = False
+    is_disk_failing: bool = False
 
 
 class Membership:
@@ -70,6 +71,7 @@ class Membership:
         self.process_id = uuid.uuid4().hex
         self.collected_revision = 0
         self.is_voter_failing = False
+        self.is_disk_failing = False
         self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
@@ -268,6 +270,7 @@ class Membership:
             collected_revision=self.collected_revision,
             wall_time=time.time(),
             is_voter_failing=self.is_voter_failing,
+            is_disk_failing=self.is_disk_failing,
         )
 
     async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:

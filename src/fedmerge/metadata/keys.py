@@ -36,11 +36,14 @@ def get_audit_key(entry_id: str) -> Key[AuditEntry]:
     return Key(AUDIT_PREFIX + entry_id, AuditEntry)
 
 
-def get_outbox_key(event: WebhookEvent) -> Key[WebhookEvent]:
-    """A repeated rejection overwrites the undelivered one, which bounds a member's entries."""
+def get_outbox_key(event: WebhookEvent, index: int) -> Key[WebhookEvent]:
+    """The keys of one transaction sort its rejections first, and then its other events by ``index``.
+
+    A repeated rejection overwrites the undelivered one, which bounds a member's entries.
+    """
     parts = (
         [event.federation, event.details["member"], event.details["round"], event.details["code"]]
         if event.event == "upload_rejected"
-        else [event.id]
+        else [f"~{index:06}", event.id]
     )
     return Key(OUTBOX_PREFIX + "/".join(map(str, parts)), WebhookEvent)

@@ -93,7 +93,7 @@ class StoreTransaction(StoreReader):
             event = WebhookEvent(
                 id=uuid.uuid4().hex, event=kind, time=time, federation=federation, details=details
             )
-            self.put_record(get_outbox_key(event), event)
+            self.put_record(get_outbox_key(event, len(self.events)), event)
 
     def add_audit_entry(self, action: str, federation: str | None, **details: JsonValue) -> None:
         time = datetime.fromtimestamp(self.now, UTC)

@@ -11,6 +11,7 @@ import os
 import re
 import shutil
 import struct
+import tempfile
 import threading
 import time
 import uuid
@@ -40,7 +41,9 @@ MIN_MAPPED_BYTES = 1024 * 1024
 _PROCESS_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These say nothing about the file.
 # A commit that timed out on a slow disk continues with the replicas that it has not verified yet.
 _MAX_VERIFICATION_AGE_SECONDS = 600.0
-_REPEATED_SIZE_CHECK_COUNT = 128  # Per disk check. Each ``stat`` may wait 5 ms for the GIL.
+# A disk check repeats size checks until it reaches both limits. Each ``stat`` may wait for the GIL.
+_REPEATED_SIZE_CHECK_COUNT = 128
+_REPEATED_SIZE_CHECK_SECONDS = 0.5
 
 Verification = Literal["header", "checksums", "digest"]
 """How much of a replica is checked. ``checksums`` hashes it only if its checksums are unknown or differ."""
@@ -101,11 +104,11 @@ class ChunkStore:
         self._write_counts: Counter[str] = Counter()  # The writes in progress, by object id.
         self._deleted_ids: set[str] = set()
         self._writing_bytes = 0
+        self._has_write_failed = False
         self._unsynced_renames: dict[str, str] = {}  # Object ids, by the name of the source file.
         self._verifications: dict[str, tuple[tuple[int, ...], float]] = {}
         self._checksums: dict[str, tuple[str, SegmentChecksums]] = {}  # With the digest of the same bytes.
-        self._size_checked_names: set[str] = set()
-        self._size_check_queue: list[str] = []
+        self._checked_sizes: dict[str, int] = {}  # By file name, with the oldest check first.
         self._unmovable_names: set[str] = set()  # Quarantined, but the rename failed.
         self._releasing_names: set[str] = set()
         self.corrupt_replica_count = 0
@@ -131,6 +134,18 @@ class ChunkStore:
                 self._checksums[name] = (replica.header.chunk.digest, replica.checksums)
             for observe_write in self.write_observers.copy():
                 observe_write(replica.header)
+
+    def check_writability(self) -> bool:
+        """Return false from a failed write until this method succeeds in writing to the same directories."""
+        if self._has_write_failed:
+            with suppress(OSError):
+                self._create_directories()
+                for directory in (self._temporary_directory, self._chunk_directory):
+                    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+                        file.write(b"\0")
+                        os.fsync(file.fileno())
+                self._has_write_failed = False
+        return not self._has_write_failed
 
     def list_durable_headers(
         self, object_id: str, chunk_count: int, verification: Verification = "header"
@@ -202,11 +217,14 @@ class ChunkStore:
     def find_missing_replicas(self, expected: Iterable[tuple[str, int, int]]) -> dict[str, set[int]]:
         """Return the absent ones of the (object id, index, size) triples.
 
-        Each call checks the sizes of all new files, and in rotation those of some others.
+        Each call checks the sizes of all new files, and in rotation those of as many others as time allows.
         """
-        queue = self._size_check_queue or sorted(self._size_checked_names)
-        self._size_checked_names.difference_update(queue[:_REPEATED_SIZE_CHECK_COUNT])
-        self._size_check_queue = queue[_REPEATED_SIZE_CHECK_COUNT:]
+        deadline = time.monotonic() + _REPEATED_SIZE_CHECK_SECONDS
+        for count, name in enumerate(list(self._checked_sizes)):
+            if count >= _REPEATED_SIZE_CHECK_COUNT and time.monotonic() >= deadline:
+                break
+            if (size := self._checked_sizes.pop(name, None)) is not None:
+                self._check_size(name, size)
         try:
             names = _list_directory(self._chunk_directory)
         except OSError as error:
@@ -216,11 +234,9 @@ class ChunkStore:
         missing = defaultdict(set)
         for object_id, index, size in expected:
             name = _format_name(object_id, index)
-            if name in names and name not in self._size_checked_names:
-                with suppress(OSError):
-                    if (self._chunk_directory / name).stat().st_size > size:
-                        self._size_checked_names.add(name)
-            if name not in names or name not in self._size_checked_names:
+            if name in names and name not in self._checked_sizes:
+                self._check_size(name, size)
+            if name not in names or name not in self._checked_sizes:
                 missing[object_id].add(index)
         return dict(missing)
 
@@ -304,8 +320,13 @@ class ChunkStore:
     def _forget_checks(self, name: str) -> None:
         self._verifications.pop(name, None)
         self._checksums.pop(name, None)
-        self._size_checked_names.discard(name)
+        self._checked_sizes.pop(name, None)
         self._unmovable_names.discard(name)
+
+    def _check_size(self, name: str, size: int) -> None:
+        with suppress(OSError):
+            if os.stat(f"{self._chunk_directory}/{name}").st_size > size:
+                self._checked_sizes[name] = size
 
     def _create_directories(self) -> None:
         """They may be removed while the node runs. The lock keeps other writes out until each is synced."""
@@ -344,6 +365,7 @@ class ChunkStore:
         except OSError as error:
             with suppress(OSError):
                 temporary_path.unlink()
+            self._has_write_failed = True
             code = "disk_full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "disk_error"
             raise UnavailableError(code, f"Writing a replica failed: {error.strerror}.", 5.0) from error
 

@@ -78,12 +78,17 @@ class Maintenance:
             (self._add_third_replicas, settings.third_replica_idle_seconds / 2),
             (self._releaser.release_replicas, settings.maintenance_interval_seconds / 4),
             (self._restore_replicas, settings.maintenance_interval_seconds),
+            (self._report_disk_failure, settings.maintenance_interval_seconds),
             (self._scrub_replicas, settings.min_scrub_interval_seconds),
         )
         self._tasks = [asyncio.create_task(_run_periodically(*loop)) for loop in loops]
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
+
+    async def _report_disk_failure(self) -> None:
+        is_writable = await self._access.run_disk_read(self._chunk_store.check_writability)
+        self._membership.is_disk_failing = not is_writable
 
     async def _repair_objects(self) -> None:
         missing_replicas = await self._disk_checker.check_local_disk()

@@ -3,6 +3,7 @@
 from aiohttp import web
 
 from fedmerge.errors import UnavailableError
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node import queries
 from fedmerge.node.api.call import Call
@@ -28,7 +29,8 @@ async def get_readiness(call: Call) -> Health:
         node.host
         for node in membership.list_writable_nodes()
         if (heartbeat := membership.get_heartbeat(node.name))
-        and heartbeat.free_bytes > StorageSettings.reserved_disk_bytes
+        and heartbeat.free_bytes >= StorageSettings.reserved_disk_bytes + MAX_CHUNK_BYTES
+        and not heartbeat.is_disk_failing
     }
     if len(hosts) < MIN_REPLICA_COUNT:
         raise UnavailableError("too_few_nodes", f"Fewer than {MIN_REPLICA_COUNT} hosts accept replicas.")
