@@ -195,3 +195,12 @@ async def test_queued_verifications_delay_neither_health_nor_a_resumed_upload(st
     finally:
         is_released.set()
         await asyncio.gather(*verifications)
+
+
+@pytest.mark.xfail(reason="A disk check compares sizes, and reads no content.", strict=True)
+async def test_health_counts_a_flipped_bit_before_the_scrub(start_cluster):
+    cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
+    path = cluster.get_replica_path("node1", (await cluster.store_upload()).object_id, 1)
+    content = path.read_bytes()
+    path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    assert await count_deficient_chunks(cluster) == (1, 0)
