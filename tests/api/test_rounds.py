@@ -161,6 +161,16 @@ def test_replacement_joins_the_open_round_that_needs_it_for_its_quorum(create_fe
     assert (list_members(manifest), manifest.quorum) == ("abd", 3)
 
 
+def test_replacement_joins_the_open_round_when_its_predecessor_is_erased(create_federation):
+    federation = create_federation(quorum=3)
+    federation.upload("c", seed=5)
+    federation.members["d"] = Client(federation.operator.add_member("d", federation.directory))
+    federation.operator.remove_member("c")
+    federation.operator.erase_member("c", confirm="c", wait_seconds=0)
+    manifest = federation.members["a"].wait_for_version(federation.upload("abd")["a"]).manifest
+    assert (list_members(manifest), manifest.quorum) == ("abd", 3)
+
+
 def test_removal_is_refused_if_only_a_reused_name_could_complete_the_quorum(create_federation):
     federation = create_federation(members="abcd", quorum=3)
     federation.operator.remove_member("d")

@@ -159,6 +159,23 @@ def _bound_cluster_time(history, event):
     return next((e.result for e in history.list_answers("read_clock") if e.start > event.end), math.inf)
 
 
+def _list_acceptance_bounds(history, part):
+    """For each round of ``part``, bound its first acceptance from above and its last one from below."""
+    readings = sorted(history.list_answers("read_clock", "lost.read_clock"), key=lambda event: event.start)
+    start_times = {
+        e.result["upload_id"]: e.start for e in part.list_answers("start_upload") if not e.result["receipt"]
+    }
+    bounds = {}
+    for event, receipt in list_receipts(part):
+        start_time = start_times.get(receipt["upload_id"], -math.inf)
+        first_time, last_time = bounds.get(receipt["round"], (math.inf, -math.inf))
+        bounds[receipt["round"]] = (
+            min([first_time, *(e.result for e in readings if e.start > event.end)]),
+            max([last_time, *(e.result for e in readings if e.end < start_time)]),
+        )
+    return [(first_time, last_time) for first_time, last_time in bounds.values() if last_time > -math.inf]
+
+
 def _check_weekly_limit(history):
     """A round without an accepted upload is no exchange, and a round that a restore has lost is one."""
     limit, opening_times, publication_times = history.settings["max_rounds_per_week"], set(), set()
@@ -178,6 +195,12 @@ def _check_weekly_limit(history):
         for first_time, last_time in zip(times, times[limit:], strict=False):
             if last_time - first_time < _WEEK_SECONDS:
                 yield f"{limit + 1} rounds {subject} within {(last_time - first_time) / 86400:.2f} days"
+    parts = (history, *list_lost_histories(history))
+    bounds = [item for part in parts for item in _list_acceptance_bounds(history, part)]
+    for _, start_time in bounds:
+        count = sum(first < start_time + _WEEK_SECONDS and last >= start_time for first, last in bounds)
+        if count > limit:
+            yield f"{count} rounds accepted uploads within 7 days"
     # A restored cluster cannot know whether a round that was open had accepted uploads.
     for event in history.list_answers("lost.get_status"):
         if event.result["opened_at"]:

@@ -129,13 +129,19 @@ def remove_member(federation: Federation, member: str) -> Federation:
     )
 
 
+def _list_eligible_members(federation: Federation) -> tuple[str, ...]:
+    """A reused name cannot join the current round, which has its predecessor's records."""
+    return tuple(
+        name for name in federation.members if federation.is_own_round(name, federation.round.number)
+    )
+
+
 def make_quorum_reachable(federation: Federation, removed_upload_count: int) -> Federation:
     """Admit the added members to the open round, then lower its quorum as far as the federation's allows.
 
     ``removed_upload_count`` accepted uploads are of members that have left the round.
     """
-    current = federation.round
-    members = tuple(name for name in federation.members if federation.is_own_round(name, current.number))
+    current, members = federation.round, _list_eligible_members(federation)
     participant_count = len(members) + removed_upload_count
     if participant_count < min(federation.quorum, current.quorum):
         raise ConflictError(
@@ -173,6 +179,9 @@ def revoke_input(federation: Federation, new_seal_id: str) -> Federation:
     else:
         changed = _replace_round(federation, seal_id=None, sealed_input_count=0, request_digest=None)
     changed = _replace_round(changed, excluded_digests=())  # The rejected upload may have been the cause.
+    if changed.round.is_open and len(changed.round.members) < changed.round.quorum:
+        # The quorum relied on the upload of a removed member, so the added members join.
+        changed = _replace_round(changed, members=_list_eligible_members(changed))
     return changed.model_copy(update={"revocation_count": federation.revocation_count + 1})
 
 

@@ -146,6 +146,10 @@ def _adopt_membership(
     publication_times = Counter(stored.publication_times) | Counter(later.publication_times)
     for field, event_times in (("open_times", open_times), ("publication_times", publication_times)):
         changes[field] = tuple(sorted(event_times.elements()))
+    if stored.round.is_scheduled and get_position(later) >= get_position(stored):
+        # If a round has opened since, the recovery must end it, so that its lost uploads count.
+        opening = later.round.model_dump(include={"members", "quorum", "opened_at", "deadline"})
+        changes["round"] = stored.round.model_copy(update=opening)
     changed = changed.model_copy(update=changes)
     transaction.put_record(
         FederationKeys(name).tokens, snapshot.tokens.model_copy(update={"generation": generation})
