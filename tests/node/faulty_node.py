@@ -8,10 +8,18 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.no-fork``    no task process starts
 ``NODE.follower``   the node never takes the lease
 ``slow-lease``      each read of the lease takes 1.1 s
+``read-fault``      ``stall`` or ``error``, and the id of the object whose replicas have that fault
+``no-timeout``      data counts as unavailable at once, on a node that starts while this exists
+``missing.checked`` written here, after each check of an input whose record has ``missing_indices``
 """
 
 import asyncio
+import builtins
+import errno
+import io
+import os
 import sys
+import time
 from pathlib import Path
 
 from tests.history.instrumented_node import install_machine_faults, read_control
@@ -59,11 +67,36 @@ def install_coordinator_faults(directory, node_name):
     )
 
 
+def install_read_faults(directory):
+    from fedmerge.node.coordinator import exclusions
+
+    def open_unless_faulty(path, *arguments, **options):
+        if isinstance(path, Path) and path.parent.name in ("chunks", "corrupt"):
+            while (fault := read_control(directory / "read-fault")) == f"stall {path.stem}":
+                time.sleep(0.05)
+            if fault == f"error {path.stem}" and path.exists():
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_file(path, *arguments, **options)
+
+    async def find_and_log_cause(self, reference, stored_object, reachable_names):
+        cause = await find_cause(self, reference, stored_object, reachable_names)
+        if stored_object.missing_indices:
+            (directory / "missing.checked").touch()
+        return cause
+
+    open_file, find_cause = io.open, exclusions.AvailabilityTracker._find_cause
+    builtins.open = io.open = open_unless_faulty
+    exclusions.AvailabilityTracker._find_cause = find_and_log_cause
+    if (directory / "no-timeout").exists():
+        exclusions.UNAVAILABLE_TIMEOUT_SECONDS = 0.0
+
+
 def main():
     directory, arguments = Path(sys.argv[1]), sys.argv[2:]
     node_name = Path(arguments[arguments.index("--config") + 1]).parent.name
     install_machine_faults(directory, node_name)
     install_coordinator_faults(directory, node_name)
+    install_read_faults(directory)
     from fedmerge import cli
 
     cli.main(arguments)

@@ -1,6 +1,8 @@
 """A coordinator's own faults neither stall a round nor change its inputs or its times."""
 
 import os
+import shutil
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +13,7 @@ import pytest
 
 from fedmerge import UploadRejectedError
 from tests.api.federation import Federation
+from tests.cluster.test_restored_history import delete_metadata, run_cluster_command
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.support.cluster import FaultCluster
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -195,6 +198,56 @@ def test_input_without_an_intact_replica_is_rejected_if_the_others_make_a_quorum
     ]
     with pytest.raises(UploadRejectedError, match="intact replica"):
         federation.members["d"].wait_for_version(lost_receipt)
+
+
+@pytest.mark.parametrize("fault", ["stall", "error", "empty_disk"])
+def test_intact_input_outlasts_a_fault_of_all_its_disks(start_cluster, tmp_path, fault):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path, "abcd", quorum=3)
+    upload_id = federation.upload("d", seed=3)["d"].upload_id
+    replaced_names = list(cluster.nodes) if fault == "empty_disk" else []
+    cluster.kill(*cluster.nodes)
+    for name in replaced_names:
+        cluster.nodes[name].config.data_directory.rename(tmp_path / name)
+    cluster.write_control("no-timeout")
+    fault_path = cluster.write_control("read-fault", f"{fault} {upload_id}")
+    cluster.restart(*cluster.nodes)
+    receipts = federation.upload("abc")
+    check_path = cluster.data_directory / "missing.checked"
+    for _ in range(2):  # The coordinator has acted on the first check when it starts the second.
+        check_path.unlink(missing_ok=True)
+        wait_until(lambda: check_path.exists() or federation.operator.get_latest_version(), "a check")
+    if replaced_names:
+        cluster.kill(*replaced_names)
+        for name in replaced_names:  # The original disks return, with a copy of the later uploads.
+            data_directory = cluster.nodes[name].config.data_directory
+            shutil.copytree(tmp_path / name, data_directory, dirs_exist_ok=True)
+        cluster.restart(*replaced_names)
+    fault_path.unlink()
+    manifest = wait_for_version(federation, receipts).manifest
+    assert (len(manifest.inputs), manifest.rejected_uploads) == (4, ())
+
+
+def test_weekly_limit_counts_a_lost_round_that_was_scheduled_in_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path, deadline_seconds=10 * DAY_SECONDS, max_rounds_per_week=1)
+    node = cluster.nodes["node-1"]
+    federation.publish_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    for day_count in (8, 16):
+        cluster.kill(*cluster.nodes)
+        cluster.write_control("all.clock-offset", day_count * DAY_SECONDS)
+        cluster.restart(*cluster.nodes)
+        federation.wait_for_state("open")
+    federation.upload("a", 10, base_version=1)
+    federation.operator.rotate_token("c", tmp_path / "rotated")  # Returns once the records are written.
+    delete_metadata(cluster)
+    command = [*node.command[: node.command.index("node")], "cluster", "restore", tmp_path / "backup"]
+    subprocess.run([*command, "--config", node.config_path], env=os.environ | node.environment, check=True)
+    cluster.restart(*cluster.nodes)
+    status = federation.operator.get_status()
+    assert status.state == "scheduled"
+    assert status.not_before.timestamp() > time.time() + (16 + 7) * DAY_SECONDS
 
 
 def test_weekly_limit_counts_a_round_from_its_last_upload(start_cluster, tmp_path):

@@ -269,6 +269,20 @@ class ChunkStore:
         logger.warning("The quarantined replica %s has its digest, and is used again", name)
         return True
 
+    def may_have_replica(self, expected: ChunkHeader) -> bool:
+        """Return false only if the file is absent, or was read whole and lacks the ``expected`` digest."""
+        name = _format_name(expected.object_id, expected.index)
+        stored, quarantined = self._chunk_directory / name, self._quarantine_directory / name
+        # A concurrent rename in either direction cannot hide the file from all three reads.
+        for path, lock_name in ((stored, name), (quarantined, str(quarantined)), (stored, name)):
+            with self._read_locks.lock_file(lock_name) as is_replaced:
+                if is_replaced is None:
+                    return True
+                with suppress(FileNotFoundError, InvalidInputError), path.open("rb") as file:
+                    verify_payload(memoryview(file.read(expected.chunk.size)), expected.chunk, name)
+                    return True
+        return False
+
     def start_release(self, object_id: str, indices: Iterable[int]) -> None:
         """Omit these replicas from ``list_durable_headers``, until ``cancel_release`` or their next write."""
         self._releasing_names.update(_format_name(object_id, index) for index in indices)

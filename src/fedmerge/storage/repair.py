@@ -65,6 +65,12 @@ def build_repaired_record(
             for index in locations.list_missing_indices()
             if valid.keys() & replicas[index] <= locations.answered_names
         ),
+        # ``disk_ids`` does not keep this fact, because another chunk can be copied to the new disk.
+        replaced_disk_indices=tuple(
+            index
+            for index in locations.list_missing_indices()
+            if index in recorded.replaced_disk_indices or not valid.keys() >= set(replicas[index])
+        ),
         displaced_chunks=tuple(
             (index, name) for index, name in recorded.displaced_chunks if name not in replicas[index]
         ),

@@ -31,6 +31,7 @@ _WRITE_PATH = "/internal/storage/write"
 _READ_PATH = "/internal/storage/read"
 _BATCH_PATH = "/internal/storage/read_batch"
 _LIST_PATH = "/internal/storage/list"
+_ABSENCE_PATH = "/internal/storage/confirm_absence"
 # For a node whose disk hangs while it still answers heartbeats, when no other node can take its part.
 _TRANSFER_TIMEOUT_SECONDS = 120.0
 _READ_TIMEOUT_SECONDS = 30.0
@@ -98,6 +99,7 @@ class ReplicaAccess:
         internal_app.router.add_get(_READ_PATH, self._handle_read)
         internal_app.router.add_post(_BATCH_PATH, self._handle_batch)
         internal_app.router.add_get(_LIST_PATH, self._handle_list)
+        internal_app.router.add_post(_ABSENCE_PATH, self._handle_absence)
 
     async def close(self) -> None:
         await cancel_tasks(self._list_requests)
@@ -252,6 +254,14 @@ class ReplicaAccess:
         _require_disk(node, response.disk_id)
         return response.headers
 
+    async def require_absence(self, node: NodeRecord, header: ChunkHeader) -> None:
+        """Raise a ``FedmergeError`` unless ``node`` certainly has no intact replica, quarantined or not."""
+        if not self.is_local(node):
+            await self._peers.request_bytes(node, "POST", _ABSENCE_PATH, data=header.model_dump_json())
+        elif await self.run_disk_read(self._chunk_store.may_have_replica, header):
+            message = f"Node {node.name} may have chunk {header.index} of {header.object_id}."
+            raise UnavailableError("chunk_unavailable", message)
+
     def _finish_list_request(self, slots: asyncio.Semaphore, request: asyncio.Task[bytes]) -> None:
         slots.release()
         self._list_requests.remove(request)
@@ -310,6 +320,11 @@ class ReplicaAccess:
         query = _BatchRequest.model_validate_json(await request.read())
         payloads = (self._open_local_replica(*chunk).payload for chunk in query.chunks)
         return self._create_response(memoryview(await self.run_disk_read(b"".join, payloads)))
+
+    async def _handle_absence(self, request: web.Request) -> web.Response:
+        header = ChunkHeader.model_validate_json(await request.read())
+        await self.require_absence(self._membership.local_node, header)
+        return web.Response(status=204)
 
     def _create_response(self, payload: memoryview) -> web.Response:
         return web.Response(

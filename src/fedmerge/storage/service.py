@@ -35,7 +35,7 @@ from fedmerge.storage.chunk_store import (
 from fedmerge.storage.collection import GarbageCollector, ListUploadIds
 from fedmerge.storage.composition import compose_object, list_source_chunks
 from fedmerge.storage.disk_check import DiskChecker
-from fedmerge.storage.health import StorageHealth, compute_health, has_lost_chunk
+from fedmerge.storage.health import StorageHealth, compute_health, get_valid_holders, has_lost_chunk
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.placement import find_primary_node
 from fedmerge.storage.reader import ChunkReader
@@ -439,6 +439,23 @@ class StorageService:
         replicas = tuple(stored_object.replicas[index] for index in locations.list_missing_indices())
         nodes = self._membership.get_nodes_by_name()
         return has_lost_chunk(stored_object.model_copy(update={"replicas": replicas}), nodes)
+
+    async def confirm_absence(self, stored_object: StoredObject, index: int) -> bool:
+        """Return whether all disks that held the chunk were read, and none has an intact replica."""
+        if index in stored_object.replaced_disk_indices:
+            return False
+        header = ChunkHeader(
+            object_id=stored_object.object_id, index=index, chunk=stored_object.chunks[index]
+        )
+        holders = get_valid_holders(stored_object, self._membership.get_nodes_by_name())
+        try:
+            for name in stored_object.replicas[index]:
+                if name not in holders:
+                    return False
+                await self._access.require_absence(holders[name], header)
+        except (FedmergeError, OSError):
+            return False
+        return True
 
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""

@@ -24,8 +24,8 @@ Cause = Literal["missing", "unreachable"]
 class AvailabilityTracker:
     """Tracks the data of one request that no node can read.
 
-    A chunk is ``missing`` if all its holders have told a repair that they have no intact replica, and
-    ``unreachable`` if those that may have one answer neither this node nor any of its peers.
+    A chunk is ``missing`` if all its holders confirm that they have no intact replica. It is ``unreachable``
+    if those that may have one cannot read their disk, or answer neither this node nor any of its peers.
     """
 
     def __init__(self, node: NodeContext, federation_name: str) -> None:
@@ -63,16 +63,18 @@ class AvailabilityTracker:
         cause: Cause | None = None
         for source, index in chunks:
             holders = set(source.replicas[index])
+            is_connected = all(map(self._node.membership.is_live, holders & reachable_names))
             if index in source.missing_indices:
-                if not await self._is_readable(source, index):  # A replica can return after the repair.
-                    return "missing"
+                # A replica can return after the repair.
+                if is_connected and not await self._is_readable(source, index):
+                    if await self._node.storage.confirm_absence(source, index):
+                        return "missing"
+                    cause = "unreachable"
             elif holders.isdisjoint(reachable_names):
                 cause = "unreachable"
-            elif isinstance(reference, ModelReference) and not holders <= reachable_names:
+            elif isinstance(reference, ModelReference) and is_connected and not holders <= reachable_names:
                 # No repair reports a missing chunk while one of its holders is down.
-                is_connected = all(map(self._node.membership.is_live, holders & reachable_names))
-                if is_connected and not await self._is_readable(source, index):
-                    cause = "unreachable"
+                cause = cause if await self._is_readable(source, index) else "unreachable"
         return cause
 
     async def _is_readable(self, stored_object: StoredObject, index: int) -> bool:
