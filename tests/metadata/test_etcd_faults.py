@@ -1,11 +1,12 @@
 """The etcd backend behind relays that lose responses or cut one direction of the Raft traffic."""
 
 import asyncio
+import ssl
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 import pytest
-from aiohttp import web
+from aiohttp import test_utils, web
 from yarl import URL
 
 from fedmerge.concurrency import cancel_tasks
@@ -137,6 +138,27 @@ async def test_slower_attempt_of_an_answered_call_keeps_its_connection(cluster):
             await gateway.call("/v3/kv/range", {"key": "AA=="})
         release.set()
         assert await peers.get() is not None
+
+
+async def test_queued_hedges_skip_the_voters_that_do_not_answer():
+    release = asyncio.Event()
+
+    async def answer_unless_paused(request):
+        if request.match_info["voter"] != "running":
+            await release.wait()
+        return web.json_response({})
+
+    application = web.Application()
+    application.router.add_post("/{voter}/v3/kv/range", answer_unless_paused)
+    async with AsyncExitStack() as stack:
+        server = await stack.enter_async_context(test_utils.TestServer(application))
+        stack.callback(release.set)
+        # Each call trying all four in turn, four calls at a time, would exceed the call timeout.
+        urls = [str(server.make_url(f"/{name}")) for name in ("paused-1", "paused-2", "paused-3", "running")]
+        gateway = EtcdGateway(ssl.create_default_context(), lambda: urls, urls[0])
+        await stack.enter_async_context(gateway)
+        calls = [gateway.call("/v3/kv/range", {}) for _ in range(MAX_CONCURRENT_CALLS)]
+        assert await asyncio.gather(*calls, return_exceptions=True) == [{}] * MAX_CONCURRENT_CALLS
 
 
 async def test_queued_commits_fail_unsent_when_an_outage_is_detected(cluster):

@@ -11,6 +11,7 @@ import json
 import logging
 import random
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
@@ -102,6 +103,8 @@ class EtcdGateway:
         )
         self._get_urls = get_urls
         self._preferred_url = first_url or random.choice(get_urls())  # Spreads the other nodes' load.
+        # The start time and the voter of the last attempt that was answered.
+        self._last_answer = (time.monotonic(), self._preferred_url)
         self._call_permits = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         self._hedge_permits = asyncio.Semaphore(_MAX_CONCURRENT_HEDGES)
         self._detached_attempts: set[asyncio.Task[Any]] = set()
@@ -162,12 +165,23 @@ class EtcdGateway:
     ) -> set[asyncio.Task[Any]]:
         """Start an attempt, unless a pending one finishes first. Return the finished ones."""
         wait_for_attempts = partial(asyncio.wait, attempts, return_when=asyncio.FIRST_COMPLETED)
+        wait_start_time = time.monotonic()
         while attempts and self._hedge_permits.locked():
             if finished := (await wait_for_attempts(timeout=_HEDGE_POLL_SECONDS))[0]:
                 return finished
+        # Without this, each queued call would occupy a permit with an attempt on the same failed voter.
+        answered_start_time, answered_url = self._last_answer
+        if answered_start_time > wait_start_time:
+            url = answered_url
         async with self._hedge_permits if attempts else nullcontext():
-            attempts[asyncio.create_task(self._post_request(url, path, body))] = url
+            attempts[asyncio.create_task(self._post_attempt(url, path, body))] = url
             return (await wait_for_attempts(timeout=_HEDGE_DELAY_SECONDS))[0]
+
+    async def _post_attempt(self, url: str, path: str, body: bytes) -> Any:
+        start_time = time.monotonic()
+        response = await self._post_request(url, path, body)
+        self._last_answer = (start_time, url)
+        return response
 
     def _detach_attempt(self, attempt: asyncio.Task[Any]) -> None:
         """Let ``attempt`` finish. Cancelling it closes its connection, and costs a slow voter a handshake."""
