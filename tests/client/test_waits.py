@@ -138,6 +138,17 @@ def test_upload_that_a_restore_lost_is_reported_as_rejected(start_cluster, tmp_p
         assert_wait_fails(client, "round_cancelled")
 
 
+def test_error_for_an_upload_before_the_members_removal_names_that_cause(create_federation):
+    federation = create_federation(3, quorum=2)
+    operator, path = federation.operator, federation.config_paths["member-00"]
+    federation.clients["member-00"].upload(federation.create_update(1))
+    operator.remove_member("member-00")
+    operator.cancel_round(round_number=1)
+    path.unlink()
+    with pytest.raises(UploadRejectedError, match="member was removed"):
+        Client(operator.add_member("member-00", path.parent)).wait_for_pending_version()
+
+
 def test_absent_member_stops_waiting_when_the_sealed_round_is_cancelled(federation):
     client = federation.clients["member-00"]
     # A small merge is published too soon after its seal for a cancellation in between.

@@ -330,7 +330,10 @@ class Client(BaseClient):
         return any(version.manifest.first_lost_version for version in self._list_chain(latest, 0))
 
     def _create_loss_error(self, round_number: int) -> UploadRejectedError:
-        message = f"A restore of the cluster lost the upload of round {round_number}."
+        message = (
+            f"A restore of the cluster lost the upload of round {round_number}, "
+            "or its member was removed and added again."
+        )
         return self._create_rejection_error("round_cancelled", message)
 
     def _create_rejection_error(self, code: str, message: str | None = None) -> UploadRejectedError:
