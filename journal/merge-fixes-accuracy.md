@@ -1,8 +1,9 @@
 # What the fixes to the merge cost
 
 **Accuracy.** `python -m benchmarks.quality --methods fedmerge --seeds 100 --set round_count=4` ran before the fixes (8392853) and
-after them; [docs/accuracy.md](../docs/accuracy.md#after-the-fixes-to-the-merge) has the table. No deployed model of the four
-tasks on vectors with both runs is less accurate. `catalog` has 93.6 after exchange 4, as documented for that seed. The largest loss
+after them; [docs/accuracy.md](../docs/accuracy.md#after-the-fixes-to-the-merge) has the table. No deployed model of the five
+tasks with both runs is less accurate. After exchange 4, `catalog` has 93.6, as documented for that seed, and `product-images` 80.1
+instead of 79.8. The largest loss
 of a version itself, without the refitted classifier, is 0.5 points, in round 4 of `catalog-small`.
 
 `catalog` and `synthetic-mlp` ran at 07478d5. The others include the [fix for new classes](new-classes-erase-old.md), which
