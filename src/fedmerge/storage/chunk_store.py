@@ -444,14 +444,15 @@ class ChunkStore:
 
     def _quarantine_file(self, name: str, cause: OSError) -> None:
         """Move the file aside instead of deleting it: it may be the last copy of the undamaged bytes."""
-        if name not in self._unmovable_names:
-            logger.error("Replica %s is corrupt or unreadable: %s", name, cause.strerror)
-            self.corrupt_replica_count += 1
+        is_new = name not in self._unmovable_names
         self._unmovable_names.add(name)
         with suppress(OSError):
             self._quarantine_directory.mkdir(exist_ok=True)
             (self._chunk_directory / name).replace(self._quarantine_directory / name)
             self._forget_checks(name)
+        if is_new:  # Counted last, so that a counted replica is no longer listed as held.
+            logger.error("Replica %s is corrupt or unreadable: %s", name, cause.strerror)
+            self.corrupt_replica_count += 1
 
 
 def require_free_space(directory: Path, size: int, reserved_bytes: int) -> None:
