@@ -234,3 +234,20 @@ def test_repeated_prometheus_config_keeps_the_owner_and_the_mode(shared_cluster,
         path.chmod(0o640)
     run_json_command(*command)
     assert {(path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) for path in paths} == {(user_id, 0o640)}
+
+
+def test_repeated_prometheus_config_needs_no_permission_to_chown(shared_cluster, tmp_path, monkeypatch):
+    def refuse_chown(*arguments):
+        raise PermissionError("Only root can assign a group of which it is not a member.")
+
+    command = ("prometheus-config", "--output-dir", tmp_path, "--config", shared_cluster.operator_config_path)
+    run_json_command(*command)
+    path = tmp_path / "token"
+    token, inode = path.read_text(), path.stat().st_ino
+    monkeypatch.setattr(os, "fchown", refuse_chown)
+    for mode, expected_mode in (0o640, 0o640), (0o644, 0o600):
+        path.write_text(2 * token)
+        path.chmod(mode)
+        run_json_command(*command)
+        assert path.read_text() == token
+        assert (path.stat().st_ino, stat.S_IMODE(path.stat().st_mode)) == (inode, expected_mode)

@@ -224,3 +224,18 @@ def train_with_prepared_loaders(rank, directory, config):
 
 def test_loaders_that_accelerate_prepared_block_no_rank(federation, tmp_path):
     run_ranks(train_with_prepared_loaders, tmp_path, federation.paths[0])
+
+
+def load_version_with_one_empty_loader(rank, directory, config):
+    batches = list(Stream([[0, 1, 2, 3]]))
+    options = {"class_names": CLASS_NAMES, "class_counts": [250] * 4, "validation_loader": batches}
+    for empty_rank in range(2):
+        client = fedmerge.Client(config, state_directory=directory / f"state-{empty_rank}")
+        member = fedmerge.torch.Member(
+            client, create_model(), [] if rank == empty_rank else batches, **options
+        )
+        assert member.load_version().number == 0
+
+
+def test_load_version_blocks_no_rank_if_only_one_loader_is_empty(federation, tmp_path):
+    run_ranks(load_version_with_one_empty_loader, tmp_path, federation.paths[0])

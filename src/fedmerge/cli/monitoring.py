@@ -51,13 +51,24 @@ def _write_prometheus_file(path: Path, content: str, is_secret: bool) -> None:
     """Keep the owner and the mode that let Prometheus read ``path``, unless all users can read a secret."""
     from fedmerge.formats.files import replace_file
 
-    with replace_file(path.resolve(), 0o600) as file:
-        if path.exists():
-            previous = path.stat()
-            os.fchown(file.fileno(), previous.st_uid, previous.st_gid)
-            if not (is_secret and previous.st_mode & stat.S_IRWXO):
-                os.fchmod(file.fileno(), stat.S_IMODE(previous.st_mode))
-        file.write(content.encode())
+    previous, mode = path.stat() if path.exists() else None, 0o600
+    if previous and not (is_secret and previous.st_mode & stat.S_IRWXO):
+        mode = stat.S_IMODE(previous.st_mode)
+    try:
+        with replace_file(path.resolve(), 0o600) as file:
+            if previous:
+                os.fchown(file.fileno(), previous.st_uid, previous.st_gid)
+                os.fchmod(file.fileno(), mode)
+            file.write(content.encode())
+    except PermissionError:  # Without root, only a write in place keeps another owner or group.
+        if previous is None:
+            raise
+        if mode != stat.S_IMODE(previous.st_mode):
+            path.chmod(mode)
+        with path.open("wb") as file:
+            file.write(content.encode())
+            file.flush()
+            os.fsync(file.fileno())
 
 
 @app.command("prometheus-config")

@@ -34,3 +34,21 @@ def test_round_of_only_four_new_classes_keeps_the_others():
     for classes in (np.arange(196), np.arange(196), np.arange(196, 200)):
         federation.run_round(classes, change=0.2)
     assert federation.compute_accuracy(federation.base, np.arange(196)) > 0.7
+
+
+@pytest.mark.parametrize("trained_count", [190, 200])
+def test_distant_classes_do_not_make_the_others_count_as_new(trained_count):
+    federation = GaussianFederation()
+    federation.centers[190:, 0] += 300
+    for classes in (None, None, np.flatnonzero(np.arange(trained_count) % 5)):
+        federation.run_round(classes, change=0.2)
+    assert federation.compute_accuracy(federation.base, np.arange(0, 190, 5)) > 0.85
+
+
+@pytest.mark.xfail(reason="Classes at 300 standard deviations degrade the others' rows.", strict=True)
+def test_distant_classes_in_many_directions_keep_the_others_accurate():
+    federation = GaussianFederation()
+    federation.centers[180:, :16] += federation.generator.normal(0, 75, (20, 16))
+    for _ in range(2):
+        federation.run_round(change=0.2)
+    assert federation.compute_accuracy_gap(federation.base) < 0.1

@@ -17,6 +17,7 @@ from fedmerge.merge.classifier.pooling import (
     compute_covariance,
     round_counts,
     sample_classes,
+    sample_evenly,
 )
 from fedmerge.merge.classifier.transport import transport_vectors
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
@@ -27,6 +28,7 @@ from fedmerge.merge.parallel import map_row_blocks
 _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
 _MIN_RELATIVE_SQUARED_NORM = 0.2
+_MAX_NEW_CLASS_CORRELATION = 0.5
 
 
 def estimate_classes(
@@ -54,7 +56,7 @@ def estimate_classes(
         _add_late_means(pooled, whiten_means(average_means(group, base_weight.shape)), parameters)
     errors = _shrink_means(pooled, parameters)
     rows = whitening.whiten_weight(base_weight)
-    fitted_counts = pooled.counts * _find_encoded_classes(rows)
+    fitted_counts = _exclude_new_classes(rows, pooled, parameters)
     if np.count_nonzero(fitted_counts) < 2:
         means = _rescale_rows(rows, pooled)
     else:
@@ -119,6 +121,24 @@ def _find_encoded_classes(rows: Array) -> Array:
     return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
 
 
+def _exclude_new_classes(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+    """Return ``pooled.counts`` with 0 for the new classes.
+
+    A few distant classes put all other ``rows`` near the mean row. Those still correlate with their means.
+    """
+    is_encoded = _find_encoded_classes(rows)
+    classes = sample_evenly(np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size)
+    if classes.size > 1:
+        correlation = _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
+        is_encoded |= correlation > _MAX_NEW_CLASS_CORRELATION
+    counts: Array = pooled.counts * is_encoded
+    return counts
+
+
+def _compute_cosine(first: Array, second: Array) -> float:
+    return dot_all(first, second) / (math.sqrt(dot_all(first, first) * dot_all(second, second)) or 1.0)
+
+
 def _rescale_rows(rows: Array, pooled: ClassMeans) -> Array:
     """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
 
@@ -136,7 +156,7 @@ def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: Classifier
     """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
     classes, weights = sample_classes(pooled.counts, parameters)
     rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
-    return dot_all(rows, means) / (math.sqrt(dot_all(rows, rows) * dot_all(means, means)) or 1.0)
+    return _compute_cosine(rows, means)
 
 
 def _correct_prior(

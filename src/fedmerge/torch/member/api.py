@@ -177,7 +177,8 @@ class Member:
         is_scored = version is None and self._reviewer.validation_loader is not None
         needs_counts = self._source.has_labels and self._source.class_counts is None
         # A machine that only deploys may have an empty loader.
-        can_check_inputs = self._source.check_inputs and length_hint(self._source.loader, 1) > 0
+        batch_counts = self._ranks.run_on_all_ranks(partial(length_hint, self._source.loader, 1))
+        can_check_inputs = self._source.check_inputs and all(batch_counts)
         with unshard_model(self._model):
             if personalize or (is_scored and (needs_counts or can_check_inputs)):
                 self._inspect_data()
