@@ -1,6 +1,5 @@
 """No call fails while one node is dead, paused or unreachable."""
 
-import signal
 import socket
 import subprocess
 import sys
@@ -10,8 +9,8 @@ from contextlib import ExitStack
 import pytest
 
 from fedmerge import Client, FedmergeError, UnavailableError, merge_updates
-from fedmerge.cluster.local import LocalCluster
 from fedmerge.formats.credentials import Credentials
+from tests.support.cluster import FaultCluster
 from tests.support.federations import start_federation
 from tests.support.links import write_config_with_endpoints
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -23,11 +22,11 @@ def get_url(listener):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), 3, thread_count=1) as cluster:
+    with FaultCluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 
 
-@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=lambda fault: fault.name)
+@pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_round_completes_when_a_node_with_open_connections_stops(cluster, tmp_path, fault):
     federation = start_federation(cluster, tmp_path, 12)
     first_version = federation.run_round()
@@ -40,7 +39,7 @@ def test_round_completes_when_a_node_with_open_connections_stops(cluster, tmp_pa
         return client.download_model(version).stem
 
     base_model = federation.operator.download_model(first_version)
-    node.send_signal(fault)
+    getattr(cluster, fault)(node.name)
     try:
         with ThreadPoolExecutor(12) as pool:
             digests = set(pool.map(run_member, federation.clients.values(), updates))

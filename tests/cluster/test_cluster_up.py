@@ -12,7 +12,7 @@ import pytest
 
 from fedmerge.cluster.local import LocalCluster
 from fedmerge.errors import FedmergeError
-from tests.support.cluster import SINGLE_THREAD_ENVIRONMENT, is_process_alive
+from tests.support.cluster import SINGLE_THREAD_ENVIRONMENT, is_process_alive, wait_until_stopped
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
@@ -42,7 +42,9 @@ def test_cluster_leaves_no_process_and_resumes_its_state(tmp_path, metadata, pro
         assert len(cluster.children) == process_count
         federation = start_federation(cluster, tmp_path)
         version = federation.run_round()
-        psutil.Process(status["nodes"][0]["pid"]).suspend()
+        node_process = psutil.Process(status["nodes"][0]["pid"])
+        node_process.suspend()
+        wait_until_stopped(node_process)  # The kernel sends SIGHUP only to an orphan that is already stopped.
         cluster.process.kill()
         wait_until(lambda: not any(map(is_process_alive, cluster.children)), "the orphans to exit")
 

@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+import sqlite3
+from contextlib import closing, contextmanager, suppress
 
 import psutil
 
 from fedmerge.cluster.local import LocalCluster
-from tests.support.waiting import wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
@@ -28,7 +30,12 @@ class FaultCluster(LocalCluster):
         wait_until(lambda: not any(map(is_process_alive, etcd_processes)), "etcd to exit")
 
     def pause(self, name):
-        self.nodes[name].send_signal(signal.SIGSTOP)
+        """SIGSTOP the node outside its SQLite commits, which would block all other nodes' writes."""
+        node = self.nodes[name]
+        with _hold_write_lock(node.config.metadata):
+            node.send_signal(signal.SIGSTOP)
+            if pid := node.pid:
+                wait_until_stopped(psutil.Process(pid), self.find_etcd_process(name))
 
     def resume(self, name):
         self.nodes[name].send_signal(signal.SIGCONT)
@@ -67,6 +74,28 @@ class FaultCluster(LocalCluster):
             return next((child for child in children if child.name() == "etcd"), None)
         except psutil.NoSuchProcess:
             return None
+
+
+@contextmanager
+def _hold_write_lock(metadata):
+    if metadata.backend == "etcd":
+        yield
+        return
+    with closing(sqlite3.connect(metadata.path, DEFAULT_TIMEOUT_SECONDS)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        yield
+
+
+def wait_until_stopped(*processes):
+    """SIGSTOP is asynchronous: each thread first finishes its system call, such as an fsync."""
+
+    def is_stopped(process):
+        with suppress(psutil.NoSuchProcess):  # A thread has exited since the listing.
+            statuses = {psutil.Process(thread.id).status() for thread in process.threads()}
+            return statuses <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+        return not process.is_running()
+
+    wait_until(lambda: all(map(is_stopped, filter(None, processes))), "all threads to stop")
 
 
 def is_process_alive(process):
