@@ -1,9 +1,15 @@
+import gc
 import os
+import random
+import secrets
 import sys
 from contextlib import ExitStack, contextmanager
 
+import numpy as np
 import pytest
+import torch
 import uvloop
+from torch import distributed
 
 from tests.support.cluster import FaultCluster
 from tests.support.federations import create_federation, shared_cluster  # noqa: F401 (fixtures)
@@ -14,6 +20,19 @@ def pytest_configure():
     if worker_name := os.environ.get("PYTEST_XDIST_WORKER"):
         first_port = 17_000 + 400 * (int(worker_name.removeprefix("gw")) % 32)
         os.environ["FEDMERGE_LOCAL_PORT_RANGE"] = f"{first_port}-{first_port + 400}"
+
+
+def pytest_collection_finish():
+    """Otherwise each full garbage collection scans the imported libraries, and outlasts a hedge delay."""
+    gc.freeze()
+
+
+@pytest.fixture(autouse=True)
+def seed_generators(monkeypatch):
+    """Initial weights and the members' noise seeds would otherwise differ between runs."""
+    torch.manual_seed(0)
+    np.random.seed(0)
+    monkeypatch.setattr(secrets, "randbits", random.Random(0).getrandbits)
 
 
 class EventLoop(uvloop.Loop):
@@ -45,7 +64,6 @@ def start_cluster(tmp_path):
 @pytest.fixture
 def start_process_group(monkeypatch):
     """A context manager for a torch process group of one rank, which the distributed wrappers require."""
-    from torch import distributed
 
     @contextmanager
     def start_group(backend):
