@@ -72,13 +72,16 @@ async def test_commit_with_a_lost_response_reports_its_true_outcome(cluster):
         assert revision == (await store.get("key")).revision
 
 
-async def test_outcome_is_unknown_only_if_the_transaction_was_sent(cluster):
+async def test_outcome_is_unknown_only_if_the_transaction_was_sent(cluster, monkeypatch):
     config = cluster.nodes["node-1"].config
     cluster.kill("node-3")
     stopped_config = cluster.nodes["node-3"].config.model_copy(update={"address": BIND_ADDRESS})
     await wait_for_voters(cluster, "node-1")
     async with connect_to_one_voter(config) as silent, connect_to_one_voter(stopped_config) as refusing:
         await silent.get("key")
+        # An attempt that is pending at the timeout counts as sent, so no attempt may start just before it.
+        for name in ("_RETRY_DELAY_SECONDS", "_HEDGE_DELAY_SECONDS"):
+            monkeypatch.setattr(f"fedmerge.metadata.etcd_gateway.{name}", 3600)
         cluster.relays.silent_ports.add(URL(config.etcd_url).port)
         errors = await asyncio.gather(
             *(store.commit([], [Put("key", b"value")]) for store in (silent, refusing)),

@@ -105,6 +105,7 @@ class StorageCluster:
         self._settings = {
             "maintenance_interval_seconds": 0.05,
             "reserved_disk_bytes": 0,
+            "min_write_hedge_seconds": 3600,  # After a slow fsync, a hedge would add a replica.
             "disk_check_timeout_seconds": DEFAULT_TIMEOUT_SECONDS,
             "surplus_release_disk_fraction": 1.0,
             **settings,

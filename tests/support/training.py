@@ -47,7 +47,9 @@ class TrainedFederation:
         for index in indices:
             self.upload(index)
         status = self.operator.get_status()
-        if status.round == self.receipts[indices[0]].round and status.missing_members:
+        # A member whose input the merge has rejected is missing from a sealed round, which ends by itself.
+        is_open = status.round == self.receipts[indices[0]].round and status.state != "sealed"
+        if is_open and status.missing_members:
             self.end_deadline()
         return self.wait_for_version(indices[0])
 
