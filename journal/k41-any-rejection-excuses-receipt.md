@@ -6,7 +6,7 @@
 
 **Cause.** A manifest's rejection named no update.
 
-**Fix.** It has `digests`, one per rejected receipt.
+**Fix.** Its [signed statement](rejection-breaks-first-sdk.md) has `digests`, one per rejected receipt.
 
 **Cost.** A rejection that an earlier release recorded has none, and still counts for all of the member's receipts of
 its round.

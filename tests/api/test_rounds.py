@@ -1,4 +1,5 @@
 import hashlib
+import json
 from functools import partial
 
 import numpy as np
@@ -270,9 +271,10 @@ def test_members_see_only_their_own_scores_and_the_operator_sees_the_means(creat
     assert get_error(unknown) == (404, "version_not_found")
 
 
-@pytest.mark.xfail(reason="A rejection's digests need manifest format 2.", strict=True)
 def test_manifest_with_a_rejection_keeps_the_format_of_the_first_sdk(create_federation):
     federation = create_federation()
     federation.upload("a", 100)
     federation.operator.reject_input("a", round_number=1)
-    assert federation.publish_round().manifest.format_version == 1
+    manifest = federation.publish_round().manifest
+    assert manifest.format_version == 1
+    assert [item.keys() for item in json.loads(manifest.content)["rejected_uploads"]] == [{"member", "code"}]

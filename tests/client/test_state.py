@@ -10,6 +10,7 @@ from fedmerge import Client, IntegrityError, verify_evidence
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.local import LocalCluster
 from fedmerge.formats.credentials import Credentials
+from fedmerge.protocol.messages import FederationInfo
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
@@ -86,6 +87,19 @@ def test_statuses_lists_and_round_actions_refuse_a_fork(tmp_path):
             assert uploader.get_status().round == receipt.round + 1
 
 
+def test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key(
+    create_federation, tmp_path, monkeypatch
+):
+    federation = create_federation(1)
+    delete_federation(federation)
+    document = recreate_federation(federation).get_federation().model_dump()
+    assert document.pop("has_labeled_credentials")
+    monkeypatch.setattr(federation.operator, "get_federation", lambda: FederationInfo(**document))
+    rotated = Credentials.load(federation.operator.rotate_token("member-00", tmp_path / "empty"))
+    assert rotated.federation_id == document["id"]
+    assert rotated.ca_certificate == federation.operator.credentials.ca_certificate
+
+
 @pytest.mark.parametrize(
     "replaces_file",
     [
@@ -93,7 +107,7 @@ def test_statuses_lists_and_round_actions_refuse_a_fork(tmp_path):
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                reason="Only the earlier file shows which form the member has.", strict=True
+                reason="Only the earlier file shows that an earlier SDK wrote it.", strict=True
             ),
         ),
     ],

@@ -14,7 +14,6 @@ from fedmerge import Client, IntegrityError, UploadRejectedError, verify_evidenc
 from fedmerge.client.evidence import write_evidence
 from fedmerge.cluster import certificates
 from fedmerge.formats.evidence import compare_statements
-from fedmerge.formats.manifest import ManifestRejection
 from fedmerge.formats.signatures import Signer, Verifier
 from fedmerge.formats.statements import Evidence
 from fedmerge.protocol.messages import ErrorDetail
@@ -216,18 +215,17 @@ def test_only_a_rejection_of_the_same_upload_excuses_a_receipt(shared_cluster, t
     receipts = [item for item in subjects if item.kind == "fedmerge receipt"]
     statement = next(item for item in subjects if item not in receipts and item.manifest.version == 1)
 
-    def list_dropped_digests(**changes):
-        changed = statement.model_copy(update={"manifest": statement.manifest.model_copy(update=changes)})
-        outcomes = compare_statements([changed, *receipts]).receipts
+    def list_dropped_digests(*statements, **changes):
+        manifest = statement.manifest.model_copy(update=changes)
+        changed = [item.model_copy(update={"manifest": manifest}) for item in statements]
+        outcomes = compare_statements([*changed, *receipts]).receipts
         return {item.digest for item in outcomes if item.outcome == "dropped"}
 
-    assert (len(receipts), list_dropped_digests(quorum=3)) == (4, set())
-    assert list_dropped_digests(inputs=()) == {trained.receipts[0].digest, included.digest}
-    # Earlier releases listed no digests.
-    rejections = [
-        ManifestRejection(member=i.member, code=i.code) for i in statement.manifest.rejected_uploads
-    ]
-    assert list_dropped_digests(inputs=(), rejected_uploads=tuple(rejections)) == set()
+    assert (len(receipts), list_dropped_digests(statement, quorum=3)) == (4, set())
+    earlier = statement.model_copy(update={"rejected_receipts": ()})  # Earlier releases list no digests.
+    for statements in ([statement], [statement, earlier], [earlier, statement]):
+        assert list_dropped_digests(*statements, inputs=()) == {trained.receipts[0].digest, included.digest}
+    assert list_dropped_digests(earlier, inputs=()) == set()
 
 
 def test_later_refusals_do_not_evict_the_rejection_of_an_accepted_upload():

@@ -193,9 +193,10 @@ def test_input_without_an_intact_replica_is_rejected_if_the_others_make_a_quorum
     lost_receipt = federation.upload("d", seed=3)["d"]
     corrupt_replicas(list_replicas(cluster, lost_receipt.upload_id))
     manifest = wait_for_version(federation, federation.upload("abc")).manifest
-    assert [(item.member, item.code, item.digests) for item in manifest.rejected_uploads] == [
-        ("d", "input_lost", (lost_receipt.digest,))
-    ]
+    statement = federation.members["d"]._evidence.fetch_manifest_statement(manifest.version)
+    assert [
+        (item.member, item.code, statement.get_rejected_digests(item)) for item in manifest.rejected_uploads
+    ] == [("d", "input_lost", (lost_receipt.digest,))]
     with pytest.raises(UploadRejectedError, match="intact replica"):
         federation.members["d"].wait_for_version(lost_receipt)
 

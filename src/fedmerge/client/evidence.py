@@ -82,6 +82,10 @@ class EvidenceStore:
             self._save_statements({self._get_manifest_path(signed_manifest): signed})
             _check_signed(f"version {manifest.version}", signed_manifest.digest, manifest.digest)
 
+    def fetch_manifest_statement(self, version: int) -> ManifestStatement:
+        signed = self._fetch("get_signed_manifest", SignedStatement, version=version)
+        return self._verify_statement(signed, ManifestStatement)
+
     @translate_state_errors()
     def keep_receipt(
         self, receipt: Receipt, member: str | None, signed: SignedStatement | None = None

@@ -316,9 +316,10 @@ class Client(BaseClient):
             except NotFoundError:  # The receipt precedes a restore, or is an earlier member's of this name.
                 if manifest is None or (manifest.first_lost_version and not manifest.inputs):
                     raise self._create_loss_error(receipt.round) from None
-        for item in reversed(manifest.rejected_uploads if manifest and not is_included else ()):
-            if item.member == member and item.digests != ():
-                raise self._create_rejection_error(item.code)
+        if manifest is not None and not is_included:
+            for item in reversed([item for item in manifest.rejected_uploads if item.member == member]):
+                if self._evidence.fetch_manifest_statement(manifest.version).get_rejected_digests(item) != ():
+                    raise self._create_rejection_error(item.code)
         if upload_round:
             raise self._create_rejection_error("round_cancelled")
 

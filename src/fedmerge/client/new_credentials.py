@@ -86,7 +86,9 @@ class NewCredentials:
         for member, path in self.paths.items():
             previous = self._load_own_file(path, member)
             # The key federation_id selects a state directory, which a new token must not change.
-            has_id_key = previous is not None and previous.federation_id == info.id
+            has_id_key = (info.generation > 0 and not info.has_labeled_credentials) or (
+                previous is not None and previous.federation_id == info.id
+            )
             self._save_file(path, member, keyed_template if has_id_key else template)
         for member in self.paths:
             self._get_pending_path(member).unlink(missing_ok=True)

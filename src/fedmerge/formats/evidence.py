@@ -58,11 +58,11 @@ def compare_statements(statements: Sequence[ManifestStatement | ReceiptStatement
             f"The evidence is of the federations with the ids {', '.join(federation_ids)}. Its holders do "
             "not share one federation, even if the names are equal.",
         )
-    unique = {
-        (s.manifest.version, s.manifest.digest, s.epoch): s
-        for s in statements
-        if isinstance(s, ManifestStatement)
-    }
+    # A node of an earlier release signs the same manifest without rejected_receipts.
+    manifest_statements = sorted(
+        (s for s in statements if isinstance(s, ManifestStatement)), key=lambda s: len(s.rejected_receipts)
+    )
+    unique = {(s.manifest.version, s.manifest.digest, s.epoch): s for s in manifest_statements}
     manifests = [unique[key] for key in sorted(unique)]
     receipts = dict.fromkeys(s for s in statements if isinstance(s, ReceiptStatement))
     versions = {item.manifest.version for item in manifests}
@@ -128,17 +128,17 @@ def _find_dropped_updates(outcomes: Iterable[ReceiptOutcome]) -> Iterator[Violat
             )
 
 
-def _list_rejection_codes(receipts: Sequence[ReceiptStatement], manifest: Manifest) -> list[str]:
+def _list_rejection_codes(receipts: Sequence[ReceiptStatement], statement: ManifestStatement) -> list[str]:
     """Return the codes that reject all ``receipts`` of one update, or none if a receipt has no rejection.
 
     A rejection without ``digests`` can stand for any number of the member's uploads.
     """
     member, digest = receipts[0].member, receipts[0].digest
-    upload_counts = {
-        item.code: len(receipts) if item.digests is None else item.digests.count(digest)
-        for item in manifest.rejected_uploads
-        if item.member == member
-    }
+    upload_counts = {}
+    for item in statement.manifest.rejected_uploads:
+        if item.member == member:
+            digests = statement.get_rejected_digests(item)
+            upload_counts[item.code] = len(receipts) if digests is None else digests.count(digest)
     codes = [code for code, count in upload_counts.items() if count]
     return codes if sum(upload_counts.values()) >= len(receipts) else []
 
@@ -171,7 +171,7 @@ def _resolve_receipts(
         if item.epoch != receipt.epoch or manifest.round < receipt.round or item in including:
             continue
         if manifest.round == receipt.round and manifest.restores_version is None:
-            codes = _list_rejection_codes(receipts, manifest)
+            codes = _list_rejection_codes(receipts, item)
             return describe_outcome("rejected" if codes else "dropped", manifest.version, codes)
         if not including and follows_earlier_round(manifest):  # A rollback ended it, or it has no version.
             return describe_outcome("cancelled", manifest.version)

@@ -16,15 +16,10 @@ class ManifestInput(Schema):
 
 
 class ManifestRejection(Schema):
-    """The message of a rejection is not public, because it can describe the member's model.
-
-    ``digests`` has one entry per upload that got a receipt and was then rejected with ``code``. It is absent
-    if an earlier release recorded the rejection.
-    """
+    """The message of a rejection is not public, because it can describe the member's model."""
 
     member: Identifier
     code: str
-    digests: tuple[Digest, ...] | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class Manifest(StoredDocument):

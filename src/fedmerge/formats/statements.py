@@ -8,15 +8,33 @@ from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeInt, PositiveInt
 
-from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.manifest import Manifest, ManifestRejection
 from fedmerge.formats.schema import Digest, Identifier, Schema
 
 
+class RejectedReceipts(Schema):
+    """``digests`` has one entry per upload that got a receipt and was then rejected with ``code``."""
+
+    member: Identifier
+    code: str
+    digests: tuple[Digest, ...]
+
+
 class ManifestStatement(Schema):
+    """``rejected_receipts`` is outside the manifest, because SDK 0.1.0 refuses a new field in that."""
+
     kind: Literal["fedmerge manifest"] = "fedmerge manifest"
     federation_id: Digest
     epoch: NonNegativeInt
     manifest: Manifest
+    rejected_receipts: tuple[RejectedReceipts, ...] = Field(default=(), exclude_if=lambda items: not items)
+
+    def get_rejected_digests(self, rejection: ManifestRejection) -> tuple[str, ...] | None:
+        """Return None if an earlier release recorded ``rejection`` or signed this statement."""
+        key = rejection.member, rejection.code
+        return next(
+            (item.digests for item in self.rejected_receipts if (item.member, item.code) == key), None
+        )
 
 
 class ReceiptStatement(Schema):

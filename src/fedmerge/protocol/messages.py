@@ -91,11 +91,14 @@ class FederationInfo(Schema):
     """``members``, ``quorum`` and ``deadline_seconds`` are the values for the next round that opens.
 
     No other federation has the same ``id``. ``generation`` counts the deleted federations of this name.
+    ``has_labeled_credentials`` is false if an earlier release created the federation. With a ``generation``
+    above 0, its members' credentials files then have the key ``federation_id``.
     """
 
     name: Identifier
     id: Digest
     generation: int
+    has_labeled_credentials: bool = False
     spec_digest: Digest
     settings: MergeSettings
     members: tuple[Identifier, ...]

@@ -101,6 +101,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
         deadline_seconds=request.deadline_seconds,
         round=Round(number=1),
         has_initial_model=request.initial_model_id is not None,
+        has_labeled_credentials=True,
     )
     if request.initial_model_id is not None:
         staged = await read_staged_model(transaction, request.initial_model_id)

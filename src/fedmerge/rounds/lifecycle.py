@@ -219,7 +219,6 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     number = dict(federation.lost_version_ranges).get(successor, successor)
     new_fields = (
         "carried_inputs",
-        "rejected_uploads",
         "mean_step_digest",
         "refitted_classifier_digest",
         "noise_variance",
@@ -250,10 +249,21 @@ def describe_participation(
         "quorum": federation.round.quorum,
         "missing_members": list_missing_members(federation.round.members, entries),
         "rejected_uploads": [
-            ManifestRejection(member=entry.member, code=rejection.code, digests=rejection.digests)
+            ManifestRejection(member=entry.member, code=rejection.code)
             for entry in entries
             for rejection in entry.rejections
         ],
+    }
+
+
+def collect_rejected_digests(
+    participations: Collection[Participation],
+) -> dict[str, dict[str, tuple[str, ...]]]:
+    """Return ``Version.rejected_digests``. A rejection that an earlier release recorded has no entry."""
+    return {
+        entry.member: {item.code: item.digests for item in entry.rejections if item.digests is not None}
+        for entry in participations
+        if entry.rejections
     }
 
 

@@ -203,6 +203,7 @@ async def publish_version(
             request_digest=request.digest,
             unchanged_mask=unchanged_mask,
             model_layout=model.layout,
+            rejected_digests=lifecycle.collect_rejected_digests(participations),
             **{f"{kind}_object_id": file.stored_object.object_id for kind, file in side_files.items()},
         ),
     )

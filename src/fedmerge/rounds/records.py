@@ -108,6 +108,7 @@ class Federation(StoredRecord):
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
     best_origin: int | None = None
     former_best_origins: tuple[int | None, ...] = ()  # For a recovery that loses best_origin.
+    has_labeled_credentials: bool = False
     change_count: int = 0  # Orders copies of this record, since a restore restarts the store's revisions.
 
     def get_origin(self, number: int) -> int:
@@ -225,7 +226,7 @@ class Acceptance(UploadReference):
 
 
 class Rejection(ErrorDetail):
-    """A member's last rejection with one code. ``digests`` are as in ``ManifestRejection``."""
+    """A member's last rejection with one code. ``digests`` are as in ``RejectedReceipts``."""
 
     digests: tuple[str, ...] | None = None
 
@@ -296,6 +297,7 @@ class Version(StoredRecord):
     refitted_classifier_object_id: str | None = None
     unchanged_mask: str | None = None
     model_layout: FileLayout | None = None
+    rejected_digests: dict[str, dict[str, tuple[str, ...]]] = {}  # noqa: RUF012 (by member and code)
 
     @property
     def object_ids(self) -> dict[FileKind, str]:

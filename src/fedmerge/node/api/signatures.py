@@ -8,14 +8,13 @@ import asyncio
 import math
 
 from fedmerge.errors import ConflictError
-from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.statements import ManifestStatement, ReceiptStatement, SignedStatement
+from fedmerge.formats.statements import ManifestStatement, ReceiptStatement, RejectedReceipts, SignedStatement
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.versions import get_version_number
 from fedmerge.protocol.messages import ChainEntry, ChainPage, ChainQuery, UploadStatus
 from fedmerge.rounds import uploads
 from fedmerge.rounds.administration import read_version
-from fedmerge.rounds.records import Upload
+from fedmerge.rounds.records import Upload, Version
 
 _MAX_PAGE_VERSION_COUNT = 100
 _MAX_PAGE_INPUT_COUNT = 5000  # A manifest has about 100 bytes per member.
@@ -23,7 +22,7 @@ _MAX_PAGE_INPUT_COUNT = 5000  # A manifest has about 100 bytes per member.
 
 async def get_signed_manifest(call: Call) -> SignedStatement:
     version = await call.node.get_version(call.federation.name, get_version_number(call))
-    return _sign_manifest(call, version.manifest)
+    return _sign_manifest(call, version)
 
 
 async def get_signed_chain(call: Call) -> ChainPage:
@@ -38,7 +37,7 @@ async def get_signed_chain(call: Call) -> ChainPage:
     return ChainPage(
         entries=tuple(
             ChainEntry(
-                signed_manifest=_sign_manifest(call, version.manifest),
+                signed_manifest=_sign_manifest(call, version),
                 status=federation.get_version_status(version.manifest.version),
             )
             for version in versions
@@ -46,10 +45,18 @@ async def get_signed_chain(call: Call) -> ChainPage:
     )
 
 
-def _sign_manifest(call: Call, manifest: Manifest) -> SignedStatement:
-    epoch = call.federation.get_epoch(manifest.version)
+def _sign_manifest(call: Call, version: Version) -> SignedStatement:
     return call.node.signer.sign_statement(
-        ManifestStatement(federation_id=call.federation.id, epoch=epoch, manifest=manifest)
+        ManifestStatement(
+            federation_id=call.federation.id,
+            epoch=call.federation.get_epoch(version.manifest.version),
+            manifest=version.manifest,
+            rejected_receipts=tuple(
+                RejectedReceipts(member=member, code=code, digests=digests)
+                for member, digests_by_code in sorted(version.rejected_digests.items())
+                for code, digests in sorted(digests_by_code.items())
+            ),
+        )
     )
 
 
