@@ -10,8 +10,7 @@
 of that directory. A seed per operating-system user was rejected, because members on one machine would add equal noise.
 So was a hash of the class's images, with which the operator could confirm a guess.
 
-**Open.** Any other `base_model`, and `ClassStatistics` itself, identify no member and need `noise_seed`. Flower's
-`context.state` keeps a seed for one run only.
+**Open.** Any other `base_model`, and `ClassStatistics` itself, identify no member and need `noise_seed`.
+Flower has [its own seed](flower-noise-seed.md).
 
-**Test.** tests/torch/test_noise_seed.py, whose case with arrays is expected to fail, like
-`test_noise_of_rare_classes_repeats_in_a_new_run` in tests/flower/test_strategy.py.
+**Test.** tests/torch/test_noise_seed.py, whose case with arrays is expected to fail.

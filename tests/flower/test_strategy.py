@@ -16,6 +16,7 @@ from flwr.supercore.task_identity import TaskIdentity
 import fedmerge
 import fedmerge.torch
 from examples.flower_app import task
+from fedmerge.client.noise_seed import derive_noise_seed
 from fedmerge.flower import Member, MergeStrategy, records
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.torch.member.drift import DriftState
@@ -34,10 +35,11 @@ def single_epoch(monkeypatch):
 
 
 @pytest.fixture(autouse=True)
-def seed_noise_generator(monkeypatch):
-    generator = random.Random(0)
-    seeded_secrets = SimpleNamespace(token_hex=lambda size: generator.randbytes(size).hex())
-    monkeypatch.setattr("fedmerge.flower.member.secrets", seeded_secrets)
+def seed_noise_generator(monkeypatch, tmp_path):
+    monkeypatch.setenv("FLWR_HOME", str(tmp_path / "flower-home"))
+    monkeypatch.delenv("FEDMERGE_STATE_DIRECTORY", raising=False)
+    seeded_secrets = SimpleNamespace(randbits=random.Random(0).getrandbits)
+    monkeypatch.setattr("fedmerge.client.noise_seed.secrets", seeded_secrets)
 
 
 class LocalGrid:
@@ -282,8 +284,7 @@ def test_each_side_loads_only_its_own_libraries(name, library):
 
 
 @pytest.mark.parametrize("wrap", [torch.nn.DataParallel, partial(torch.compile, backend="eager")])
-def test_wrapped_model_gets_the_plain_models_result_under_its_own_keys(wrap, monkeypatch):
-    monkeypatch.setattr("fedmerge.flower.member.secrets", SimpleNamespace(token_hex=lambda _: "1"))
+def test_wrapped_model_gets_the_plain_models_result_under_its_own_keys(wrap):
     plain, wrapped = LocalGrid(), LocalGrid(create_model=lambda: wrap(task.create_model()))
     for grid in (plain, wrapped):
         grid.run_rounds(2)
@@ -291,9 +292,40 @@ def test_wrapped_model_gets_the_plain_models_result_under_its_own_keys(wrap, mon
     assert all(map(np.array_equal, wrapped.models[2].values(), plain.models[2].values()))
 
 
-@pytest.mark.xfail(reason="The noise seed is in context.state, which lasts for one run.", strict=True)
-def test_noise_of_rare_classes_repeats_in_a_new_run():
-    first, second = LocalGrid(), LocalGrid()
-    for grid in (first, second):
+def test_noise_of_rare_classes_repeats_in_a_new_run(monkeypatch, tmp_path):
+    def compute_digest():
+        grid = LocalGrid()
         grid.run_rounds(1)
-    assert first.updates[1, 0].digest == second.updates[1, 0].digest
+        return grid.updates[1, 0].digest
+
+    first_digest = compute_digest()
+    assert compute_digest() == first_digest
+    monkeypatch.setenv("FLWR_HOME", str(tmp_path / "other-home"))
+    assert compute_digest() != first_digest
+
+
+def test_nodes_that_share_a_secret_have_different_noise_seeds(tmp_path):
+    assert derive_noise_seed(tmp_path, 1) == derive_noise_seed(tmp_path, 1) != derive_noise_seed(tmp_path, 2)
+
+
+def test_member_does_not_iterate_a_loader_that_accelerate_prepared(monkeypatch):
+    """That loader broadcasts its random state, which blocks unless all ranks iterate it."""
+    from accelerate.data_loader import DataLoaderShard, prepare_data_loader
+
+    def refuse_iteration(_):
+        raise AssertionError("Member iterated the prepared loader.")
+
+    def create_member(message, context, model, batches, **options):
+        dataset = torch.utils.data.TensorDataset(*map(torch.cat, zip(*batches, strict=True)))
+        loader = torch.utils.data.DataLoader(dataset, 32)
+        prepared = prepare_data_loader(loader, num_processes=1, process_index=0)
+        assert isinstance(prepared, DataLoaderShard)
+        sample_counts.append(len(dataset))
+        return fedmerge.flower.Member(message, context, model, prepared, **options)
+
+    grid, sample_counts = LocalGrid(), []
+    monkeypatch.setattr(DataLoaderShard, "__iter__", refuse_iteration)
+    monkeypatch.setitem(globals(), "Member", create_member)
+    grid.run_rounds(1)
+    assert sorted(update.sample_count for update in grid.updates.values()) == sorted(sample_counts)
+    assert len(grid.strategy.input_reports) == 4

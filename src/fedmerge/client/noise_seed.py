@@ -1,22 +1,40 @@
 """The secret seed that repeats the noise of a member's rare classes in every round."""
 
+import hmac
 import secrets
 from pathlib import Path
 
-from fedmerge.client.files import translate_state_errors
-from fedmerge.formats.files import replace_file
+from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
+from fedmerge.formats.files import create_directory, write_file_durably
 
 _CACHED_MODEL_PATTERN = "models/" + "[0-9a-f]" * 64 + ".safetensors"
 _SEED_BYTES = 16
 
 
-@translate_state_errors()
 def read_noise_seed(model_path: Path) -> int | None:
     """Return the seed of the state directory that caches ``model_path``; None for any other file."""
     if not model_path.match(_CACHED_MODEL_PATTERN):
         return None
-    path = model_path.parent.with_name("noise-seed")
-    if not path.exists() or path.stat().st_size != _SEED_BYTES:
-        with replace_file(path, 0o600) as file:
-            file.write(secrets.randbits(8 * _SEED_BYTES).to_bytes(_SEED_BYTES))
-    return int.from_bytes(path.read_bytes())
+    return int.from_bytes(_read_secret(model_path.parents[1]))
+
+
+def derive_noise_seed(directory: Path, node_id: int) -> int:
+    """Return the seed of one of the nodes that share the secret in ``directory``."""
+    return int.from_bytes(hmac.digest(_read_secret(directory), str(node_id).encode(), "sha256"))
+
+
+@translate_state_errors()
+def _read_secret(directory: Path) -> bytes:
+    """The lock makes concurrent first calls return the same secret."""
+    path = directory / "noise-seed"
+    if not _has_secret(path):
+        create_directory(directory)
+        with lock_partial_file(path):
+            if not _has_secret(path):
+                write_file_durably(path, secrets.randbits(8 * _SEED_BYTES).to_bytes(_SEED_BYTES))
+            get_partial_path(path).unlink()
+    return path.read_bytes()
+
+
+def _has_secret(path: Path) -> bool:
+    return path.exists() and path.stat().st_size == _SEED_BYTES

@@ -1,17 +1,19 @@
 """A member's side of ``MergeStrategy``, inside the train function of a ClientApp."""
 
-import secrets
+import os
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from flwr.app import ArrayRecord, ConfigRecord, Context, Message
+from flwr.app import ArrayRecord, Context, Message
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
+from fedmerge.client.noise_seed import derive_noise_seed
 from fedmerge.errors import InvalidInputError
 from fedmerge.flower import records
 from fedmerge.formats.mean_step import MeanStep
@@ -25,9 +27,14 @@ from fedmerge.torch.member.trainer import LARGE_DISCOUNT, StartingPoint
 from fedmerge.torch.member.training import LocalTraining, RoundSettings
 from fedmerge.torch.model.losses import LossFunction
 
-# Records of ``context.state``, which stays on the SuperNode.
+# A record of ``context.state``, which stays on the SuperNode.
 _DRIFT_RECORD_KEY = "fedmerge-drift"
-_SECRETS_RECORD_KEY = "fedmerge-secrets"
+
+
+def _get_state_directory() -> Path:
+    """``context.state`` lasts for one run, so the secret of the noise is a file beside Flower's own."""
+    flower_home = os.environ.get("FLWR_HOME") or Path.home() / ".flwr"
+    return Path(os.environ.get(STATE_DIRECTORY_VARIABLE) or Path(flower_home, "fedmerge"))
 
 
 @dataclass(frozen=True)
@@ -67,6 +74,7 @@ class Member:
         )
         self._files = message.content.array_records[records.FILES_RECORD_KEY]
         self._state = context.state
+        self._noise_seed = derive_noise_seed(_get_state_directory(), context.node_id)
         ranks = RankGroup(is_local=True)
         self._training = LocalTraining(
             model, loader, ranks, class_names, class_counts, unpack_batch, loss_function, check_inputs
@@ -104,11 +112,9 @@ class Member:
 
     def finish_round(self, **update_options: Any) -> ArrayRecord:
         """Return the update as the reply's ``ArrayRecord``. ``update_options`` go to ``create_update``."""
-        if _SECRETS_RECORD_KEY not in self._state:
-            self._state[_SECRETS_RECORD_KEY] = ConfigRecord({"noise_seed": secrets.token_hex(16)})
         if (create_update := self._training.prepare_update(update_options)) is None:
             raise InvalidInputError("round_not_started", "finish_round was already called for this message.")
-        update = create_update(None, noise_seed=int(str(self._state[_SECRETS_RECORD_KEY]["noise_seed"]), 16))
+        update = create_update(None, noise_seed=self._noise_seed)
         self._training.complete_round()
         self._sample_directory.cleanup()
         self._state[_DRIFT_RECORD_KEY] = ArrayRecord({"file": records.encode_file(self._trainer.state.save)})
