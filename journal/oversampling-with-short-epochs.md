@@ -10,7 +10,4 @@ sampler.
 
 **Fix.** Up to 32 passes count, unless the sampler is distributed. They load no sample.
 
-**Open.** A `DataLoader` with its own `__iter__` cannot be read by index, so it needs `class_counts`, as a stream does.
-
-**Test.** `test_augmented_copies_from_a_balancing_sampler_count_as_one_image` in tests/torch/test_member_streams.py. Its
-last case is expected to fail.
+**Test.** `test_augmented_copies_from_a_balancing_sampler_count_as_one_image` in tests/torch/test_member_streams.py.

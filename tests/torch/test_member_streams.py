@@ -195,7 +195,14 @@ def test_inputs_are_recorded_before_the_model_normalizes_them_in_place(paths):
 
 class CustomLoader(data.DataLoader):
     def __iter__(self):
-        yield from super().__iter__()
+        for inputs, labels in super().__iter__():
+            yield inputs, 3 - labels
+
+
+class EndlessLoader(data.DataLoader):
+    def __iter__(self):
+        while True:
+            yield from super().__iter__()
 
 
 @pytest.mark.parametrize(
@@ -203,11 +210,15 @@ class CustomLoader(data.DataLoader):
     [
         (data.DataLoader, 5001, 1),
         (data.DataLoader, 2, 100),
+        (CustomLoader, 5001, 1),
+        (CustomLoader, 2, 100),
         pytest.param(
-            CustomLoader,
+            EndlessLoader,
             5001,
             1,
-            marks=pytest.mark.xfail(reason="A custom __iter__ hides the index of each sample.", strict=True),
+            marks=pytest.mark.xfail(
+                reason="An endless __iter__ hides the index of each sample.", strict=True
+            ),
         ),
     ],
 )
@@ -225,9 +236,9 @@ def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(
 
     sampler = data.WeightedRandomSampler(1 / labels.bincount()[labels], draw_count)
     loader = loader_type(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
-    batches = itertools.chain(*[loader] * epoch_count)
+    batches = itertools.islice(itertools.chain(*[loader] * epoch_count), len(loader) * epoch_count)
     update = TrainingProcess(paths[0], loader).train_batches(batches).finish_round()
-    assert update.arrays[KEYS.counts][3] == pytest.approx(1 / 5)
+    assert update.arrays[KEYS.counts][0 if loader_type is CustomLoader else 3] == pytest.approx(1 / 5)
 
 
 def test_restart_with_fewer_ranks_uses_and_deletes_the_samples_of_the_others(paths):

@@ -1,5 +1,6 @@
 """The samples behind a ``DataLoader``. Sharding, oversampling and ``drop_last`` do not change that set."""
 
+import copy
 import sys
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
@@ -134,8 +135,40 @@ def get_batch_size(loader: data.DataLoader[Any]) -> int:
 
 
 def can_rebuild_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
-    """A subclass that overrides ``__iter__`` may transform its batches."""
-    return isinstance(loader, data.DataLoader) and type(loader).__iter__ is data.DataLoader.__iter__
+    """A subclass that overrides ``__iter__`` is rebuilt only if it may oversample, which needs indices."""
+    if not isinstance(loader, data.DataLoader):
+        return False
+    return not _overrides_iter(loader) or (_may_oversample(loader) and _follows_batch_sampler(loader))
+
+
+def _overrides_iter(loader: data.DataLoader[Any]) -> bool:
+    return type(loader).__iter__ is not data.DataLoader.__iter__
+
+
+def _may_oversample(loader: data.DataLoader[Any]) -> bool:
+    """Loaders that are sharded or that accelerate prepared are excluded: they may wait for other ranks."""
+    if not is_indexed_loader(loader) or is_sharded_by_rank(loader) or hasattr(loader, "base_dataloader"):
+        return False
+    if type(loader.batch_sampler) is data.BatchSampler:
+        return type(loader.batch_sampler.sampler) not in (data.SequentialSampler, data.RandomSampler)
+    return loader.batch_sampler is not None
+
+
+def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
+    """Return whether ``__iter__`` yields one item per batch of a replaced ``batch_sampler``, and ends."""
+    batches = list(islice(loader.batch_sampler or (), 1))
+    probes = (_copy_loader(loader, batch_sampler=batches * count, num_workers=0) for count in (1, 2))
+    try:
+        return [sum(1 for _ in islice(probe, 3)) for probe in probes] == [1, 2]
+    except AttributeError:  # __iter__ uses an attribute of its own batch sampler, such as set_epoch.
+        return False
+
+
+def _copy_loader(loader: data.DataLoader[Any], **attributes: Any) -> data.DataLoader[Any]:
+    """``DataLoader.__setattr__`` refuses a new sampler. The copy shares no worker with ``loader``."""
+    copied = copy.copy(loader)
+    vars(copied).update(attributes, persistent_workers=False, _iterator=None, timeout=0, generator=None)
+    return copied
 
 
 def rebuild_loader(loader: data.DataLoader[Any], indices: Sequence[Any] | None) -> data.DataLoader[Any]:
@@ -164,6 +197,8 @@ def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> 
 
 def create_loader(loader: data.DataLoader[Any], **options: Any) -> data.DataLoader[Any]:
     """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
+    if _overrides_iter(loader):  # Its __iter__ may transform the batches.
+        return _copy_loader(loader, **options)
     return data.DataLoader(
         loader.dataset,
         collate_fn=loader.collate_fn,
