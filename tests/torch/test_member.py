@@ -191,6 +191,28 @@ def test_member_continues_without_a_mean_step_that_no_node_serves(alliance, monk
     assert alliance.run_round().number == 2
 
 
+@pytest.mark.parametrize("damage", ["data", "header", "deletion"])
+def test_damaged_update_without_a_receipt_is_reported(alliance, monkeypatch, caplog, damage):
+    def fail_upload(*_, **__):
+        raise fedmerge.UnavailableError("cluster_unavailable", "No node answered.")
+
+    with monkeypatch.context() as patch, pytest.raises(fedmerge.UnavailableError):
+        patch.setattr(fedmerge.Client, "upload", fail_upload)
+        alliance.upload(0)
+    path = alliance.clients[0].get_state_path("update.safetensors")
+    content = bytearray(path.read_bytes())
+    content[-1 if damage == "data" else 8] ^= 1
+    path.unlink()
+    if damage != "deletion":
+        path.write_bytes(content)
+    member, _ = alliance.create_member(0)
+    with pytest.raises(fedmerge.InvalidInputError, match=r"update\.safetensors is missing or damaged"):
+        member.finish_round()
+    assert member.start_round().number == 0
+    assert "The last update cannot be sent" in caplog.text
+    assert len(alliance.run_round().manifest.inputs) == 4
+
+
 def test_next_process_sends_an_update_whose_upload_failed(alliance, monkeypatch):
     def fail_upload(*_, **__):
         raise fedmerge.UnavailableError("cluster_unavailable", "No node answered.")

@@ -166,7 +166,13 @@ class MemberState:
     def upload_update(self, update: Update | None = None) -> Receipt | None:
         """Return the receipt of the pending update, after uploading it if it has none."""
         record = self.read_record()
-        if record.is_pending and record.receipt is None and (update := update or self.read_update()):
+        if record.is_pending and record.receipt is None:
+            if (update := update or self.read_update()) is None:
+                raise InvalidInputError(
+                    "invalid_state_file",
+                    f"{self._update_path} is missing or damaged, and its upload has no receipt. If the "
+                    "cluster has not accepted it, the training of that round is lost.",
+                )
             return self._send_update(update)
         if not (record.is_pending and record.receipt and record.update_digest):
             return None
@@ -180,11 +186,21 @@ class MemberState:
         self._write_record(self.read_record(), receipt=stored_receipt)
         return receipt
 
+    def _upload_intact_update(self) -> Receipt | None:
+        """The cluster may have accepted an update whose file is damaged, so that is only a warning."""
+        try:
+            return self.upload_update()
+        except InvalidInputError as error:
+            if error.code != "invalid_state_file":
+                raise
+            logger.warning("The last update cannot be sent: %s", error)
+            return None
+
     def wait_for_pending_update(self) -> None:
         """Wait until the pending update is merged or rejected, and complete or reset its correction."""
         version, weight_factor = None, 1.0
         try:
-            if receipt := self.upload_update():
+            if receipt := self._upload_intact_update():
                 receipt, version = self._wait_for_version(receipt)
                 discount = self._client.get_upload(receipt).discount
                 weight_factor = discount.weight_factor if discount else 1.0
