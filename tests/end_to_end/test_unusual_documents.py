@@ -6,10 +6,12 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from fedmerge import InvalidInputError, ModelSpec, Update, create_mlp_spec
+from fedmerge import InvalidInputError, ModelSpec, Update, create_mlp_spec, merge_updates, read_model
+from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.class_list import read_class_list
+from fedmerge.formats.tensor_file import write_model_file
 from tests.support.commands import run_json_command
-from tests.support.federations import create_random_update
+from tests.support.federations import SMALL_SPEC, create_random_update
 
 
 def test_update_with_a_base_version_and_is_base_omitted_replays_offline(create_federation):
@@ -51,12 +53,39 @@ def test_class_names_of_a_spec_file_are_normalized(create_federation):
         create_federation(2, spec=spec)
 
 
-@pytest.mark.xfail(reason="A stored catalog is not converted to NFC.", raises=InvalidInputError, strict=True)
 def test_update_can_name_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd():
     names = [unicodedata.normalize("NFD", name) for name in ("Müsli", "salt", "tea")]
     spec = ModelSpec(**create_mlp_spec((4, 4, 3)).model_dump(), class_names=names)
     arrays = {tensor.name: np.ones(tensor.shape, np.float32) for tensor in spec.tensors}
     Update.from_arrays(arrays, arrays, 10, class_names=names).validate(spec, "diagonal")
+
+
+def test_merge_and_read_model_find_the_rows_of_a_catalog_in_nfd(tmp_path):
+    def merge_reversed_rows(form):
+        names = [unicodedata.normalize(form, name) for name in ("Müsli", "salt", "Café", "tea")]
+        spec = ModelSpec(**SMALL_SPEC.model_dump(), class_names=names)
+        tensors = [create_random_update(seed=seed).tensors for seed in range(3)]
+        updates = [
+            Update.from_arrays(
+                item,
+                {name: np.ones_like(array) for name, array in item.items()},
+                10 + index,
+                class_names=names[::-1],
+            )
+            for index, item in enumerate(tensors)
+        ]
+        merged = merge_updates(spec, updates).tensors
+        write_model_file(tmp_path / form, merged)
+        return dict(merged), dict(read_model(tmp_path / form, ["Café", "Müsli"], spec=spec))
+
+    np.testing.assert_equal(merge_reversed_rows("NFD"), merge_reversed_rows("NFC"))
+
+
+def test_catalog_with_both_normalization_forms_of_a_name_keeps_two_classes():
+    composed, decomposed = "Müsli", unicodedata.normalize("NFD", "Müsli")
+    assert find_rows([decomposed, "salt", composed], [decomposed, "salt"]) == [0, 1, -1]
+    assert find_rows([decomposed, "salt", composed], [composed]) == [-1, -1, 0]
+    assert find_rows([composed], [decomposed, "salt", composed]) == [2]
 
 
 @pytest.mark.xfail(reason="A title has the same form as a free-text class name.", strict=True)

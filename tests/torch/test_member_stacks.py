@@ -1,6 +1,7 @@
 """``Member`` with the libraries of a training stack, and the mistakes that it refuses before training."""
 
 import copy
+import unicodedata
 
 import opacus
 import peft
@@ -14,6 +15,8 @@ import fedmerge
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
 from fedmerge.torch import Member
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.training import LocalTraining
 from tests.torch.stream_training import (
     CENTERS,
     CLASS_NAMES,
@@ -193,6 +196,26 @@ def test_samples_of_a_retired_class_are_ignored(federation, monkeypatch):
     assert process.train_batches(BATCHES).finish_round().arrays[KEYS.classes].tolist() == [0, 1, 2]
     with pytest.raises(fedmerge.InvalidInputError, match="only samples of retired classes"):
         TrainingProcess(federation.paths[1], [(inputs, labels)])
+
+
+def test_validation_loader_of_only_retired_classes_is_refused(federation):
+    federation.operator.retire_classes(["salt"])
+    model, options = create_model(), {"class_names": CLASS_NAMES, "validation_loader": [create_batch([3], 0)]}
+    member = Member(federation.paths[0], model, BATCHES, **options)
+    for call in (member.start_round, member.load_version):
+        with pytest.raises(fedmerge.InvalidInputError, match=r"validation_loader.* only samples of retired"):
+            call()
+    assert member.load_version(0, personalize=True).number == 0
+
+
+def test_member_trains_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd(federation):
+    names = ("Müsli", "Café", "rice", "Thé")
+    catalog = tuple(unicodedata.normalize("NFD", name) for name in names)
+    spec = federation.operator.get_spec().resize_classifier(4, catalog).replace_retired_classes(["Thé"])
+    training = LocalTraining(create_model(), BATCHES, RankGroup(), names, None, None, None, True)
+    training.trainer.check_class_names(spec)
+    assert training.trainer.map_classes(spec).label_rows.tolist() == [0, 1, 2, -1]
+    assert not training.may_assume_label_order(spec)
 
 
 def test_first_step_does_not_restart_the_loader_that_is_being_trained_on(federation):

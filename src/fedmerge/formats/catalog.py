@@ -5,6 +5,7 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from typing import TypeVar
 
 from fedmerge.errors import InvalidInputError, LimitExceededError
 
@@ -14,6 +15,8 @@ MAX_CATALOG_BYTES = 4 * 2**20
 
 RowNames = tuple[str | None, ...]
 """The class of each row of a classifier. A row named None belongs to no class and is never merged."""
+
+Name = TypeVar("Name", bound=str | None)
 
 _MAX_LISTED_NAME_COUNT = 20
 _INVALID_NAME = re.compile(r"^\s|\s$|[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
@@ -74,12 +77,29 @@ def decode_class_names(text: str | bytes, subject: str) -> RowNames:
     return tuple(names)
 
 
+def match_class_names(names: Iterable[Name], known_names: Iterable[str | None]) -> tuple[Name | str, ...]:
+    """Replace each of ``names`` that ``known_names`` has only in another Unicode normalization form.
+
+    Earlier releases stored catalogs that are not in NFC. Exact matches take precedence, and no known name is
+    used twice, so distinct names stay distinct.
+    """
+    requested, known = tuple(names), dict.fromkeys(known_names)
+    if not (unknown := {name for name in requested if name and name not in known}):
+        return requested
+    exact = set(requested)
+    unused = {unicodedata.normalize("NFC", name): name for name in known if name and name not in exact}
+    return tuple(
+        unused.pop(unicodedata.normalize("NFC", str(name)), name) if name in unknown else name
+        for name in requested
+    )
+
+
 def check_known_classes(
     names: Iterable[str | None], known_names: Collection[str | None], subject: str, hint: str = ""
 ) -> None:
     """Raise ``unknown_class`` with the ``names`` that ``subject``, such as "The catalog", lacks."""
     known = {None, *known_names}
-    if unknown := [str(name) for name in names if name not in known]:
+    if unknown := [str(name) for name in match_class_names(names, known_names) if name not in known]:
         raise InvalidInputError(
             "unknown_class", f"{subject} lacks {format_class_names(unknown)}. {hint}".strip()
         )
@@ -88,7 +108,7 @@ def check_known_classes(
 def find_rows(names: Iterable[str | None], row_names: Sequence[str | None]) -> list[int]:
     """Return the index of each of ``names`` in ``row_names``, or -1 if it is absent or None."""
     indices = {name: index for index, name in enumerate(row_names) if name is not None}
-    return [-1 if name is None else indices.get(name, -1) for name in names]
+    return [-1 if name is None else indices.get(name, -1) for name in match_class_names(names, indices)]
 
 
 def format_class_names(names: Sequence[str]) -> str:

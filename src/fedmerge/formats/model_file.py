@@ -14,6 +14,7 @@ from fedmerge.formats.catalog import (
     decode_class_names,
     encode_class_names,
     find_rows,
+    match_class_names,
     parse_class_names,
 )
 from fedmerge.formats.dtypes import Array
@@ -154,7 +155,9 @@ class ModelArrays(ArraysWithMetadata):
             arrays[name] = source[rows]
             if (rows < 0).any():
                 arrays[name][rows < 0] = source.mean(axis=0, dtype=np.float64)
-        retired_names = tuple(filter(set(class_names).__contains__, self.retired_class_names))
+        retired_names = tuple(
+            filter(set(class_names).__contains__, match_class_names(self.retired_class_names, class_names))
+        )
         return ModelArrays(arrays, class_names, self.class_tensor_names, retired_names)
 
     def arrange_classes(self, class_names: Iterable[str] | None, spec: ModelSpec | None) -> "ModelArrays":

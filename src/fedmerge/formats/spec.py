@@ -12,7 +12,13 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, model_validator
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import check_known_classes, find_rows, parse_class_names, validate_class_names
+from fedmerge.formats.catalog import (
+    check_known_classes,
+    find_rows,
+    match_class_names,
+    parse_class_names,
+    validate_class_names,
+)
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
 from fedmerge.formats.files import read_text_file, replace_file
 from fedmerge.formats.output_paths import check_output_path
@@ -158,7 +164,8 @@ class ModelSpec(StoredDocument):
     def replace_retired_classes(self, class_names: Collection[str]) -> Self:
         """Return this spec with exactly ``class_names`` retired."""
         check_known_classes(class_names, self.class_names or (), "The catalog")
-        retired_names = tuple(filter(set(class_names).__contains__, self.class_names or ()))
+        selected_names = set(match_class_names(class_names, self.class_names or ()))
+        retired_names = tuple(filter(selected_names.__contains__, self.class_names or ()))
         if retired_names == self.retired_class_names:
             return self
         if retired_names == self.class_names:

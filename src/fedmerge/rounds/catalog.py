@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from fedmerge.errors import ConflictError
-from fedmerge.formats.catalog import parse_class_names
+from fedmerge.formats.catalog import match_class_names, parse_class_names
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange
 from fedmerge.rounds.keys import FederationKeys
@@ -86,7 +86,7 @@ async def change_catalog(
     previous = await get_spec(name, federation.spec_digest)
 
     def create_spec() -> tuple[ModelSpec, str]:
-        spec = change_spec(previous, parse_class_names(names))
+        spec = change_spec(previous, match_class_names(parse_class_names(names), previous.class_names or ()))
         return spec, spec.digest
 
     spec, digest = await asyncio.to_thread(create_spec)

@@ -142,4 +142,10 @@ def _count_correct(
                 logits = add_log_prior(outputs.clone(), log_prior)
                 selections.append(labels[(logits.argmax(axis=1) == labels) & ~np.isnan(logits).any(axis=1)])
         counts += np.array([np.bincount(selection, minlength=logits.shape[1]) for selection in selections])
+    if not np.ndim(counts):
+        raise InvalidInputError(
+            "invalid_loader",
+            "The loader of the held-out samples (validation_loader) yielded only samples of retired classes; "
+            "expected at least one sample of an active class.",
+        )
     return np.asarray(counts)

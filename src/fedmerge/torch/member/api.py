@@ -15,7 +15,7 @@ from torch.optim import Optimizer
 from fedmerge.client import Client, Version
 from fedmerge.client.versions import is_base_revoked
 from fedmerge.errors import FedmergeError, InvalidInputError
-from fedmerge.formats.catalog import RowNames, format_class_names
+from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
@@ -226,7 +226,8 @@ class Member:
                 base.number if base else 0,
                 latest.number,
             )
-        if added_names := sorted({*(self._source.class_names or ())} - {*(spec.class_names or ())}):
+        label_names = match_class_names(self._source.class_names or (), spec.class_names or ())
+        if added_names := sorted({*label_names} - {*(spec.class_names or ())}):
             logger.warning(
                 "The unfinished round's catalog lacks %s, so their samples are ignored until the next round.",
                 format_class_names(added_names),

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import RowNames, parse_class_names
+from fedmerge.formats.catalog import RowNames, match_class_names, parse_class_names
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import LOGIT_SCALE_KEY, MOMENTUM_KEY, MeanStep
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
@@ -137,7 +137,8 @@ class RoundTrainer:
         """The rows always follow the catalog. The label of a missing or retired class is ignored."""
         if self.class_names is None or spec.class_names is None:
             return None
-        return ClassMapping(self.class_names, spec.class_names, frozenset(spec.retired_class_names))
+        label_names = match_class_names(self.class_names, spec.class_names)
+        return ClassMapping(label_names, spec.class_names, frozenset(spec.retired_class_names))
 
     def _load_rows(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
         self._round = self.hooks.schedule = None

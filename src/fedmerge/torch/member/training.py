@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.errors import FedmergeError, InvalidInputError
-from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.catalog import RowNames, match_class_names
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
@@ -291,7 +291,9 @@ class LocalTraining:
         if names is None or spec.class_names is None or self._has_read_rows:
             return False
         has_row_per_label = self._initial_shapes[spec.class_tensor_names[0]][0] == len(names)
-        return has_row_per_label and spec.class_names[: len(names)] != names
+        return has_row_per_label and spec.class_names[: len(names)] != match_class_names(
+            names, spec.class_names
+        )
 
     def _check_label_order(self, current: _Round) -> None:
         """Refuse a loop that takes its labels for row indices, which would train other classes' rows."""
