@@ -93,7 +93,7 @@ def test_a_very_wide_classifier_is_solved_in_the_span_of_its_class_means(monkeyp
     monkeypatch.setattr("fedmerge.merge.released.discriminant._MAX_DENSE_SIZE", 100)
     wide = merge_with_algorithm_2(problem.spec, updates, base_model=problem.base).tensors
     assert problem.score(wide) > 0.9
-    assert 0 < np.linalg.norm(wide["weight"] - dense["weight"]) < 0.1 * np.linalg.norm(dense["weight"])
+    assert 0 < np.linalg.norm(wide["weight"] - dense["weight"]) < 0.01 * np.linalg.norm(dense["weight"])
 
 
 def test_a_well_trained_classifier_keeps_its_weight_once_training_gains_little():
