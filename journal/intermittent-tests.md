@@ -11,6 +11,8 @@ nodes' threads, timers and syncs. No assertion or limit has changed.
 | The catalog benchmark's test, and others outside `tests/torch` | Secret noise seeds reached accuracy assertions. | The fixture that seeds the generators applies to every test. |
 | Flower's deployment test | A secret noise seed. Both runs installed one app into one directory, which Flower does without a lock. Its log stream can end before the last lines arrive. | Each run has its own copy of the app, with a fixed seed and a log file. |
 | Storage tests that count replicas | A sync of more than 4 s started a hedged write. | Only the tests of hedging enable it. |
+| `test_scrub_continues_after_a_slow_read` | It timed out once. A repair takes a node that does not answer for an empty one, and can overwrite replicas that the scrub has not counted. | The test runs no repair. |
+| `test_connections_are_limited_by_address_and_in_total` | On a loaded machine the first address's connections reached their idle timeout, and one address cannot reach the total limit. | The test replaces the connections of both addresses. |
 | `TrainedFederation.run_round` | After the merge had rejected an input, it could change the deadline of a sealed round. | It leaves a sealed round alone. |
 | Tests of in-process nodes | A full garbage collection took 0.7 s, which exceeds the hedge delays. | `gc.freeze()` after the collection of the tests. |
 

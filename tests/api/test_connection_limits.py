@@ -106,15 +106,17 @@ def test_connections_are_limited_by_address_and_in_total(start_cluster, tmp_path
                 with suppress(ConnectionError, ssl.SSLError):
                     connections.enter_context(open_connection(node.config, source_address))
 
-        open_connections("127.0.0.2", 240)
-        assert not is_served(node.config, "127.0.0.2") and is_served(node.config, "127.0.0.3")
+        def is_refused(source_address, *full_addresses):
+            """The node closes idle connections after a timeout, so each call replaces some."""
+            for address in full_addresses:
+                open_connections(address, 15)
+            return not is_served(node.config, source_address)
+
+        open_connections("127.0.0.2", 225)
+        wait_until(lambda: is_refused("127.0.0.2", "127.0.0.2"), "the limit of one address")
+        assert is_served(node.config, "127.0.0.3")
         open_connections("127.0.0.3", 200)
         assert "Too many open files" not in node.log_path.read_text()
         assert Federation(cluster, tmp_path).members["a"].upload(create_update(1)).round == 1
-
-        def is_full():
-            open_connections("127.0.0.3", 5)
-            return not is_served(node.config, "127.0.0.4")
-
-        wait_until(is_full)
+        wait_until(lambda: is_refused("127.0.0.4", "127.0.0.2", "127.0.0.3"), "the total limit")
     wait_until(lambda: is_served(node.config, "127.0.0.2"))

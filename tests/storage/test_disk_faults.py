@@ -145,7 +145,10 @@ async def test_blocked_read_is_hedged_and_its_replica_is_replaced(start_cluster,
 
 async def test_scrub_continues_after_a_slow_read(start_cluster):
     """At this ``scrub_time_fraction``, every read is as slow as a stall."""
-    cluster = await start_cluster(node_count=2, min_scrub_interval_seconds=3600)
+    # A repair could overwrite a corrupt replica before the scrub has counted it.
+    cluster = await start_cluster(
+        node_count=2, min_scrub_interval_seconds=3600, maintenance_interval_seconds=3600
+    )
     upload = await cluster.store_upload()
     await cluster.stop_node("node1")
     for index in upload.indices:
