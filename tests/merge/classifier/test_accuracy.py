@@ -113,6 +113,29 @@ def test_classes_that_only_a_late_input_describes_move_to_the_newest_features():
     assert federation.compute_accuracy_gap(merged, np.arange(12, 200)) < 0.02
 
 
+@pytest.mark.parametrize("shared_count", [0, 2, 4])
+def test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others(shared_count):
+    federation = GaussianFederation()
+    old_bases = {0: OldBase(1, federation.base)}
+    late = federation.create_update(np.arange(12 + shared_count), base_version=0)
+    federation.run_round(change=1.0)
+    updates = [late, *federation.create_updates(np.arange(12, 200))]
+    merged = federation.merge_updates(updates, old_bases=old_bases).tensors
+    assert federation.compute_accuracy_gap(merged, np.arange(12)) < 0.08
+
+
+def test_feature_map_of_a_late_input_is_not_applied_to_the_newest_features():
+    """The late member's features were 100 times smaller at its base, and it trained them to their size."""
+    federation = GaussianFederation()
+    old_bases, backbone = {0: OldBase(1, federation.base)}, federation.backbone
+    federation.backbone = federation.draw_backbone(1.0) / 100
+    late = federation.create_update(federation.classes, backbone, base_version=0)
+    federation.backbone = backbone
+    federation.run_round()
+    merged = federation.merge_updates([late, *federation.create_updates()], old_bases=old_bases).tensors
+    assert federation.compute_accuracy_gap(merged) < 0.03
+
+
 @pytest.mark.parametrize("scale", [0.5, 10.0])
 def test_confidence_matches_accuracy_whatever_the_scale_of_the_base(scale):
     federation = GaussianFederation()

@@ -29,6 +29,9 @@ _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
 _MIN_RELATIVE_SQUARED_NORM = 0.2
 _MAX_NEW_CLASS_CORRELATION = 0.5
+_MIN_SHARED_CLASS_COUNT = 8
+"""Fewer shared classes determine neither the map from older features nor its error. A late mean then
+describes only a class that the base's rows do not encode, or a shared one."""
 
 
 def estimate_classes(
@@ -52,10 +55,13 @@ def estimate_classes(
         return group._replace(means=whitening.whiten_features(np.subtract(group.means, center, group.means)))
 
     pooled = whiten_means(pooled)
-    for group in groups[1:]:
-        _add_late_means(pooled, whiten_means(average_means(group, base_weight.shape)), parameters)
-    errors = _shrink_means(pooled, parameters)
     rows = whitening.whiten_weight(base_weight)
+    for group in groups[1:]:
+        late = whiten_means(average_means(group, base_weight.shape))
+        if group[0].age and np.count_nonzero(pooled.counts * late.counts) < _MIN_SHARED_CLASS_COUNT:
+            late.counts[(pooled.counts == 0) & _find_encoded_classes(rows)] = 0
+        _add_late_means(pooled, late, parameters)
+    errors = _shrink_means(pooled, parameters)
     fitted_counts = _exclude_new_classes(rows, pooled, parameters)
     if np.count_nonzero(fitted_counts) < 2:
         means = _rescale_rows(rows, pooled)

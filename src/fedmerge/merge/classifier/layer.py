@@ -67,18 +67,18 @@ def group_statistics(
     if inputs.has_frozen_weight:
         return []
     members, weight = read_statistics(inputs, layer, parameters), inputs.get_tensor_spec(str(layer.weight))
-    groups = _group_by_features(inputs.plan, members)
+    groups = _group_by_features(members)
     if groups and 4 * sum(member.has_feature_map for member in members) >= 3 * len(members):
         return groups
-    return _group_by_features(inputs.plan, [mix_statistics(inputs, weight, member) for member in members])
+    return _group_by_features([mix_statistics(inputs, weight, member) for member in members])
 
 
-def _group_by_features(plan: MergePlan, members: list[InputStatistics]) -> list[list[InputStatistics]]:
+def _group_by_features(members: list[InputStatistics]) -> list[list[InputStatistics]]:
     def get_key(member: InputStatistics) -> tuple[int, bool]:
-        return plan.inputs[member.input_index].age, not member.has_feature_map
+        return member.age, not member.has_feature_map
 
     groups = [list(group) for _, group in groupby(sorted(members, key=get_key), get_key)]
-    has_current_input = groups and plan.inputs[groups[0][0].input_index].age == 0
+    has_current_input = groups and groups[0][0].age == 0
     return groups if has_current_input and _can_map_means(groups[0], members) else []
 
 
@@ -128,7 +128,6 @@ def merge_classifier(
     the rows themselves get the training scale, but stay as long as the trained ones.
     """
     summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
-    members = [member for group in groups for member in group]
     base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
     classes = base_classes = estimate_classes(groups, base_weight, parameters)
     base_bias = np.zeros(len(base_weight))
@@ -145,8 +144,7 @@ def merge_classifier(
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
-        mapped = [member for member in members if member.has_feature_map]
-        classes = predict_classes(inputs, weight, mapped, classes, neighborhoods, parameters)
+        classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
     add_trained_changes(inputs, base_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)

@@ -31,7 +31,8 @@ _FACTOR_BATCH_SIZE = 8
 class InputStatistics(NamedTuple):
     """The statistics of input ``input_index``. ``counts`` (float64) is the weight of each class's mean.
 
-    With ``has_feature_map``, they describe the features of the input's base.
+    With ``has_feature_map``, they describe the features of the input's base, which is ``age`` versions older
+    than the round's.
     """
 
     input_index: int
@@ -39,6 +40,7 @@ class InputStatistics(NamedTuple):
     counts: Array
     statistics: ClassStatistics
     has_feature_map: bool
+    age: int
 
 
 class ClassMeans(NamedTuple):
@@ -86,8 +88,9 @@ def read_statistics(
         if statistics.classes.size:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)
-            has_feature_map = FEATURE_MAP_KEYS.slopes in summaries[index].keys
-            members.append(InputStatistics(index, inputs.shares[index], counts, statistics, has_feature_map))
+            has_feature_map, age = FEATURE_MAP_KEYS.slopes in summaries[index].keys, summaries[index].age
+            share = inputs.shares[index]
+            members.append(InputStatistics(index, share, counts, statistics, has_feature_map, age))
     return _discount_counts(members, inputs.plan.spec.class_count)
 
 

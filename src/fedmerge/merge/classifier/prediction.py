@@ -34,7 +34,8 @@ def predict_classes(
 
     One map for all classes keeps look-alike classes comparable, whoever stocks them. A class also moves by a
     part of what the maps leave unexplained at the members that stock it, and that part widens the covariance.
-    A class without samples moves with its neighbours.
+    A class without samples moves with its neighbours. ``members`` must have the age 0, because the map of
+    a late input is defined on the features of an older base.
     """
     matrix, offset = _average_maps(inputs, weight, members)
     residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
@@ -89,11 +90,6 @@ def _follow_holders(
     return multiply_matrices(multiply_matrices(projections, means.T), targets)
 
 
-def _get_step(inputs: AlignedInputs, index: int) -> float:
-    """Return the part of an input's change that the merge applies; see ``rebasing.py``."""
-    return 1 / (1 + inputs.plan.inputs[index].age)
-
-
 def _average_maps(
     inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics]
 ) -> tuple[Array, Array]:
@@ -107,7 +103,7 @@ def _average_maps(
             take_columns(inputs.context.read_tensor(index, key), columns)
             for key in (keys.base_units, keys.slopes, keys.output_basis, keys.offset)
         )
-        factor = np.float32(share * _get_step(inputs, index))
+        factor = np.float32(share)
         input_basis = factor * inputs.context.read_tensor(index, keys.input_basis).astype(np.float32)
         multiply_matrices(input_basis.T, output_basis.astype(np.float32), add_to=matrix)
         matrix[base_units, np.arange(size)] += factor * slopes
@@ -121,11 +117,11 @@ def _read_residuals(
 ) -> InputStatistics:
     """Return the weighted residuals of a member's map, in the form of its class statistics."""
     index, size, keys = member.input_index, weight.shape[1], FEATURE_MAP_KEYS
-    columns, step = compute_column_index(weight, inputs.permutations[index]), _get_step(inputs, index)
+    columns = compute_column_index(weight, inputs.permutations[index])
     scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32)
     # The merged backbone does not follow a discounted input, even on classes that only it holds.
     discount = min(MAX_SIZE_WEIGHT * member.share / max(inputs.shares), 1)
-    scales *= np.float32(parameters.residual_weight * step * discount)
+    scales *= np.float32(parameters.residual_weight * discount)
 
     def read_means(selection: slice | Array) -> Array:
         rows = member.statistics.stored_rows[selection]
@@ -133,7 +129,7 @@ def _read_residuals(
         return take_columns(decode_residuals(codes, scales[rows], size), columns)
 
     variances = take_columns(inputs.context.read_tensor(index, keys.residual_diagonal), columns)
-    variances = variances.astype(np.float64) * (parameters.residual_variance_weight * step * step)
+    variances = variances.astype(np.float64) * parameters.residual_variance_weight
     covariance = Factor(np.zeros((0, size), np.float32), variances)
     return member._replace(
         statistics=member.statistics._replace(read_means=read_means, covariance=covariance)
