@@ -11,7 +11,7 @@ import socket
 import ssl
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import NoReturn
 
 from aiohttp import web
@@ -100,13 +100,22 @@ class _Listener:
         self._addresses: dict[socket.socket, str] = {}
         self._address_counts: Counter[str] = Counter()
         self._is_refusing = False
-        self._tasks: set[asyncio.Task[None]] = {
+        self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
+        self._tasks = [
             asyncio.create_task(self._accept_connections()),
             asyncio.create_task(self._sweep_connections()),
-        }
+        ]
 
     async def close(self) -> None:
-        await cancel_tasks(self._tasks)
+        """End the connections that the server does not know yet.
+
+        Cancelling a handshake closes its socket only once a transport reads from it. The client of any other
+        would wait for ever.
+        """
+        for connection in self._handshakes.values():
+            with suppress(OSError):  # The connection has ended already.
+                connection.shutdown(socket.SHUT_RDWR)
+        await cancel_tasks([*self._tasks, *self._handshakes])
 
     async def _accept_connections(self) -> NoReturn:
         while True:
@@ -134,8 +143,8 @@ class _Listener:
         self._addresses[connection] = address
         self._address_counts[address] += 1
         task = asyncio.create_task(self._start_tls(connection))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        self._handshakes[task] = connection
+        task.add_done_callback(self._handshakes.pop)
 
     async def _start_tls(self, connection: socket.socket) -> None:
         try:
