@@ -53,6 +53,14 @@ class Campaign:
         holds = [Hold.create(prefix, phase, release_time, control_directory) for phase in PHASES]
         return [self.create_load(fault, hold) for hold in holds]
 
+    def create_overdue_burst(self, burst_load):
+        """Return a load like ``burst_load`` whose deadline passes while its uploads are held."""
+        seed, hold = burst_load.settings.seed, burst_load.hold
+        hold = Hold.create(
+            f"{self._run_id}-overdue-{seed}", "burst", hold.release_time, hold.control_directory
+        )
+        return self.create_load("overdue", hold, seed, deadline_seconds=FederationSettings.deadline_seconds)
+
     def check_histories(self, process_count=2):
         """Audit every federation, save its history, and return all violations."""
         audit, violations = partial(audit_federation, self._operator_config_path), []
@@ -86,12 +94,20 @@ def run_loads(loads):
 
 def run_local_trial(campaign, injector, fault):
     release_time = time.time() + 3 * DEFAULT_TIMEOUT_SECONDS
-    injector.loads = loads = campaign.create_trial(fault, release_time, injector.cluster.control_directory)
+    phase_loads = campaign.create_trial(fault, release_time, injector.cluster.control_directory)
+    overdue_load = campaign.create_overdue_burst(phase_loads[PHASES.index("burst")])
+    injector.loads = loads = [*phase_loads, overdue_load]
     if fault == "restored_disk":
         injector.copy_disks()
     with run_loads(loads):
         try:
-            wait_until(lambda: all(load.hold.is_entered() for load in loads), "each phase to be reached")
+            wait_until(
+                lambda: all(load.hold.is_entered() for load in phase_loads), "each phase to be reached"
+            )
+            wait_until(
+                lambda: overdue_load.hold.is_entered() or overdue_load.round_number > HOLD_ROUND,
+                "the overdue burst to be held, or to end with uploads that missed the previous round",
+            )
             with FAULTS[fault](injector):
                 if fault == "pause_and_reopen":  # The stale transactions must find the rounds reopened.
                     time.sleep(DURATION_SECONDS)
