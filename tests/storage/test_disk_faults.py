@@ -12,7 +12,7 @@ import pytest
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.storage.catalog import build_deletion
-from fedmerge.storage.chunk_store import Replica, describe_chunk
+from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
 from fedmerge.storage.records import ChunkHeader
 from tests.storage.storage_cluster import Upload, create_update, wait_for_replicas
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async
@@ -143,19 +143,37 @@ async def test_blocked_read_is_hedged_and_its_replica_is_replaced(start_cluster,
     assert await storage.open_uncached_chunk(record, 0, must_verify=True)
 
 
-async def test_scrub_continues_after_a_slow_read(start_cluster):
+async def test_scrub_continues_after_a_slow_read(start_cluster, monkeypatch):
     """At this ``scrub_time_fraction``, every read is as slow as a stall."""
-    # A repair could overwrite a corrupt replica before the scrub has counted it.
-    cluster = await start_cluster(
-        node_count=2, min_scrub_interval_seconds=3600, maintenance_interval_seconds=3600
-    )
+    cluster = await start_cluster(node_count=2, min_scrub_interval_seconds=3600)
     upload = await cluster.store_upload()
     await cluster.stop_node("node1")
+    scrub_replica, scrubbed_indices = ChunkStore.scrub_replica, set()
+
+    def record_scrub(self, object_id, index):
+        scrubbed_indices.add(index)
+        return scrub_replica(self, object_id, index)
+
+    monkeypatch.setattr(ChunkStore, "scrub_replica", record_scrub)
+    await cluster.start_node("node1", min_scrub_interval_seconds=0.05, scrub_time_fraction=1e-9)
+    await wait_until_async(lambda: scrubbed_indices == set(upload.indices))
+
+
+async def test_scrub_does_not_pause_after_a_corrupt_replica(start_cluster):
+    """With these settings, each pause lasts an hour, and no repair overwrites a replica."""
+    cluster = await start_cluster(
+        node_count=2,
+        maintenance_interval_seconds=3600,
+        min_scrub_interval_seconds=3600,
+        scrub_time_fraction=1e-9,
+    )
+    upload = await cluster.store_upload()
     for index in upload.indices:
         cluster.corrupt_replica("node1", upload.object_id, index)
-    await cluster.start_node("node1", min_scrub_interval_seconds=0.05, scrub_time_fraction=1e-9)
     storage = cluster.get_storage("node1")
-    await wait_until_async(lambda: storage.get_counters()["corrupt_replicas"] >= len(upload.indices))
+    async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+        await storage._maintenance._scrub_replicas()
+    assert storage.get_counters()["corrupt_replicas"] == len(upload.indices)
 
 
 @pytest.mark.parametrize("stalled_name", ["node1", "node2"])

@@ -171,8 +171,9 @@ class ChunkStore:
             sync_directory(self._chunk_directory)
         return list(filter(None, headers))
 
-    def scrub_replica(self, object_id: str, index: int) -> None:
-        self._read_file(object_id, index, partial(self._verify_file, must_hash=True))
+    def scrub_replica(self, object_id: str, index: int) -> bool:
+        """Return whether the replica is present and intact."""
+        return self._read_file(object_id, index, partial(self._verify_file, must_hash=True)) is not None
 
     def open_replica(self, object_id: str, index: int, part: slice = slice(None)) -> Replica | None:
         """Return a verified copy of the bytes ``part`` of a replica, or None if that is absent."""

@@ -206,8 +206,9 @@ class Maintenance:
         random.shuffle(replicas)  # Restarts then starve no replica, with no stored cursor.
         for object_id, index in replicas:
             start_time = time.monotonic()
-            await self._access.run_disk_read(self._chunk_store.scrub_replica, object_id, index)
-            await self._throttle_scrub(time.monotonic() - start_time)
+            # After damage, the next replica may be damaged too, and its chunk has one copy until it is found.
+            if await self._access.run_disk_read(self._chunk_store.scrub_replica, object_id, index):
+                await self._throttle_scrub(time.monotonic() - start_time)
 
     async def _throttle_scrub(self, read_seconds: float) -> None:
         """The delay has a limit, because ``read_seconds`` can include a stall or a pause of the process."""
