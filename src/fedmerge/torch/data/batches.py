@@ -14,6 +14,7 @@ from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.importance import select_sample_indices
+from fedmerge.torch.data.copying import copy_item
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     get_batch_size,
@@ -29,7 +30,7 @@ logger = logging.getLogger("fedmerge")
 BatchUnpacker = Callable[[Any], tuple[Any, Any]]
 
 _REPORTED_READ_COUNT = 250_000
-_LABEL_KEYS = ("labels", "label", "targets", "target", "y")
+LABEL_KEYS = ("labels", "label", "targets", "target", "y")
 LOSS_FUNCTION_HINT = "For any model but a single-label classifier, pass loss_function."
 _UNPACK_HINT = (
     f"Pass unpack_batch, a function that returns (inputs, labels) for a batch. {LOSS_FUNCTION_HINT}"
@@ -73,14 +74,31 @@ def _concatenate_batches(batches: Sequence[Batch]) -> Batch:
     return Batch(*tree_map(concatenate, *((batch.inputs, batch.labels) for batch in batches)))
 
 
+def _select_keywords(model: nn.Module, keys: Set[str]) -> set[str]:
+    """Return the ``keys`` that ``forward`` names, or that its ``**kwargs`` can pass to a wrapped module.
+
+    A submodule counts as wrapped if its ``forward`` names all of the former keys too.
+    """
+    parameters = inspect.signature(model.forward).parameters
+    selected_keys = set(keys & parameters.keys())
+    if selected_keys not in (set(), keys) and any(
+        parameter.kind == parameter.VAR_KEYWORD for parameter in parameters.values()
+    ):
+        for forward in dict.fromkeys(type(module).forward for module in model.modules()):
+            module_keys = set(keys & inspect.signature(forward).parameters.keys())
+            if module_keys > selected_keys:
+                selected_keys = module_keys
+    return selected_keys
+
+
 def _unpack_mapping(model: nn.Module, batch: Mapping[str, Any]) -> tuple[Any, Any]:
-    label_key = next((key for key in _LABEL_KEYS if key in batch), None)
+    label_key = next((key for key in LABEL_KEYS if key in batch), None)
     tensors = {
         key: value
         for key, value in batch.items()
         if key != label_key and isinstance(value, Tensor | np.ndarray)
     }
-    parameter_names = inspect.signature(model.forward).parameters
+    parameter_names = _select_keywords(model, tensors.keys())
     keywords = {key: value for key, value in tensors.items() if key in parameter_names}
     if label_key is None or not (keywords or len(tensors) == 1):
         raise InvalidInputError(
@@ -98,11 +116,11 @@ def _convert_labels(labels: Any) -> Tensor:
 
 
 def parse_batch(model: nn.Module, item: Any, unpack_batch: BatchUnpacker | None) -> Batch:
-    """Convert one item of a loader."""
+    """Convert one item of a loader, which stays unchanged."""
     if isinstance(item, Batch):
         return item
     if unpack_batch is not None:
-        item = unpack_batch(item)
+        item = unpack_batch(copy_item(item))
     elif isinstance(item, Mapping):
         item = _unpack_mapping(model, item)
     if not isinstance(item, tuple | list) or len(item) != 2:

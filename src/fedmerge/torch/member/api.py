@@ -69,7 +69,7 @@ class Member:
         score_function: ``score_function(model, validation_loader)`` returns the score to report, where higher
             is better. It requires ``loss_function``, from which the default is derived.
         check_inputs: Whether to refuse a training loop or a ``validation_loader`` whose inputs have another
-            scale than those of ``loader``.
+            scale than those of ``loader``, and a loop that gives the model other arguments.
     """
 
     def __init__(

@@ -17,7 +17,10 @@ from torch import Tensor, nn
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.batches import Batch
-from fedmerge.torch.model.input_hook import InputHook, select_input_tensors
+from fedmerge.torch.data.copying import copy_item
+from fedmerge.torch.member.argument_check import ArgumentCheck
+from fedmerge.torch.model.arguments import InputTemplate
+from fedmerge.torch.model.input_hook import InputHook, list_call_tensors
 from fedmerge.torch.model.losses import LossFunction
 
 _QUANTILES = (0.01, 0.99)
@@ -39,14 +42,14 @@ def capture_loss_inputs(model: nn.Module, loss_function: LossFunction, batch: An
     tensors: list[Tensor] = []
 
     def abort_call(_module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> NoReturn:
-        tensors.extend(select_input_tensors(None, (args, kwargs)))
+        tensors.extend(list_call_tensors((args, kwargs)))
         raise _ForwardPassAbortedError
 
     with (
         model.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True),
         suppress(_ForwardPassAbortedError),
     ):
-        loss_function(model, batch)
+        loss_function(model, copy_item(batch))
     return tensors
 
 
@@ -174,7 +177,9 @@ class LoopMonitor:
             "The update, the scores and personalisation use the loaders' batches, so move the loop's "
             f"normalisation into the loaders, the model or {parameter_name}."
         )
-        self._check, self._template = InputCheck(loader_inputs, "The training loop", advice), template
+        self._check = InputCheck(loader_inputs, "The training loop", advice)
+        self._template = None if template is None else InputTemplate(model, template)
+        self.argument_check: ArgumentCheck | None = None
         self.hook = InputHook(model)
 
     def check_calls(self, labels: Tensor | None) -> None:
@@ -183,7 +188,11 @@ class LoopMonitor:
         calls, self.hook.calls = self.hook.calls, ()
         if calls:
             indices = None if labels is None else Batch(None, labels).get_class_indices()
-            self._check.add_batch([select_input_tensors(self._template, call) for call in calls], indices)
+            if self._template is not None and self.argument_check is None:
+                checks = [ArgumentCheck(self._template, call, labels) for call in calls]
+                self.argument_check = min(checks, key=lambda check: check.has_differences)
+            select_tensors = list_call_tensors if self._template is None else self._template.select_tensors
+            self._check.add_batch([select_tensors(call) for call in calls], indices)
             self._check.refuse_mismatch()
             if self._check.has_passed:
                 self.hook.remove_hook()

@@ -19,7 +19,8 @@ from fedmerge.importance import IMPORTANCE_SAMPLE_COUNT
 from fedmerge.torch.data.batches import Batch, SelectedSamples, merge_batches
 from fedmerge.torch.data.sample_store import Sample, SampleStore
 from fedmerge.torch.member.ranks import RankGroup
-from fedmerge.torch.model.input_hook import InputHook, list_tensors, select_input_tensors
+from fedmerge.torch.model.arguments import InputTemplate
+from fedmerge.torch.model.input_hook import InputHook, list_tensors
 
 logger = logging.getLogger("fedmerge")
 
@@ -63,7 +64,7 @@ class SampleRecorder:
         self._template, self._batch_size = template.select_rows([0]).inputs, len(template)
         self._open_store = translate_state_errors()(partial(SampleStore, directory, label_count, salt))
         self._store = self._open_store(rank_count)
-        self._hook = InputHook(model)
+        self._hook, self._input_template = InputHook(model), InputTemplate(model, self._template)
         self._pending_batch: tuple[list[Tensor], Array] | None = None
 
     @property
@@ -89,7 +90,7 @@ class SampleRecorder:
         """Store the last forward pass's inputs, unless it is uncertain that ``labels`` belong to them."""
         self.flush_batch()
         if len(self._hook.calls) == 1:
-            tensors = select_input_tensors(self._template, self._hook.calls[0])
+            tensors = self._input_template.select_tensors(self._hook.calls[0])
             expected = list_tensors(self._template)
             if len(tensors) == len(expected) and all(
                 tensor.ndim == other.ndim and len(tensor) == len(labels)

@@ -250,8 +250,23 @@ class LocalTraining:
         self._data.add_labels(labels)
 
     def _check_loop_inputs(self, labels: Tensor | None = None) -> None:
+        self._run_input_check(partial(self._data.check_loop_inputs, labels))
+
+    def _check_loop_arguments(self) -> None:
+        """It runs the model, so it must not be called between a forward pass and its backward pass."""
+        check = self._data.argument_check
+
+        def refuse_differences() -> None:
+            if check is not None:
+                self._run_input_check(partial(check.refuse_differences, self._model))
+
+        if self._ranks.run_on_first_rank(lambda: check is not None and check.has_differences):
+            with unshard_model(self._model):
+                self._ranks.run_on_first_rank(refuse_differences)
+
+    def _run_input_check(self, check_inputs: Callable[[], None]) -> None:
         try:
-            self._data.check_loop_inputs(labels)
+            check_inputs()
         except InvalidInputError:
             if self._round is not None and (callback := self._round.settings.on_input_mismatch):
                 callback()
@@ -270,6 +285,7 @@ class LocalTraining:
             if self._ranks.run_on_first_rank(lambda: is_changed):
                 with unshard_model(self._model):
                     self._run_dry_run(self._round)
+            self._check_loop_arguments()
             self._round.is_checked = True
 
     def _complete_step(self, *_: Any) -> None:
@@ -371,6 +387,7 @@ class LocalTraining:
         if (current := self._round) is None:
             return None
         self._ranks.run_on_all_ranks(self._check_loop_inputs)
+        self._check_loop_arguments()  # The loop may have a closure, or no attached optimizer.
         if not current.is_checked:
             if self._has_optimizer and current.has_computed_loss and self._checkpoint is None:
                 logger.warning(

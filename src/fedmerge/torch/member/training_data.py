@@ -30,6 +30,7 @@ from fedmerge.torch.data.label_counts import (
 )
 from fedmerge.torch.data.samplers import is_indexed_loader
 from fedmerge.torch.data.streams import LoaderPrefix, limit_stream
+from fedmerge.torch.member.argument_check import ArgumentCheck
 from fedmerge.torch.member.input_check import InputCheck, LoaderInputs, LoopMonitor, capture_loss_inputs
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import SampleRecorder
@@ -210,6 +211,11 @@ class TrainingData:
     def check_loop_inputs(self, labels: Tensor | None = None) -> None:
         if self._monitor is not None:
             self._monitor.check_calls(labels)
+
+    @property
+    def argument_check(self) -> ArgumentCheck | None:
+        """The comparison of the loop's first call with the loader's, once the loop has called the model."""
+        return None if self._monitor is None else self._monitor.argument_check
 
     def stop_input_check(self) -> None:
         if self._monitor is not None:

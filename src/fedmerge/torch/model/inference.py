@@ -34,7 +34,10 @@ def prepare_arguments(model: nn.Module, inputs: Any) -> Arguments:
         dtype = parameter.dtype if tensor.is_floating_point() else tensor.dtype
         return tensor.detach().to(parameter.device, dtype, copy=True)
 
-    inputs = tree_map_only(Tensor, convert, convert_inputs(inputs))
+    return split_inputs(tree_map_only(Tensor, convert, convert_inputs(inputs)))
+
+
+def split_inputs(inputs: Any) -> Arguments:
     if isinstance(inputs, dict):
         return (), inputs
     return (tuple(inputs) if isinstance(inputs, tuple | list) else (inputs,)), {}

@@ -18,19 +18,10 @@ def list_tensors(value: Any) -> list[Tensor]:
     return [leaf for leaf in tree_leaves(value) if isinstance(leaf, Tensor)]
 
 
-def select_input_tensors(template: Any, arguments: Arguments) -> list[Tensor]:
-    """Return the tensors of a call in the order of ``template``, the inputs of a loader's batch.
-
-    If ``template`` is None, return all of them, with the keyword arguments in alphabetical order.
-    """
+def list_call_tensors(arguments: Arguments) -> list[Tensor]:
+    """Return the tensors of a call, with the keyword arguments in alphabetical order."""
     args, kwargs = arguments
-    if template is None:
-        return list_tensors((args, [kwargs[key] for key in sorted(kwargs)]))
-    if not isinstance(template, dict):
-        return list_tensors(arguments)[: len(list_tensors(template))]
-    if len(template.keys() - kwargs.keys()) > 1:  # The order of positional arguments is unknown.
-        return []
-    return list_tensors([kwargs.get(key, args[:1]) for key in template])
+    return list_tensors((args, [kwargs[key] for key in sorted(kwargs)]))
 
 
 class InputHook:

@@ -5,6 +5,7 @@ split or regrouped.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from torch import Tensor, nn
 from fedmerge.errors import InvalidInputError
 from fedmerge.importance import select_sample_indices
 from fedmerge.torch.data.batches import check_reiterable
+from fedmerge.torch.data.copying import copy_item
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     create_loader,
@@ -57,7 +59,7 @@ def compute_batch_loss(
 ) -> Tensor:
     """Return the isolated model's loss under ``mode``, with ``substitutes`` for its tensors."""
     return run_model(
-        model, ((batch,), {}), mode, substitutes, lambda *args: call_loss_function(loss_function, *args)
+        model, ((copy_item(batch),), {}), mode, substitutes, partial(call_loss_function, loss_function)
     )
 
 

@@ -10,6 +10,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import LOSS_FUNCTION_HINT
+from fedmerge.torch.data.copying import copy_item
 from fedmerge.torch.model.gradient_graph import create_leaves, find_reached_leaves
 from fedmerge.torch.model.inference import Arguments, ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model.operations import Call, OperationMode
@@ -126,7 +127,7 @@ def trace_model(
 
     With ``function``, that is traced instead, and ``inputs`` holds its ``Arguments``.
     """
-    arguments = inputs if function else prepare_arguments(model, inputs)
+    arguments = copy_item(inputs) if function else prepare_arguments(model, inputs)
     first_names = index_tensor_names(tensors)
     leaves = create_leaves(
         {
