@@ -9,7 +9,7 @@ from tests.support.commands import run_json_command
 from tests.support.training import TrainedFederation
 from tests.support.waiting import wait_until
 
-DIVERGED_STEP_SIZE = 2.0
+DIVERGED_STEP_SIZE = 200.0
 HIGH_STEP_SIZE = 0.08
 
 

@@ -67,6 +67,7 @@ CASES["common-permutation"] = cases.Case(
     create_mlp_spec((40, 36, 4)), cases.create_inputs(3), importance="diagonal"
 )
 CASES["rare-classes"] = replace(CASES["catalog-diagonal"], inputs=(cases.Input(class_fraction=0.3),) * 4)
+CASES["repeated-small-gain"] = cases.Case(cases.MLP_SPEC, cases.create_inputs(3, gain=0.1))
 CASES |= {f"repeated-{name}": CASES[name] for name in ("catalog-diagonal", "late-permuted", "row-blocks")}
 
 

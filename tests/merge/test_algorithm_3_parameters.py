@@ -32,7 +32,7 @@ FIRST_CASES = {
     "large_sample_size": ["33000-classes-1"],
 }
 """These only shorten the search for a case that depends on the parameter."""
-OUTLIER_DIGEST = "b17f55467d1dd587"
+OUTLIER_DIGEST = "4eeba83053c03db2"
 
 
 def draw_measurements(generator, count):
@@ -60,6 +60,7 @@ def draw_measurements(generator, count):
         matrix_base_norms=ones,
         orthogonal_norms=np.sqrt(norms * norms - scales * scales),
         label_excesses=(generator.random(count) < 0.1) * (1 + 2 * generator.random(count)),
+        has_matching_classes=np.arange(count) % 2 == 0,
         base_accuracies=0.5 * generator.random(count),
         ages=(generator.random(count) < 0.1).astype(int),
         has_single_class=generator.random(count) < 0.1,

@@ -81,7 +81,6 @@ def assert_rejected(faulty_updates, peers, code, **arguments):
 @pytest.mark.parametrize(
     ("code", "options"),
     [
-        ("outlier_distance", {"step": 20 * STEP}),
         ("outlier_random", {"start": OTHER_MODEL}),
         ("outlier_random", {"start": {name: 0 * array for name, array in BASE.items()}, "step": 0}),
         ("outlier_labels", {"class_means": np.roll(CLASS_MEANS, 1, axis=0)}),
@@ -545,7 +544,55 @@ def test_members_that_all_see_the_classes_differently_are_not_mislabelled():
     assert find_mislabelled_inputs(samples, OutlierParameters()) == {}
 
 
-@pytest.mark.xfail(reason="Without an accuracy_gain, a fast optimizer looks like divergence.", strict=True)
-def test_a_diagonal_update_that_moved_twenty_times_as_far_is_not_rejected():
-    update = train_member(0, 20 * STEP, importance="diagonal")
-    assert get_weight_factor(update, train_peers(4, importance="diagonal"))
+def assert_harmless(update, peers):
+    """Assert that ``update`` is accepted with a discount, and that the model is about that of ``peers``."""
+    result, expected = (merge_members(updates) for updates in ([update, *peers], peers))
+    assert 0 < result.input_reports[update.digest].weight_factor <= 2**-10
+    for name, array in expected.tensors.items():
+        assert np.linalg.norm(result.tensors[name] - array) < 0.05 * np.linalg.norm(array), name
+
+
+@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
+@pytest.mark.parametrize("peer_count", [2, 6])
+def test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted(importance, peer_count):
+    update, peers = train_member(0, 20 * STEP, importance=importance), train_peers(6, importance=importance)
+    assert 0 < get_weight_factor(update, peers[:peer_count]) <= 2**-10
+    assert abs(measure_retained_change(update, peers[:peer_count])) < 0.05
+
+
+def test_catalog_rows_that_only_a_discounted_input_holds_change_less_than_those_of_the_others():
+    names = [f"class-{index}" for index in range(12)]
+    spec, updates = create_mlp_spec([100, 48, 12], class_names=names), []
+    for seed, (step, count) in enumerate([(20 * STEP, 12), *[(STEP, 9)] * 3]):
+        tensors = perturb_model(spec, BASE, step, np.random.default_rng(seed))
+        tensors |= {name: tensors[name][:count] for name in spec.class_tensor_names}
+        fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+        updates.append(Update.from_arrays(tensors, fisher, 1000, class_names=names[:count]))
+    result = merge_members(updates, spec)
+    changes = np.linalg.norm(result.tensors["layers.1.weight"] - BASE["layers.1.weight"], axis=1)
+    assert 0 < changes[9:].max() < changes[:9].min()
+
+
+@pytest.mark.parametrize(
+    "class_means",
+    [-CLASS_MEANS, np.random.default_rng(1).standard_normal((12, 48))],
+    ids=["inverted", "unrelated"],
+)
+def test_classes_that_match_no_other_class_are_discounted_and_ignored(class_means):
+    assert_harmless(train_member(0, class_means=class_means), train_peers(4, classes=range(9)))
+
+
+def test_a_label_order_without_a_matching_class_is_harmless():
+    update = train_member(0, classes=range(7), class_means=CLASS_MEANS[::-1])
+    assert_harmless(update, train_peers(4, classes=range(5)))
+
+
+def test_a_majority_that_moves_far_and_loses_a_part_of_its_accuracy_is_merged_with_a_small_step():
+    options = {"step": 6 * STEP, "overconfidence": TRAINED_OVERCONFIDENCE}
+    result, undamaged = (merge_members(train_peers(4, gain=gain, **options)) for gain in (-0.3, 0.0))
+    assert {report.weight_factor for report in result.input_reports.values()} == {1 / 16}
+    change, full_change = (
+        np.linalg.norm(item.tensors["layers.0.weight"] - BASE["layers.0.weight"])
+        for item in (result, undamaged)
+    )
+    assert change == pytest.approx(full_change / 16, rel=0.3)

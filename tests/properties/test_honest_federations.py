@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from fedmerge import Update
+from fedmerge.rounds.in_memory import merge_round
 from tests.properties.checks import check_seed
 from tests.properties.federation import Federation
 from tests.properties.plan import ROUND_COUNT, MemberPlan, draw_plan
@@ -42,7 +43,6 @@ def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
     assert min(report.weight_factor for report in reports.values()) >= 1 / 4
 
 
-@pytest.mark.xfail(reason="Most members' own classifiers lose 20 points, as in divergence.", strict=False)
 def test_members_whose_backbones_improve_the_merge_are_not_rejected_as_diverged():
     assert check_seed(5116)[1]["rejection"] == []
 
@@ -63,6 +63,17 @@ def federation():
     return federation
 
 
+def test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points():
+    federation = Federation(draw_plan(24))
+    federation.publish_round(federation.merge_updates(federation.train_members()))
+    arguments = (federation.spec, federation.train_members(), 1, federation.models, {})
+    accuracy, expected = (
+        federation.compute_accuracy(merge_round(*arguments, noise_variance=variance).result.tensors)
+        for variance in (3, 0)
+    )
+    assert accuracy >= expected - 0.1
+
+
 def test_shifted_labels_in_round_2_are_rejected(federation):
     member = federation.members[0]
     member.labels.add_(1).remainder_(12)  # The loader's batches are views of this tensor.
@@ -79,10 +90,15 @@ def test_the_only_update_of_a_round_is_rejected_if_it_is_scaled(federation, fact
     assert (merged.result, merged.reports[0].rejection_code) == (None, "all_inputs_rejected")
 
 
-@pytest.mark.xfail(reason="Inputs that resemble no other member's look like a label order.", strict=False)
 def test_a_member_with_inverted_inputs_is_not_rejected(federation):
     federation.members[0].inputs.neg_()
     assert federation.merge_updates(federation.train_members()).reports[0].rejection_code is None
+
+
+@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
+def test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight(federation):
+    federation.members[0].inputs.neg_()
+    assert federation.merge_updates(federation.train_members()).reports[0].weight_factor >= 1 / 4
 
 
 @pytest.mark.xfail(reason="One statistic x 8 can stay within the range of honest inputs.", strict=False)

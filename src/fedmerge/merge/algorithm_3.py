@@ -32,6 +32,7 @@ from fedmerge.merge.permutation import find_common_permutations
 from fedmerge.merge.relays import relay_class_vectors, relay_weight_prefixes
 from fedmerge.merge.rules import REFIT_PREFIX, MergeRules
 from fedmerge.merge.shares import normalize_weights
+from fedmerge.merge.step import list_step_reads, scale_changes
 
 
 @dataclass(frozen=True)
@@ -57,7 +58,7 @@ class Algorithm3Rules(MergeRules):
 
     def list_reads(self, plan: MergePlan, component: Component) -> Sequence[TensorReference]:
         reads = [*super().list_reads(plan, component), *list_extrapolation_reads(plan, component)]
-        reads += list_comparison_reads(plan, component)
+        reads += [*list_comparison_reads(plan, component), *list_step_reads(plan, component)]
         if supports_discriminant(plan, component):
             return [*reads, *list_discriminant_reads(plan, component.layers[0])]
         return [*reads, *list_blinding_reads(plan, component)]
@@ -85,7 +86,7 @@ class Algorithm3Rules(MergeRules):
         if any(inputs.permutations):
             common = find_common_permutations(inputs.permutations) if inputs.plan.has_base else {}
             prepared = replace(prepared, context=inputs.context, permutations=[common] * len(inputs.shares))
-            prepared = _resolve_bases(prepared, component)
+            prepared = _resolve_bases(prepared, component, weight_factors)
         return self._blind_inputs(prepared, component)
 
     def _blind_inputs(self, inputs: AlignedInputs, component: Component) -> AlignedInputs:
@@ -117,20 +118,22 @@ class Algorithm3Rules(MergeRules):
         return merged if inputs.is_frozen(name) else np.where(merged == 0, np.zeros_like(merged), merged)
 
 
-def _resolve_bases(inputs: AlignedInputs, component: Component) -> AlignedInputs:
+def _resolve_bases(
+    inputs: AlignedInputs, component: Component, weight_factors: Sequence[float]
+) -> AlignedInputs:
     """Add the views that combine an input with a base's values, and so depend on its permutations."""
     if any(inputs.permutations) and not inputs.parameters.fill_absent_rows:
         inputs = replace(
             inputs, context=SubstitutedRowContext(inputs.context, inputs.plan, inputs.permutations)
         )
-    return rebase_late_inputs(inputs, component)
+    return scale_changes(rebase_late_inputs(inputs, component), component, weight_factors)
 
 
 def _define_objective(
     inputs: AlignedInputs, component: Component, weight_factors: Sequence[float]
 ) -> AlignedInputs:
     """Decide, on the matched ``inputs``, every property of J that depends on which tensors are equal."""
-    inputs = _resolve_bases(inputs, component)
+    inputs = _resolve_bases(inputs, component, weight_factors)
     if needs_equal_shares(inputs, component):
         inputs = replace(inputs, shares=normalize_weights(weight_factors))
     if component.layers and (weight := component.layers[0].weight):

@@ -181,7 +181,8 @@ def _prepare_inputs(
     context: TaskContext,
 ) -> AlignedInputs | None:
     """Return a candidate's inputs, or None for the aligned one if ``alignment`` moved no unit."""
-    all_factors = _read_outliers(context, plan, outlier_keys)["weight_factors"]
+    outliers = _read_outliers(context, plan, outlier_keys)
+    all_factors, step = outliers["weight_factors"], float(outliers.get("step", 1))
     indices = np.flatnonzero(all_factors).tolist()
     factors = all_factors[indices].tolist()
     groups = get_tensor_groups(plan.spec.tensors_by_name[name] for name in component.tensor_names)
@@ -193,7 +194,7 @@ def _prepare_inputs(
     parameters, plan = rules.read_parameters(plan, context), select_inputs(plan, indices)
     weights = rules.compute_size_weights(plan)
     shares = normalize_weights([weight * factor for weight, factor in zip(weights, factors, strict=True)])
-    inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations)
+    inputs = AlignedInputs(SubsetContext(context, indices), plan, parameters, shares, permutations, step=step)
     prepare = rules.prepare_inputs if is_aligned else rules.prepare_unaligned_inputs
     return prepare(inputs, component, factors)
 

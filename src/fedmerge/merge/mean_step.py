@@ -67,7 +67,7 @@ def select_mean_step(result: Arrays) -> Arrays:
 
 
 def sum_changes(inputs: AlignedInputs, indices: Sequence[int], name: str) -> Array:
-    """Return Σ n_k (w_k - base) over the inputs ``indices``, as a float32 matrix."""
+    """Return Σ n_k (w_k - base) over the inputs ``indices``, as a float32 matrix, without ``inputs.step``."""
     total = np.zeros(get_matrix_shape(inputs.get_tensor_spec(name)), np.float32)
 
     def add_changes(rows: slice) -> None:
@@ -75,7 +75,7 @@ def sum_changes(inputs: AlignedInputs, indices: Sequence[int], name: str) -> Arr
         for start in range(0, len(indices), BATCH_SIZE):  # A row that an input lacks reads as the base's.
             batch = indices[start : start + BATCH_SIZE]
             matrices = [inputs.read_matrix(index, name, rows) for index in batch]
-            add_differences(matrices, base, [inputs.shares[index] for index in batch], total[rows])
+            add_differences(matrices, base, [inputs.shares[i] / inputs.step for i in batch], total[rows])
 
     map_row_blocks(add_changes, total.shape)
     return total

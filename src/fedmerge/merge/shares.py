@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from fedmerge.merge.graph import MergePlan
 
 MAX_SIZE_WEIGHT = 4.0
+UNTRUSTED_WEIGHT_FACTOR = 2.0**-30
+"""The factor of an input whose labels may be wrong. Every other discount leaves at least 2⁻²⁰."""
 
 
 def get_size_class(sample_count: int) -> int:
@@ -29,6 +31,12 @@ def find_hiding_inputs(shares: Sequence[float]) -> list[bool]:
     """Return whether each share is large enough to hide any other input, as it is without a discount."""
     min_share = max(shares) / MAX_SIZE_WEIGHT
     return [share >= min_share for share in shares]
+
+
+def find_trusted_inputs(shares: Sequence[float]) -> list[bool]:
+    """Return whether each share is above those that ``UNTRUSTED_WEIGHT_FACTOR`` gives."""
+    max_untrusted_share = 2 * MAX_SIZE_WEIGHT * UNTRUSTED_WEIGHT_FACTOR * max(shares)
+    return [share > max_untrusted_share for share in shares]
 
 
 def normalize_weights(weights: Sequence[float]) -> tuple[float, ...]:

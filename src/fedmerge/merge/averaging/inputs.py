@@ -56,7 +56,8 @@ class AlignedInputs:
 
     ``importance_sources`` maps a layer name and an input index to another input, whose importance it uses.
     ``part_keys`` name the tasks of the component's parts. With ``has_frozen_weight``, the weight of the
-    component's first layer is the same in all matched inputs, and no BatchNorm is folded into it.
+    component's first layer is the same in all matched inputs, and no BatchNorm is folded into it. ``step`` is
+    the fraction of every input's change that the merge applies.
     """
 
     context: TaskContext
@@ -67,6 +68,7 @@ class AlignedInputs:
     importance_sources: Mapping[tuple[str, int], int] = field(default_factory=dict)
     part_keys: Sequence[str] = ()
     has_frozen_weight: bool = False
+    step: float = 1.0
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""

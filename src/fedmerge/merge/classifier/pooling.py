@@ -23,7 +23,7 @@ from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
-from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
+from fedmerge.merge.shares import MAX_SIZE_WEIGHT, find_trusted_inputs, normalize_weights
 
 _FACTOR_BATCH_SIZE = 8
 
@@ -73,11 +73,12 @@ def sample_classes(counts: Array, parameters: ClassifierParameters) -> tuple[Arr
 def read_statistics(
     inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
 ) -> list[InputStatistics]:
-    """Return the inputs that describe a class. With a feature map, statistics are in the base's unit order.
+    """Return the trusted inputs that describe a class.
 
+    With a feature map, statistics are in the base's unit order.
     A member can measure the weight of its own class mean, so that weight depends on counts only coarsely.
     """
-    summaries = inputs.plan.inputs
+    summaries, is_trusted = inputs.plan.inputs, find_trusted_inputs(inputs.shares)
     permutations = [
         {} if FEATURE_MAP_KEYS.slopes in summary.keys else permutation
         for summary, permutation in zip(summaries, inputs.permutations, strict=True)
@@ -85,7 +86,7 @@ def read_statistics(
     inputs, members = replace(inputs, permutations=permutations), []
     for index in sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)}):
         statistics = read_class_statistics(inputs, layer, index)
-        if statistics.classes.size:
+        if statistics.classes.size and is_trusted[index]:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)
             has_feature_map, age = FEATURE_MAP_KEYS.slopes in summaries[index].keys, summaries[index].age

@@ -13,7 +13,7 @@ from fedmerge.formats.update_schema import OVERCONFIDENCE_KEY
 from fedmerge.merge.averaging.class_statistics import read_class_statistics, read_sample_count
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import MergePlan, TaskContext
-from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_rows
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 from fedmerge.merge.outliers.parameters import OutlierParameters
 
 
@@ -72,6 +72,28 @@ def find_mislabelled_inputs(
     # A poor base, such as a random one, lets the members' cameras cause some conflict for everyone.
     limit = parameters.max_label_conflict + max(statistics.median_low(conflicts.values()), 0)
     return {key: value / parameters.max_label_conflict for key, value in conflicts.items() if value > limit}
+
+
+def matches_other_classes(samples: Mapping[int, ClassSample], key: int) -> bool:
+    """Return whether most class means of ``samples[key]`` match another class of the other samples.
+
+    A match is less than half as far as the second nearest class. Unfamiliar images also cause a conflict, but
+    they are about equally far from several classes.
+    """
+    sample, peers = samples[key], [item for peer_key, item in samples.items() if peer_key != key]
+    rows = np.unique(np.concatenate([peer.rows for peer in peers]))
+    counts, means = np.zeros(rows.size), np.zeros((rows.size, sample.means.shape[1]))
+    for peer in peers:
+        counts[rows.searchsorted(peer.rows)] += peer.counts
+        means[rows.searchsorted(peer.rows)] += peer.counts[:, None] * peer.means
+    means /= counts[:, None]
+    match_count = 0
+    for row, mean in zip(sample.rows, sample.means, strict=True):
+        differences = means - mean
+        squared_distances = dot_rows(differences, differences)
+        nearest, second = np.argsort(squared_distances, kind="stable")[:2]
+        match_count += rows[nearest] != row and 4 * squared_distances[nearest] < squared_distances[second]
+    return bool(2 * match_count > sample.rows.size)
 
 
 def compute_conflicts(samples: Mapping[int, ClassSample], parameters: OutlierParameters) -> dict[int, float]:

@@ -30,6 +30,7 @@ from fedmerge.merge.outliers.distances import (
 from fedmerge.merge.outliers.labels import (
     ClassSample,
     find_mislabelled_inputs,
+    matches_other_classes,
     read_base_accuracy,
     read_class_sample,
 )
@@ -149,14 +150,15 @@ def _measure_buffer(inputs: AlignedInputs, name: str) -> Array:
 def measure_class_statistics(
     inputs: AlignedInputs, layer: LayerSpec, parameters: OutlierParameters
 ) -> Arrays:
-    """Return the ``magnitudes`` of the statistics, and three arrays (K,) of ``Measurements``.
+    """Return the ``magnitudes`` of the statistics, and four arrays (K,) of ``Measurements``.
 
     Only the statistics that come with a feature map are those of the base, in its unit order.
     """
     plan, input_count = inputs.plan, len(inputs.indices)
     unaligned = replace(inputs, permutations=[{}] * input_count)
     features, mapped_features, curves = magnitudes = np.full((3, input_count, 2), (np.nan, 0.0))
-    label_excesses, has_single_class = np.zeros(input_count), np.zeros(input_count, bool)
+    label_excesses = np.zeros(input_count)
+    has_single_class, has_matching_classes = np.zeros((2, input_count), bool)
     samples_by_base: dict[int, dict[int, ClassSample]] = defaultdict(dict)
     for index in sorted({read.input_index for read in list_classifier_reads(plan, layer)}):
         sample = read_class_sample(unaligned, layer, index, parameters.max_tested_class_count)
@@ -171,11 +173,12 @@ def measure_class_statistics(
             curves[index, NORM] = np.abs(inputs.context.read_tensor(index, OVERCONFIDENCE_KEY)).max()
     for samples in samples_by_base.values():
         for index, excess in find_mislabelled_inputs(samples, parameters).items():
-            label_excesses[index] = excess
+            label_excesses[index], has_matching_classes[index] = excess, matches_other_classes(samples, index)
     factor_magnitudes = [_measure_layer_inputs(inputs, layer)] if has_kronecker_factors(plan, layer) else []
     return {
         "magnitudes": np.array([*factor_magnitudes, *magnitudes]),
         "base_accuracies": np.array([read_base_accuracy(plan, inputs.context, i) for i in inputs.indices]),
         "label_excesses": label_excesses,
+        "has_matching_classes": has_matching_classes,
         "has_single_class": has_single_class,
     }

@@ -11,8 +11,8 @@ class OutlierParameters:
     """The lower bound of the median change, relative to the base's norm."""
     fault_ratio: float = 2.5
     """A learning rate, base scale, change or magnitude that is off by this factor is evidence of a fault."""
-    max_excess: float = 10.0
-    """Without an ``accuracy_gain``, this multiple of the limit rejects a change that replaced the base."""
+    max_high_rate_ratio: float = 25.0
+    """A learning rate above this multiple of the median may be that of another optimizer."""
     significant_gain: float = 0.2
     """A difference in ``accuracy_gain`` that neither noise nor a member's class mix explains."""
     min_private_weight_factor: float = 1 / 4
@@ -22,6 +22,6 @@ class OutlierParameters:
     """For the scale of a layer's parameters or activations, or of a buffer, over the round's median."""
 
     max_label_conflict: float = 1 / 3
-    """A larger conflict is discounted, and twice this value is rejected."""
+    """A larger conflict is discounted, and above twice this value the class statistics are ignored."""
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6

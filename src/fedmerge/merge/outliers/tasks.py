@@ -29,7 +29,12 @@ from fedmerge.merge.outliers.measurements import (
     measure_component,
 )
 from fedmerge.merge.outliers.parameters import OutlierParameters
-from fedmerge.merge.outliers.weight_factors import Measurements, compute_weight_factors, create_report
+from fedmerge.merge.outliers.weight_factors import (
+    Measurements,
+    compute_step,
+    compute_weight_factors,
+    create_report,
+)
 from fedmerge.merge.permutation import get_tensor_groups
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
@@ -40,7 +45,7 @@ _SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
 def build_outlier_tasks(
     plan: MergePlan, alignment: Alignment | None, parameters: OutlierParameters
 ) -> list[Task]:
-    """Return a task per component, and last the one whose result has ``weight_factors`` and ``faults``."""
+    """Return a task per component, and last the one with ``weight_factors``, ``faults`` and ``step``."""
     # Without a base only norms are compared, which no permutation changes, so nothing waits for alignment.
     alignment = alignment if list_base_indices(plan) else None
     tasks = []
@@ -71,8 +76,9 @@ def build_outlier_tasks(
         for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY)
         if key in summary.keys
     )
-    function, unit_factors = partial(_weigh_inputs, plan, parameters, keys), np.ones(len(plan.inputs))
-    return [*tasks, Task("outliers", function, reads, keys, likely_result={"weight_factors": unit_factors})]
+    function = partial(_weigh_inputs, plan, parameters, keys)
+    likely_result = {"weight_factors": np.ones(len(plan.inputs)), "step": np.array(1.0)}
+    return [*tasks, Task("outliers", function, reads, keys, likely_result=likely_result)]
 
 
 def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
@@ -104,11 +110,13 @@ def _run_measurement(
 def _weigh_inputs(
     plan: MergePlan, parameters: OutlierParameters, keys: Sequence[str], context: TaskContext
 ) -> Arrays:
-    factors, faults = compute_weight_factors(_collect_measurements(plan, keys, context), parameters)
+    measured = _collect_measurements(plan, keys, context)
+    factors, faults = compute_weight_factors(measured, parameters)
     if not factors.any():
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
-    return {"weight_factors": factors, "faults": faults}
+    step = compute_step(measured, factors, plan.noise_variance, parameters)
+    return {"weight_factors": factors, "faults": faults, "step": np.array(step)}
 
 
 def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
@@ -154,6 +162,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         matrix_base_norms=np.sqrt(base_squares),
         orthogonal_norms=np.sqrt(np.maximum(matrix_squares - base_scales * products, 0)),
         label_excesses=read_class_result("label_excesses", float),
+        has_matching_classes=read_class_result("has_matching_classes", bool),
         has_single_class=read_class_result("has_single_class", bool),
         base_accuracies=np.fmax(read_class_result("base_accuracies", float), 0),
         ages=ages,

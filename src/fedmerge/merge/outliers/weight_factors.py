@@ -16,6 +16,7 @@ from fedmerge.merge.blinding import MIN_CONTRIBUTOR_COUNT
 from fedmerge.merge.graph import InputReport
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.shares import UNTRUSTED_WEIGHT_FACTOR
 
 MAX_MAGNITUDE = 1e15
 """Larger values can overflow the float32 products of the merge."""
@@ -40,7 +41,7 @@ _MESSAGES = {
     ),
     Fault.LABELS: (
         "The update's classes do not resemble the same classes in the other inputs. Check that the label "
-        "order is that of the catalog."
+        "order is that of the catalog, and that the preprocessing is that of the other members."
     ),
     Fault.RANDOM: (
         "The update's weights are unrelated to its base model, unlike those of the other inputs. Load the "
@@ -87,6 +88,8 @@ class Measurements:
     """‖w - base_scale · base‖ over the same layers: what neither weight decay nor scaling explains."""
     label_excesses: Array
     """The result of ``find_mislabelled_inputs``, or 0."""
+    has_matching_classes: Array
+    """The result of ``matches_other_classes``, for an input with a label excess."""
     has_single_class: Array
     base_accuracies: Array
     """A lower bound of the base's accuracy on each input's classes."""
@@ -141,20 +144,18 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     max_ratios = parameters.max_magnitude_ratio * _compute_length_factors(~is_exploded, measured)
     # Honest inputs differ by any ratio in a layer that starts at 0 or is nearly dead.
     is_exploded |= (measured.magnitudes > max_ratios * np.maximum(typical_magnitudes, 1)).any(axis=0)
-    is_diverged, is_mislabelled = _find_diverged_inputs(measured, parameters), measured.label_excesses > 2
-    is_valid = ~(is_exploded | is_diverged | is_mislabelled)
-    comparison = _compare_inputs(is_valid, measured, parameters)
+    is_diverged, has_label_conflict = _find_diverged_inputs(measured, parameters), measured.label_excesses > 2
+    is_valid = ~(is_exploded | is_diverged | (has_label_conflict & measured.has_matching_classes))
+    comparison = _compare_inputs(is_valid & ~has_label_conflict, measured, parameters)
     is_unrelated = _find_unrelated_inputs(measured, comparison, parameters)
 
     change_excesses = divide_or_default(measured.changes, comparison.limits * comparison.gain_factors, 0.0)
     is_replaced = parameters.max_change_ratio * measured.relative_changes > 1
     # A classifier's norm follows the scale of its inputs, so only hidden matrices can be replaced.
     is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
-    is_unexplained = np.isnan(measured.accuracy_gains) & (change_excesses > parameters.max_excess)
-    is_unexplained &= ~_find_outgrown_bases(measured, parameters)
-    is_valid &= ~(is_unrelated | (is_replaced & (comparison.has_failed | is_unexplained)))
+    is_valid &= ~(is_unrelated | (is_replaced & comparison.has_failed))
 
-    kinds = np.array([Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS])
+    kinds = np.array([Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS, Fault.DIVERGENCE])
     by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
     factors, *other_factors = _invert_to_power_of_two(
         np.square(np.square(np.minimum(by_kind, _MAX_DISCOUNTED_EXCESS)))
@@ -165,19 +166,35 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     min_factors = _compute_private_factors(is_valid, measured, parameters) * ~is_replaced
     factors[indices] = np.maximum(factors, min_factors)[indices]
     factors = np.min([factors, *other_factors], axis=0)
+    factors[has_label_conflict] = UNTRUSTED_WEIGHT_FACTOR
     factors[~is_valid] = 0
     faults = np.select(
-        [factors == 1, is_exploded, is_mislabelled, is_unrelated, is_diverged],
+        [factors == 1, is_exploded, has_label_conflict, is_unrelated, is_diverged],
         [Fault.NONE, Fault.NORM, Fault.LABELS, Fault.RANDOM, Fault.DIVERGENCE],
         kinds[np.argmax(by_kind, axis=0)],
     )
     return factors, faults.astype(np.int8)
 
 
+def compute_step(
+    measured: Measurements, factors: Array, noise_variance: float, parameters: OutlierParameters
+) -> float:
+    """Return the fraction of the changes that the merge applies, a power of 2, for the weight ``factors``.
+
+    Shares are normalised, so a discount of every input has an effect only through this fraction. If the
+    inputs gain little over the base, it is also the squared share of the signal in a blinded sum.
+    """
+    step = float(factors.max()) if _is_majority(_find_damaging_inputs(measured, parameters)) else 1.0
+    gains = measured.accuracy_gains[factors > 0]
+    if gains.size >= MIN_CONTRIBUTOR_COUNT and _is_majority(gains < parameters.significant_gain):
+        step *= float(_invert_to_power_of_two(np.square(1 + noise_variance / (gains.size - 1))))
+    return step
+
+
 def _list_other_excesses(
     measured: Measurements, typical_magnitudes: Array, comparison: _Comparison, parameters: OutlierParameters
 ) -> list[Array]:
-    """Return the excess of a change with evidence of a fault, of the magnitudes, and of the labels."""
+    """Return the excess of a change with evidence of a fault, of the magnitudes, labels and damage."""
     is_suspect = comparison.has_high_rate | comparison.has_other_start
     excesses = is_suspect * divide_or_default(measured.changes, comparison.limits, 0.0)
     # If training moves far, another start is no further away, and only its base scale shows it.
@@ -192,6 +209,7 @@ def _list_other_excesses(
         np.maximum(np.square(excesses), is_lost / scale_ratios),
         np.fmax.reduce(ratios, initial=0) / max_ratios,
         np.square(measured.label_excesses),
+        _compute_damage_excesses(measured, parameters),
     ]
 
 
@@ -265,15 +283,35 @@ def _compute_typical_magnitudes(
     return typical
 
 
-def _find_diverged_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
-    """Return the inputs that are far less accurate than their base, if the median is one of them."""
-    gains = measured.accuracy_gains
+def _find_damaging_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs that moved far and are significantly less accurate than their base."""
     # A drift correction or lagging running statistics can cost as much accuracy, but with a small change.
-    is_diverged: Array = gains < -parameters.significant_gain
-    is_diverged &= parameters.fault_ratio * measured.relative_changes > 1
-    if 2 * is_diverged.sum() <= is_diverged.size:
+    is_damaging: Array = measured.accuracy_gains < -parameters.significant_gain
+    return is_damaging & (parameters.fault_ratio * measured.relative_changes > 1)
+
+
+def _is_majority(is_selected: Array) -> bool:
+    return bool(2 * is_selected.sum() > is_selected.size)
+
+
+def _compute_damage_excesses(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """If most inputs damage the base, return their median excess for every input that moved far, else 0.
+
+    The base's norm sets that limit. One common value keeps the ratios of those inputs' shares.
+    """
+    is_damaging = _find_damaging_inputs(measured, parameters)
+    excesses: Array = parameters.fault_ratio * measured.relative_changes
+    return (excesses > 1) * (_compute_median(excesses[is_damaging]) if _is_majority(is_damaging) else 0.0)
+
+
+def _find_diverged_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the damaging inputs that lost most of their base's accuracy, if they are the majority."""
+    gains, base_accuracies = measured.accuracy_gains, measured.base_accuracies
+    is_diverged = _find_damaging_inputs(measured, parameters)
+    is_diverged &= parameters.fault_ratio * (base_accuracies + gains) < base_accuracies
+    if not _is_majority(is_diverged):
         return np.zeros_like(is_diverged)
-    # The same mistake can leave some inputs just within that limit.
+    # The same mistake can leave some inputs just within those limits.
     changes = measured.changes
     is_similar = parameters.max_change_ratio * changes > _compute_median(changes[is_diverged])
     is_diverged |= is_similar & (gains < _compute_median(gains[is_diverged]) + parameters.significant_gain)
@@ -335,8 +373,7 @@ def _compare_inputs(is_valid: Array, measured: Measurements, parameters: Outlier
         gain_factors=1 + np.square(np.fmax((gains - median_gain) / significant, 0)),
         lacks_base=lacks_base,
         has_other_start=has_other_start,
-        # A still higher rate may be that of another optimizer.
-        has_high_rate=(rates > ratio * median_rate) & (rates < ratio * parameters.max_excess * median_rate),
+        has_high_rate=(rates > ratio * median_rate) & (rates < parameters.max_high_rate_ratio * median_rate),
         has_failed=(gains < np.minimum(median_gain - significant, significant))
         & (ratio * accuracies < median_accuracy),
     )
