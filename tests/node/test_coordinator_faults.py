@@ -179,6 +179,23 @@ def test_coordinator_that_cannot_run_tasks_resigns(start_cluster, tmp_path):
     assert len(wait_for_version(federation, federation.upload("abc")).manifest.inputs) == 3
 
 
+def test_successor_reports_the_last_error_until_its_own_merge_ends(start_cluster, tmp_path):
+    cluster = start_cluster()
+    federation = Federation(cluster, tmp_path)
+    control_paths = [cluster.write_control(f"{name}.no-fork") for name in cluster.nodes]
+    receipts = federation.upload("abc")
+    wait_until(lambda: federation.operator.get_status().delay_reason)
+    control_paths.append(cluster.write_control("hold"))
+    coordinator = cluster.wait_for_held_merge()
+    cluster.write_control(f"{coordinator}.follower")
+    cluster.wait_for_held_merge(excluded_name=coordinator)
+    assert federation.operator.get_status().delay_reason is not None
+    for path in control_paths:
+        path.unlink()
+    assert wait_for_version(federation, receipts).number == 1
+    assert federation.operator.get_status().delay_reason is None
+
+
 def test_killed_coordinator_is_replaced_although_the_store_is_slow(start_cluster, tmp_path):
     cluster = start_cluster()
     federation = Federation(cluster, tmp_path)

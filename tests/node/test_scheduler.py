@@ -82,6 +82,17 @@ def test_tasks_of_a_paused_worker_are_hedged():
         }
 
 
+def test_tasks_that_are_queued_only_on_a_stalled_worker_run_elsewhere():
+    """Fetching their input takes longer than the estimate of the whole queue, so no worker steals them."""
+    tasks = {str(index): TaskInfo((), (Chunk(index, 2**26),), 0.02, 0) for index in range(6)}
+    chunk_holders = {int(key): ["b"] for key in tasks}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    _, executions, _ = simulate_run(
+        tasks, dict.fromkeys("abc", 1), chunk_holders, random.Random(0), paused_name="b"
+    )
+    assert sorted(key for name, key in executions if name != "b") == list("012345")
+
+
 def test_tasks_run_on_both_replicas_of_their_input_and_nowhere_else():
     tasks = {str(index): TaskInfo((), (Chunk(index, 2**28),), 0.1, 0) for index in range(20)}
     chunk_holders = {int(key): ["a", "b"] for key in tasks}

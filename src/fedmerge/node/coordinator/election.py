@@ -34,6 +34,7 @@ _LIVE_HOLDER_TIMEOUT_SECONDS = 4.0
 _MAX_DOUBLING_COUNT = 4
 _DOUBLING_WINDOW_SECONDS = 120.0
 _RESIGNATION_WINDOW_SECONDS = 600.0
+_INHERITED_ERROR_LIFETIME_SECONDS = 600.0
 _RESIGNED_NODE_TIMEOUT_SECONDS = 2 * _LIVE_HOLDER_TIMEOUT_SECONDS
 
 Activities = dict[str, MergeActivity]
@@ -76,6 +77,8 @@ class Election:
         self._coordinate = coordinate
         self._process_id = uuid.uuid4().hex
         self._activities: Activities = {}
+        self._inherited_activities: Activities = {}
+        self._takeover_time = float("-inf")
         self._work: asyncio.Task[None] | None = None
         self._revision = 0
         self._poll_time = float("-inf")
@@ -136,6 +139,7 @@ class Election:
             self._lease_loss_times.append(time.monotonic())
             await self._stop_work()
         if self._is_eligible() and (is_holder or self._is_expired(lease)):
+            self._inherit_errors(lease, is_holder)
             renewed = Lease(
                 node=self._node.config.name,
                 process_id=self._process_id,
@@ -146,6 +150,23 @@ class Election:
             if await self._write_lease(renewed, revision) and (self._work is None or self._work.done()):
                 logger.info("Node %s is the coordinator", renewed.node)
                 self._work = asyncio.create_task(self._coordinate(self._activities, self._resign_lease))
+
+    def _inherit_errors(self, lease: Lease, is_holder: bool) -> None:
+        """Keep a predecessor's errors, or a merge that fails everywhere would look healthy after a takeover.
+
+        One that no merge has replaced within its lifetime belongs to a seal or a replay that has ended.
+        """
+        if not is_holder:
+            self._takeover_time = time.monotonic()
+            self._inherited_activities = {
+                key: MergeActivity(error=item.error) for key, item in lease.activities.items() if item.error
+            }
+            self._activities.clear()
+            self._activities.update(self._inherited_activities)
+        elif time.monotonic() - self._takeover_time > _INHERITED_ERROR_LIFETIME_SECONDS:
+            for key, activity in self._inherited_activities.items():
+                if self._activities.get(key) is activity:
+                    del self._activities[key]
 
     def _compute_timeout_factor(self) -> int:
         """Double the timeout for each lease that this process lost recently although it was running.
@@ -184,7 +205,8 @@ class Election:
     async def _release_lease(self) -> None:
         lease, revision = await self._read_lease()
         if lease.process_id == self._process_id:
-            await self._write_lease(Lease(time=self._node.clock.get_time()), revision)
+            released = Lease(time=self._node.clock.get_time(), activities=lease.activities)
+            await self._write_lease(released, revision)
 
     async def _stop_work(self) -> None:
         if self._work is not None:

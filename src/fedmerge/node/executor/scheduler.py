@@ -180,21 +180,14 @@ class Scheduler:
         return assignments
 
     def hedge_tasks(self, now: float) -> list[tuple[str, str]]:
-        """Return (worker, task key) pairs that duplicate overdue tasks on idle workers.
+        """Return (worker, task key) pairs that start overdue tasks on idle workers.
 
         While chunks arrive, tasks are slow because the links are full, and a duplicate would add to that.
         """
         if self._blocked_keys:
             return []
         assignments = []
-        slowdown = max(1.0, self._measured_seconds / self._estimated_seconds)
-        for key, start_times in list(self._start_times.items()):
-            if len(start_times) != 1 or self._missing_counts.get(key) != 0:
-                continue
-            [(runner, start_time)] = start_times.items()
-            expected_seconds = _HEDGE_AFTER_COST_MULTIPLE * slowdown * self._tasks[key].cost_seconds
-            if now - start_time < _HEDGE_AFTER_SECONDS + expected_seconds:
-                continue
+        for key, runner, start_time in self._list_overdue_tasks(now):
             transfer_seconds = self._estimate_transfer_seconds(key)
             idle_names = [
                 name
@@ -205,9 +198,41 @@ class Scheduler:
             ]
             if idle_names:
                 name = min(idle_names, key=transfer_seconds.__getitem__)
+                self._remove_ready(key)
                 self._start_task(name, key, now)
                 assignments.append((name, key))
         return assignments
+
+    def _list_overdue_tasks(self, now: float) -> list[tuple[str, str, float]]:
+        """Return the key, the worker and the start of the wait, for each task that another worker should run.
+
+        These are the overdue tasks without a duplicate, and those that wait behind nothing but overdue tasks.
+        """
+        slowdown = max(1.0, self._measured_seconds / self._estimated_seconds)
+
+        def is_overdue(name: str, key: str) -> bool:
+            expected_seconds = _HEDGE_AFTER_COST_MULTIPLE * slowdown * self._tasks[key].cost_seconds
+            return now - self._start_times[key][name] >= _HEDGE_AFTER_SECONDS + expected_seconds
+
+        started_tasks = [
+            (key, name, start_time)
+            for key, start_times in self._start_times.items()
+            if len(start_times) == 1 and self._missing_counts.get(key) == 0
+            for name, start_time in start_times.items()
+            if is_overdue(name, key)
+        ]
+        stall_times = {
+            name: max(self._start_times[key][name] for key in worker.running)
+            for name, worker in self._workers.items()
+            if not worker.has_capacity and all(is_overdue(name, key) for key in worker.running)
+        }
+        if not stall_times:
+            return started_tasks
+        return started_tasks + [
+            (key, names[0], stall_times[names[0]])
+            for key, names in self._ready.items()
+            if stall_times.keys() >= set(names)
+        ]
 
     def complete_task(
         self, name: str, key: str, size: int | None, duration_seconds: float
