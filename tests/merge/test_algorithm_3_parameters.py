@@ -49,6 +49,7 @@ def draw_measurements(generator, count):
         magnitudes=draw_ratios(7)[None],
         base_magnitudes=ones[None],
         magnitude_floors=np.ones(1),
+        is_activation=np.ones(1, bool),
         norms=norms,
         base_norms=ones,
         hidden_norms=norms,

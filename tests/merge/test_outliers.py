@@ -378,6 +378,15 @@ def test_a_late_input_may_have_the_large_features_of_its_own_base():
     assert_none_is_discounted([late, *train_peers(3, base_version=1)], old_bases={0: OldBase(1, BASE)})
 
 
+@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
+@pytest.mark.parametrize("factor", [10, 100, 300])
+def test_scaled_weights_of_the_only_late_input_are_compared_with_those_of_the_round(factor, importance):
+    late = train_member(0, start=OTHER_MODEL, importance=importance)
+    peers, old_bases = train_peers(6, base_version=1, importance=importance), {0: OldBase(1, None)}
+    assert get_weight_factor(late, peers, old_bases=old_bases) == 1
+    assert get_weight_factor(scale_arrays(late, factor), peers, old_bases=old_bases) <= 1 / 128
+
+
 def test_large_coefficients_of_a_feature_map_are_no_fault_if_the_features_are_usual():
     update, *peers = (scale_arrays(item, 1e-3, "class_statistics/means") for item in train_peers(3))
     assert_none_is_discounted([scale_arrays(update, 1e3, "feature_map/slopes"), *peers])

@@ -149,6 +149,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         magnitudes=magnitudes[..., NORM],
         base_magnitudes=magnitudes[..., BASE_NORM],
         magnitude_floors=np.r_[layer_floors, np.ones(len(activations)), np.full(len(buffers), np.inf)],
+        is_activation=np.repeat([False, True, False], [len(layers), len(activations), len(buffers)]),
         norms=np.sqrt(sum_rows(squares[..., NORM])),
         base_norms=np.sqrt(sum_rows(squares[..., BASE_NORM])),
         hidden_norms=np.sqrt(sum_rows(hidden[..., NORM])),

@@ -68,6 +68,8 @@ class Measurements:
     """(M, K): the same for the input's base, or 0."""
     magnitude_floors: Array
     """(M,): the lower bound of a typical magnitude for a discount. A buffer's is infinite."""
+    is_activation: Array
+    """(M,): whether a magnitude is that of activations, which cannot be measured in a base."""
     norms: Array
     """‖w‖ over all parameters."""
     base_norms: Array
@@ -265,8 +267,8 @@ def _compute_typical_magnitudes(
 ) -> Array:
     """Return (M, K) the largest of the base's magnitude, the round's median, and that of comparable inputs.
 
-    Those have the same base, and neither left it untrained nor lost it to weight decay. An input may be the
-    only comparable one, so their median is bounded by that of the round.
+    Those neither left their base untrained nor lost it to weight decay, and for activations they have the
+    same base. An input may be the only comparable one, so their median is bounded by that of the round.
     """
 
     def compute_medians(is_selected: Array) -> Array:
@@ -275,9 +277,11 @@ def _compute_typical_magnitudes(
     medians = compute_medians(is_valid)
     typical: Array = np.fmax(medians, measured.base_magnitudes)
     is_trained = is_valid & ~measured.has_single_class & (parameters.fault_ratio * measured.base_scales >= 1)
+    trained_medians = compute_medians(is_trained if is_trained.any() else is_valid)
     for age in np.unique(measured.ages):
         has_age = measured.ages == age
         comparable = compute_medians(has_age & (is_trained if is_trained[has_age].any() else is_valid))
+        comparable = np.where(measured.is_activation[:, None], comparable, trained_medians)
         comparable = np.minimum(comparable, parameters.max_magnitude_ratio * np.fmax(medians, 1))
         typical[:, has_age] = np.fmax(typical[:, has_age], comparable)
     return typical
