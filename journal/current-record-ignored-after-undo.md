@@ -10,6 +10,6 @@ than the third node's record.
 
 **Fix.** A restore's audit entry lists the ids of all earlier such restores that a record knows, as `undo_ids`.
 
-**Cost.** One more field in that entry. The ids are not passed on if no node that knows them answers during the restore.
+**Cost.** One more field in that entry. The ids are not passed on if [no node that knows them answers](undo-unknown-to-a-restore.md).
 
 **Test.** `test_record_that_began_after_undo_revocations_repeats_its_deletion`.

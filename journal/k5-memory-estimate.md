@@ -7,8 +7,8 @@
 **Cause.** The estimate is made before any update exists.
 
 **Fix.** An update above rank 32 is refused with `insufficient_memory` if such updates of all members would not fit. A
-task's reservation grows with the inputs' mean rank. `memory.high` is a limit. Still open: nodes on one machine each
-count all its memory, unless each has a cgroup limit.
+task's reservation grows with the inputs' mean rank. `memory.high` is a limit. See also
+[nodes that share a machine](nodes-share-machine-memory.md).
 
 **Cost.** Fewer concurrent tasks above rank 32. The refusal assumes that every member sends that rank.
 

@@ -14,6 +14,6 @@ else is healthy. A node of an earlier release cannot check, and its records stil
 proceed.
 
 **Cost.** One request to each node per health figure, and up to 5 s for a stalled node. The check finds absent and
-truncated files; flipped bits are left to reads and the scrub.
+truncated files; flipped bits are left to reads, the scrub and [`--wait`](wait-counts-flipped-replica.md).
 
 **Test.** `tests/storage/test_replica_counts.py` and `tests/cluster/test_disk_health.py`.

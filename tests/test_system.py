@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from fedmerge.system import get_core_count, get_memory_limit
+from fedmerge.system import get_core_count, get_memory_limit, get_memory_scope
 
 UNLIMITED_V1_BYTES = 2**63 - 4096
 
@@ -70,3 +70,14 @@ def test_memory_high_counts_as_a_limit(tmp_path, high, maximum):
     files = {"unified/service/memory.high": high, "unified/service/memory.max": maximum}
     write_tree(tmp_path, ["0::/service"], [("/", "unified", "cgroup2", "nsdelegate")], files)
     assert get_memory_limit(tmp_path) == 2**27
+
+
+@pytest.mark.parametrize(("service_limit", "is_shared"), [("max", True), (2**27, False)])
+def test_processes_share_the_memory_of_the_cgroup_with_the_smallest_limit(tmp_path, service_limit, is_shared):
+    files = {f"unified/slice/{name}/memory.max": service_limit for name in "ab"}
+    scopes = set()
+    for name in "ab":
+        mounts = [("/", "unified", "cgroup2", "nsdelegate")]
+        write_tree(tmp_path, [f"0::/slice/{name}"], mounts, files | {"unified/slice/memory.max": 2**28})
+        scopes.add(get_memory_scope(tmp_path))
+    assert len(scopes) == (1 if is_shared else 2)

@@ -35,13 +35,19 @@ class BoundedThreadPool:
     def __init__(self, thread_count: int, name: str) -> None:
         self._executor = ThreadPoolExecutor(thread_count, name)
         self._idle_threads = asyncio.Semaphore(thread_count)
+        self.completed_call_count = 0
 
     async def run_function(self, function: Callable[[], _Item]) -> _Item:
         await self._idle_threads.acquire()
         future = asyncio.wrap_future(self._executor.submit(function))
-        future.add_done_callback(lambda _: self._idle_threads.release())
-        future.add_done_callback(lambda _: future.cancelled() or future.exception())  # Marks it retrieved.
+        future.add_done_callback(self._finish_call)
         return await asyncio.shield(future)
+
+    def _finish_call(self, future: asyncio.Future[Any]) -> None:
+        self._idle_threads.release()
+        self.completed_call_count += 1
+        if not future.cancelled():
+            future.exception()  # Marks it as retrieved.
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 _PROCESS_DIRECTORY = Path("/proc/self")
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
@@ -21,14 +22,26 @@ def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
 
 
 def get_memory_limit(process_directory: Path = _PROCESS_DIRECTORY) -> int:
-    """Return the physical memory in bytes, or the smallest cgroup memory limit.
+    """Return the physical memory in bytes, or the smallest cgroup memory limit."""
+    return _find_memory_limit(process_directory)[0]
+
+
+def get_memory_scope(process_directory: Path = _PROCESS_DIRECTORY) -> str:
+    """Return an id of the machine or cgroup whose processes share ``get_memory_limit``."""
+    # Unlike the host name, the boot id is the same in all containers of a machine. macOS has none.
+    machine_id = "".join(_read_lines(_BOOT_ID_PATH)) or os.uname().nodename
+    return f"{machine_id}/{_find_memory_limit(process_directory)[1]}"
+
+
+def _find_memory_limit(process_directory: Path) -> tuple[int, int]:
+    """Return the smallest limit in bytes and the inode of its cgroup, which is 0 for the physical memory.
 
     Above ``memory.high``, the kernel throttles the process until it misses its heartbeats.
     """
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    limits = [(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), 0)]
     for directory in _list_cgroup_directories(process_directory, "memory"):
         for file_name in ("memory.high", "memory.max", "memory.limit_in_bytes"):
-            limits += _read_limits(directory, file_name)
+            limits += ((limit, directory.stat().st_ino) for limit in _read_limits(directory, file_name))
     return min(limits)
 
 

@@ -8,9 +8,11 @@ import pytest
 from fedmerge import Client, merge_updates
 from fedmerge.errors import ConflictError, InvalidInputError, UploadRejectedError
 from fedmerge.formats.tensor_file import read_tensor_file, write_model_file
+from fedmerge.metadata.store import Put
 from fedmerge.protocol.messages import MISSED_ROUND_HEADER
+from fedmerge.rounds.keys import FederationKeys
 from tests.api.federation import SPEC, create_tensors, create_update, get_error
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_until, wait_until_async
 
 
 def list_members(manifest):
@@ -250,6 +252,25 @@ def test_prune_deletes_inputs_and_keeps_models_and_receipts(create_federation, s
     assert federation.upload("a")["a"] == receipt
     assert hashlib.sha256(federation.send("download_model", version=1).data).hexdigest() == first.model_digest
     assert federation.operator.replay_on_cluster(2) == second.model_digest
+
+
+@pytest.mark.anyio
+async def test_download_that_a_prune_overtakes_reports_the_prune(create_federation, shared_cluster):
+    federation = create_federation()
+    federation.publish_round(0)
+    upload_id = federation.upload("a")["a"].upload_id
+    path = FederationKeys(federation.name).get_descriptor_key(upload_id).path
+    async with shared_cluster.nodes["node-1"].config.create_store() as store:
+        descriptor = await store.get(path)
+        federation.operator.prune_inputs(1)
+
+        async def is_deleted():
+            return await store.get(path) is None
+
+        await wait_until_async(is_deleted)
+        # The request then reads the descriptor as before the deletion, and the object as after it.
+        await store.commit([], [Put(path, descriptor.value)])
+    assert get_error(federation.send("download_update", upload_id=upload_id)) == (409, "inputs_pruned")
 
 
 def test_members_see_only_their_own_scores_and_the_operator_sees_the_means(create_federation):

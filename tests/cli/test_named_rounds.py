@@ -28,7 +28,7 @@ def test_action_applies_only_to_the_current_round(create_federation, command, ro
     assert_command_fails("round_not_current", "Round 1", *arguments, "--round=1")
     assert federation.operator.get_status() == status
 
-    if not round_options and command.startswith(("round cancel", "rollback")):
+    if not round_options and command.startswith(("round cancel", "round reject", "rollback")):
         assert_command_fails("ambiguous_round", "--round 2", *arguments)
         assert federation.operator.get_status() == status
         check_unambiguous_uploads(status, status.opened_at + timedelta(minutes=5))

@@ -90,3 +90,31 @@ async def test_input_with_only_unrecorded_replicas_is_merged(start_cluster, tmp_
     for seed, client in enumerate(others, 1):
         client.upload(federation.create_update(seed))
     assert first.wait_for_version(receipt, timeout=300).number == 1
+
+
+def test_wait_replaces_a_replica_with_a_flipped_bit(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    receipt = federation.clients["member-00"].upload(federation.create_update(0))
+    path = min(list_chunk_files(cluster, receipt))
+    content = path.read_bytes()
+    with path.open("r+b") as file:
+        file.write(bytes([content[0] ^ 1]))
+    administration.NodeAdministration(federation.operator).wait_until_healthy(lambda *_: None)
+    assert path.read_bytes() == content
+
+
+def test_wait_reports_the_node_that_it_waits_for(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3)
+    nodes = administration.NodeAdministration(start_federation(cluster, tmp_path, 3).operator)
+    cluster.kill("node-3")
+    wait_until(lambda: not nodes.get_node("node-3").is_live)
+    causes = []
+
+    def restart_node(cause):
+        causes.append(cause)
+        if len(causes) == 1:
+            cluster.restart("node-3")
+
+    nodes.wait_until_healthy(restart_node)
+    assert "node-3 does not answer" in causes[0]

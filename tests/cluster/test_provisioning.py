@@ -74,3 +74,19 @@ def test_thread_count_has_a_default_on_a_platform_without_cpu_affinity(tmp_path,
     directory = ClusterDirectory(tmp_path)
     directory.provision_hosts(["a.example", "b.example", "c.example"], 8440)
     assert NodeConfig.load(directory.get_config_path("a.example")).thread_count == os.cpu_count()
+
+
+@pytest.mark.parametrize("server_host", ["192.0.2.1", "a.example"])
+def test_openssl_accepts_each_node_under_the_dashboard_ca(tmp_path, server_host):
+    directory = ClusterDirectory(tmp_path / "cluster")
+    directory.provision_hosts(["192.0.2.1", "192.0.2.2", "a.example"], 8440)
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(directory.path / server_host / "node.pem")
+    client_context = ssl.create_default_context(cafile=directory.dashboard_ca_path)
+    requests, responses = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(responses, requests, server_hostname=server_host)
+    for endpoint in (client, server_context.wrap_bio(requests, responses, server_side=True)):
+        with pytest.raises(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    client.do_handshake()
+    assert client.getpeercert()["subject"] == ((("commonName", server_host),),)

@@ -9,10 +9,14 @@ import pytest
 
 from fedmerge import Client
 from fedmerge.cluster import backup
+from fedmerge.errors import ConflictError
 from fedmerge.node.revocations import load_record
+from fedmerge.rounds import deletion
+from fedmerge.rounds.keys import LOST_DELETIONS_KEY, FederationKeys
 from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.cluster.test_revocations import list_stored_ids, start_metadata_only
+from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
@@ -136,3 +140,100 @@ def test_deleted_replicas_that_no_backup_names_are_deleted_again(start_cluster, 
     assert receipt.upload_id in list_stored_ids(cluster)
     restore_backup(cluster, tmp_path / ("empty" if is_deletion_lost else "deleted"))
     wait_until(lambda: receipt.upload_id not in list_stored_ids(cluster))
+
+
+def test_lost_deletion_that_has_completed_is_not_repeated_by_a_later_restore(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "empty")
+    deleted = start_federation(cluster, tmp_path / "deleted", 3)
+    deleted.operator.delete_federation(confirm=deleted.name, wait_seconds=0)
+    wait_until(lambda: load_record(cluster.nodes["node-1"].config.revocation_file).deletion_ids)
+    restore_backup(cluster, tmp_path / "empty")
+    federation = start_federation(cluster, tmp_path / "kept", 3)
+    wait_until(
+        lambda: not (lost := asyncio.run(read_record(cluster, LOST_DELETIONS_KEY))) or lost.completed_ids
+    )
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "earlier")
+    receipt = federation.clients["member-00"].upload(federation.create_update(0, base_version=0))
+    restore_backup(cluster, tmp_path / "earlier")  # A node applies an orphan deletion before it serves.
+    assert receipt.upload_id in list_stored_ids(cluster)
+
+
+async def read_record(cluster, key):
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        return await Repository(store, time.time).read_record(key)
+
+
+def test_interrupted_second_restore_repeats_the_erasure_of_a_second_holder(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, quorum=2, max_rounds_per_week=20)
+    operator, name = federation.operator, "member-02"
+    federation.run_round()
+    operator.remove_member(name)
+    operator.erase_member(name, confirm=name)
+    del federation.clients[name]
+    successor = Client(operator.add_member(name, tmp_path / "second"))
+    federation.run_round()
+    federation.clients[name] = successor
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    operator.remove_member(name)
+    operator.erase_member(name, confirm=name)
+    for directory in ("third", "fourth"):
+        operator.add_member(name, tmp_path / directory)
+        operator.remove_member(name)
+    record_path = cluster.nodes["node-1"].config.revocation_file
+    expected = asyncio.run(read_record(cluster, FederationKeys(federation.name).federation))
+    wait_until(
+        lambda: (
+            load_record(record_path).federations[expected.id].tokens.generation == expected.token_generation
+        )
+    )
+
+    delete_metadata(cluster)
+    arguments = ("cluster", "restore", tmp_path / "backup", "--config", cluster.nodes["node-1"].config_path)
+    with mock.patch.object(deletion, "erase_member", side_effect=ConflictError("interrupted", "Stopped.")):
+        assert_command_fails("interrupted", "Stopped", *arguments)
+    run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.restart(*cluster.nodes)
+    with pytest.raises(ConflictError, match="erased"):
+        operator.export_version(3, tmp_path / "erased")
+    assert len(operator.list_deletions()) == 2
+
+
+def test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    absent_path, new_path = (node.config.revocation_file for node in cluster.nodes.values())
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", "--undo-revocations")
+    wait_until(lambda: load_record(absent_path).undo_ids)
+    cluster.kill(*cluster.nodes)
+    outdated_record = absent_path.read_bytes()
+    for path in (absent_path, new_path):
+        path.unlink()
+    restore_backup(cluster, tmp_path / "backup")
+    federation.operator.delete_federation(confirm=federation.name, wait_seconds=0)
+    wait_until(lambda: (record := load_record(new_path)) and record.deletion_ids)
+    delete_metadata(cluster)
+    absent_path.write_bytes(outdated_record)
+    start_metadata_only(cluster.nodes["node-2"])
+    assert run_cluster_command(cluster, "restore", tmp_path / "backup")["federations"] == []
+
+
+def test_restore_without_a_record_refuses_a_clock_that_precedes_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=4)
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    seen_number = federation.run_round().number
+    delete_metadata(cluster)
+    for node in cluster.nodes.values():
+        node.config.revocation_file.unlink()
+    arguments = ("cluster", "restore", tmp_path / "backup", "--config", cluster.nodes["node-1"].config_path)
+    with mock.patch.object(backup, "time", SimpleNamespace(time=lambda: time.time() - 86400)):
+        assert_command_fails("clock_behind", "Correct the clock", *arguments)
+    run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.restart(*cluster.nodes)
+    assert federation.operator.get_status().latest_version > seen_number

@@ -248,3 +248,22 @@ def test_hidden_files_of_macos_in_an_evidence_directory_are_ignored(create_feder
         assert list_outcomes(verify_evidence([path], [client.credentials.ca_certificate])) == [
             (1, "included")
         ]
+
+
+@pytest.mark.xfail(
+    reason="A statement has no trusted time, so it can precede the retirement.",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_statement_that_a_retired_node_signs_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3)
+    federation = start_federation(cluster, tmp_path, 3)
+    federation.run_round()
+    client, signer = federation.clients["member-00"], cluster.nodes["node-3"].config.tls.identity_file
+    for command in ("drain-node", "remove-node"):
+        run_json_command("cluster", command, "node-3", "--config", cluster.operator_config_path)
+    path, ca_certificate = export_evidence(client, tmp_path), client.credentials.ca_certificate
+    statement = Signer(signer.read_bytes()).sign_statement(read_subjects([path], ca_certificate)[0])
+    write_evidence(tmp_path / "late.json", [statement])
+    with pytest.raises(IntegrityError):
+        verify_evidence([path, tmp_path / "late.json"], [ca_certificate])

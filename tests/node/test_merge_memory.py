@@ -23,6 +23,7 @@ from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 WIDE_SPEC = create_mlp_spec((8, 16_000, 4))  # Its cost matrix has 1 GB.
+NODE_MEMORY_BYTES = get_memory_limit() // 3  # The shared cluster has three nodes on this machine.
 
 
 def list_process_tree(pid):
@@ -90,10 +91,10 @@ def test_merge_that_kills_its_nodes_backs_off_and_other_federations_continue(sta
 
 def test_large_tasks_run_one_at_a_time_on_nodes_that_fit_only_one(start_cluster, tmp_path):
     memory_bytes = 18 * 10**8
-    (tmp_path / "site").mkdir()
+    (tmp_path / "site").mkdir()  # The machine has ``memory_bytes`` for each of its two nodes.
     (tmp_path / "site" / "sitecustomize.py").write_text(
         "import os\nsysconf = os.sysconf\n"
-        f"page_count = {memory_bytes} // sysconf('SC_PAGE_SIZE')\n"
+        f"page_count = {2 * memory_bytes} // sysconf('SC_PAGE_SIZE')\n"
         "os.sysconf = lambda name: page_count if name == 'SC_PHYS_PAGES' else sysconf(name)\n"
     )
     search_path = os.pathsep.join([str(tmp_path / "site"), os.environ.get("PYTHONPATH", "")])
@@ -129,7 +130,7 @@ def test_creation_refuses_a_group_whose_cost_matrix_exceeds_the_memory(create_fe
 
 def test_member_addition_is_refused_once_the_factors_exceed_the_memory(create_federation, tmp_path):
     # Each member's factors take about a tenth of the memory.
-    spec = create_mlp_spec((get_memory_limit() // 14_000, 2))
+    spec = create_mlp_spec((NODE_MEMORY_BYTES // 14_000, 2))
     federation = create_federation(3, spec=spec, importance="kronecker")
     with pytest.raises(ConflictError, match="GB on each node") as refusal:
         for index in range(10):
@@ -139,7 +140,7 @@ def test_member_addition_is_refused_once_the_factors_exceed_the_memory(create_fe
 
 
 def test_catalog_addition_is_refused_if_the_classifier_would_exceed_the_memory(create_federation):
-    spec = create_mlp_spec((get_memory_limit() // 140_000, 2)).name_classes(("milk", "tea"))
+    spec = create_mlp_spec((NODE_MEMORY_BYTES // 140_000, 2)).name_classes(("milk", "tea"))
     federation = create_federation(3, spec=spec, importance="kronecker")
     arguments = ("--config", federation.operator_config_path, "--federation", federation.name)
     assert_command_fails(
@@ -149,7 +150,7 @@ def test_catalog_addition_is_refused_if_the_classifier_would_exceed_the_memory(c
 
 
 def test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory(shared_cluster, tmp_path):
-    spec = create_mlp_spec((get_memory_limit() // 14_000, 2))
+    spec = create_mlp_spec((NODE_MEMORY_BYTES // 14_000, 2))
     federation = Federation(shared_cluster, tmp_path, spec=spec, importance="kronecker")
 
     def start_upload(rank):
@@ -170,7 +171,6 @@ def test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory(shared
     assert get_error(start_upload(128)) == (409, "insufficient_memory")
 
 
-@pytest.mark.xfail(reason="Nodes on one machine each count all of its memory.", strict=True)
 def test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory(create_federation):
     unit_count = math.isqrt(get_memory_limit() // 7)  # Each of three cost matrices needs 60% of the memory.
     with pytest.raises(ConflictError, match="GB on each node"):

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from fedmerge.concurrency import cancel_tasks
+from fedmerge.storage import replica_access
 from fedmerge.storage.catalog import build_deletion
 from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
 from fedmerge.storage.records import ChunkHeader
@@ -141,6 +142,26 @@ async def test_blocked_read_is_hedged_and_its_replica_is_replaced(start_cluster,
     await wait_until_async(path.is_file)
     await cluster.stop_node("node1")
     assert await storage.open_uncached_chunk(record, 0, must_verify=True)
+
+
+async def test_replicas_of_a_node_whose_reads_all_block_are_copied_to_other_nodes(start_cluster):
+    cluster = await start_cluster(repair_delay_seconds=0, third_replica_idle_seconds=3600)
+    uploads = [await cluster.store_upload() for _ in range(3)]
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1", read_timeout_seconds=0.5)
+    is_released, node = threading.Event(), cluster.nodes["node1"]
+    reads = [
+        asyncio.create_task(node.storage._access._read_pool.run_function(is_released.wait))
+        for _ in range(replica_access._READ_THREAD_COUNT)
+    ]
+    try:
+        uploads.append(await cluster.store_upload())
+        for upload in uploads:
+            await wait_for_replicas(cluster, upload, {"node0", "node2"})
+    finally:
+        is_released.set()
+        await asyncio.gather(*reads)
+    await wait_until_async(lambda: len(cluster.nodes["node0"].membership.list_writable_nodes()) == 3)
 
 
 async def test_scrub_continues_after_a_slow_read(start_cluster, monkeypatch):

@@ -96,6 +96,30 @@ async def test_object_stays_lost_when_new_nodes_reuse_the_names_of_its_holders(s
     assert await is_object_lost(node, upload.object_id)
 
 
+async def test_replaced_disk_of_a_later_node_is_not_lost_in_a_record_without_generations(start_cluster):
+    cluster = await start_cluster(**NO_MAINTENANCE)
+    upload, node = await cluster.store_upload(), cluster.nodes["node0"]  # As an earlier release writes it.
+    for name in ("node1", "node2"):
+        await cluster.set_state(name, NodeState.ACTIVE, generation=1)
+        await cluster.replace_disk(name)
+    assert not await is_object_lost(node, upload.object_id)
+
+
+async def test_loss_is_confirmed_only_after_every_member_has_answered(start_cluster):
+    cluster = await start_cluster(**NO_MAINTENANCE)
+    upload, node = await cluster.store_upload(), cluster.nodes["node0"]
+    record = await node.storage.get_object(upload.object_id)
+    assert ("node1", "node2") in record.replicas
+    record = record.model_copy(update={"replicas": (("node2",),) * len(record.chunks)})
+    await cluster.stop_nodes(["node1", "node2"])
+    await cluster.set_state("node2", NodeState.LOST)
+    await node.membership.refresh()
+    assert not await node.storage.confirm_loss(record)
+    await cluster.set_state("node1", NodeState.LOST)
+    await node.membership.refresh()
+    assert await node.storage.confirm_loss(record)
+
+
 async def test_commit_replaces_a_corrupt_replica(start_cluster):
     cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
     upload = Upload(create_update())
@@ -197,10 +221,15 @@ async def test_queued_verifications_delay_neither_health_nor_a_resumed_upload(st
         await asyncio.gather(*verifications)
 
 
-@pytest.mark.xfail(reason="A disk check compares sizes, and reads no content.", strict=True)
-async def test_health_counts_a_flipped_bit_before_the_scrub(start_cluster):
+async def test_verification_counts_a_flipped_bit_before_the_scrub(start_cluster):
     cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
     path = cluster.get_replica_path("node1", (await cluster.store_upload()).object_id, 1)
     content = path.read_bytes()
     path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
-    assert await count_deficient_chunks(cluster) == (1, 0)
+
+    async def has_one_deficient_chunk():
+        health = await cluster.get_storage("node0").get_health(verification_id="first")
+        assert health.under_replicated_chunk_count and not health.unavailable_chunk_count
+        return health.under_replicated_chunk_count == 1
+
+    await wait_until_async(has_one_deficient_chunk)

@@ -51,8 +51,8 @@ def list_nodes(
         typer.echo(
             "Waiting until all nodes are healthy. Without --wait, this command shows their state.", err=True
         )
-    with show_progress("Healthy nodes") as on_progress:
-        listing = administration.wait_until_healthy(on_progress) if wait else administration.list_nodes()
+    report_cause = partial(typer.echo, err=True)
+    listing = administration.wait_until_healthy(report_cause) if wait else administration.list_nodes()
     print_result(listing.model_dump(), as_json)
 
 

@@ -261,17 +261,15 @@ class OperatorClient(BaseClient):
     def reject_input(self, member: str, reason: str = "", *, round_number: int | None = None) -> RoundStatus:
         """Reject a member's accepted upload of the current round. The member can send a corrected update."""
         request = _create_request(messages.RejectInput, member=member, reason=reason)
-        return self._fetch("reject_input", RoundStatus, request, round=self._resolve_round(round_number))
+        round_number = self._resolve_unambiguous_round(round_number)
+        return self._fetch("reject_input", RoundStatus, request, round=round_number)
 
     def roll_back(self, version: int, reason: str = "", *, round_number: int | None = None) -> Version:
         """Cancel the current round and publish the bytes of ``version`` again as the next version.
 
         That approves ``version``, and withdraws the versions that were merged after it.
         """
-        if round_number is None:
-            round_number = self._get_unambiguous_status().round
-        else:
-            round_number = self._resolve_round(round_number)
+        round_number = self._resolve_unambiguous_round(round_number)
         request = _create_request(messages.Rollback, version=version, round=round_number, reason=reason)
         info = self._fetch("roll_back", VersionInfo, request)
         return self._accept_version(info, info.number)
@@ -334,6 +332,11 @@ class OperatorClient(BaseClient):
     def _resolve_round(self, round_number: int | None) -> int:
         status = self.get_status()  # Refuses a regressed or forked cluster before the action changes it.
         return status.round if round_number is None else round_number
+
+    def _resolve_unambiguous_round(self, round_number: int | None) -> int:
+        if round_number is None:
+            return self._get_unambiguous_status().round
+        return self._resolve_round(round_number)
 
     def _get_unambiguous_status(self) -> RoundStatus:
         status = self.get_status()

@@ -1,6 +1,7 @@
 """The operator's side of adding, draining and retiring nodes."""
 
 import time
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 
@@ -59,18 +60,20 @@ class NodeAdministration:
             node = self.get_node(name)
         return node
 
-    def wait_until_healthy(self, on_progress: Callable[[int, int], None]) -> NodeList:
-        """Return once any one node may stop: all answer, all voters vote, and every chunk has two hosts.
+    def wait_until_healthy(self, on_wait: Callable[[str], None]) -> NodeList:
+        """Return once any one node may stop: all answer, all voters vote, and two hosts hashed every chunk.
 
+        ``on_wait`` receives each new cause of the wait.
         Raise ``ConflictError`` if all else is healthy, and some chunk still has no replica.
         """
         deadline = time.monotonic() + _UNAVAILABLE_TIMEOUT_SECONDS
+        query, previous_cause = {"verification_id": uuid.uuid4().hex}, ""
         while True:
-            listing = self.list_nodes()
-            members = list(filter(_is_member, listing.nodes))
-            healthy_count = sum(node.is_live and node.is_voting == bool(node.etcd_url) for node in members)
-            if healthy_count < len(members) or listing.under_replicated_chunk_count:
+            listing = self._transport.fetch_document("list_nodes", NodeList, query=query)
+            if cause := _describe_wait_cause(listing):
                 deadline = time.monotonic() + _UNAVAILABLE_TIMEOUT_SECONDS
+                if cause != previous_cause:
+                    on_wait(cause)
             elif not listing.unavailable_chunk_count:
                 return listing
             elif time.monotonic() >= deadline:
@@ -79,8 +82,24 @@ class NodeAdministration:
                     f"All nodes answer, but {listing.unavailable_chunk_count} chunks have no replica. "
                     "Put back any disk that was replaced.",
                 )
-            on_progress(healthy_count, len(members))
+            previous_cause = cause
             time.sleep(_POLL_INTERVAL_SECONDS)
+
+
+def _describe_wait_cause(listing: NodeList) -> str:
+    """Return an empty string if all nodes are healthy and no chunk is under-replicated."""
+    causes = []
+    for node in filter(_is_member, listing.nodes):
+        if not node.is_live:
+            causes.append(f"Node {node.name} does not answer.")
+        elif node.etcd_url and not node.is_voting:
+            causes.append(f"The etcd member of node {node.name} does not vote.")
+    if not causes and listing.under_replicated_chunk_count:
+        return (
+            "Some chunks are not verified on two hosts. The nodes hash and repair their replicas, "
+            "which needs two hosts with working disks and free space."
+        )
+    return " ".join(causes)
 
 
 def _is_member(node: NodeDetail) -> bool:

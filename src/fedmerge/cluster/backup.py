@@ -111,6 +111,7 @@ async def restore_metadata(
     await ensure_formats(store, config)
     records = await recovery.collect_records(config, repository)
     min_numbers = recovery.compute_min_numbers(records, repository.get_time())
+    await recovery.check_clock(repository, min_numbers)
     details: dict[str, JsonValue] = {"backup_digest": digest}
     if undo_ids := sorted({key for record in records for key in record.undo_ids}):
         details["undo_ids"] = [*undo_ids]

@@ -21,7 +21,8 @@ _NODE_LIFETIME = timedelta(days=2 * 365)
 _CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 _AUTHORITY_NAME = "fedmerge cluster CA"
 # A name constraint permits every name of a type that it does not list. No site has one of these.
-_PLACEHOLDER_ADDRESSES = ("fedmerge.invalid", "0.0.0.0")
+_PLACEHOLDER_NAME = "fedmerge.invalid"
+_PLACEHOLDER_ADDRESSES = (_PLACEHOLDER_NAME, "0.0.0.0")
 
 
 @dataclass(frozen=True)
@@ -84,11 +85,15 @@ class CertificateAuthority:
         """Write a new key and a certificate for ``address``, valid for servers and for clients."""
         key = ec.generate_private_key(ec.SECP256R1())
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        names = [_parse_address(address)]
+        if isinstance(names[0], x509.IPAddress):
+            # Without a DNS name, OpenSSL checks the common name against the constraints for DNS names.
+            names.append(x509.DNSName(_PLACEHOLDER_NAME))
         certificate = (
             _start_certificate(name, key, self.key, _NODE_LIFETIME)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
-            .add_extension(x509.SubjectAlternativeName([_parse_address(address)]), critical=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
         files = TlsFiles(ca_file=directory / "ca.crt", identity_file=directory / "node.pem")

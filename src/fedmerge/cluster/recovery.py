@@ -4,13 +4,13 @@ import asyncio
 import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
 
-from fedmerge.errors import FedmergeError
+from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, build_record_writes, read_node_records
 from fedmerge.membership.tls import get_peer_identity
@@ -23,8 +23,8 @@ from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
 from fedmerge.rounds.administration import read_token_table
-from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
-from fedmerge.rounds.records import Deletion, Federation
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, LOST_DELETIONS_KEY
+from fedmerge.rounds.records import Deletion, Federation, LostDeletions
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
 from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
@@ -118,6 +118,21 @@ def compute_min_numbers(records: Sequence[RevocationRecord], now: float) -> dict
     return min_numbers
 
 
+async def check_clock(repository: Repository, min_numbers: Mapping[str, int]) -> None:
+    """Refuse a clock that precedes the audit log, if only the clock bounds a federation's version numbers."""
+    for name in await repository.list_federation_names():
+        if (federation := await repository.read_federation(name)).id not in min_numbers:
+            entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()
+            latest_time = max(entry.time for entry in entries)
+            if (now := datetime.fromtimestamp(repository.get_time(), UTC)) < latest_time:
+                raise ConflictError(
+                    "clock_behind",
+                    f"The clock shows {now:%F %T} UTC, but the backup has an audit entry of "
+                    f"{latest_time:%F %T} UTC, so version numbers of {federation.public_name!r} could recur. "
+                    "Correct the clock or wait until that time, and run the command again.",
+                )
+
+
 async def repeat_revocations(repository: Repository, records: Sequence[RevocationRecord]) -> list[str]:
     """Return the federations of which ``records`` know less than the store. The call can be repeated."""
     snapshots, unknown_names = select_snapshots(records), []
@@ -145,8 +160,15 @@ async def request_orphan_deletion(repository: Repository, records: Sequence[Revo
     """Repeat a deletion whose federation or member the store lacks: its replicas are among the orphans."""
     records = _select_current_records(records, await repository.list_records(AUDIT_PREFIX, AuditEntry))
     stored_ids = (await repository.list_records(DELETION_PREFIX, Deletion)).keys()
-    if lost_ids := {key for record in records for key in record.deletion_ids} - stored_ids:
-        await repository.store.commit([], [Put(ORPHAN_DELETION_KEY, min(lost_ids).encode())])
+
+    async def request_deletion(transaction: Transaction) -> None:
+        lost = await transaction.read_record(LOST_DELETIONS_KEY) or LostDeletions()
+        known_ids = lost.pending_ids.union(*(record.deletion_ids for record in records))
+        if pending_ids := known_ids.difference(stored_ids, lost.completed_ids):
+            transaction.put_record(LOST_DELETIONS_KEY, lost.model_copy(update={"pending_ids": pending_ids}))
+            transaction.include_operations([], [Put(ORPHAN_DELETION_KEY, min(pending_ids).encode())])
+
+    await repository.run_transaction(request_deletion)
 
 
 async def mark_voters_restored(repository: Repository) -> None:
@@ -160,9 +182,19 @@ async def mark_voters_restored(repository: Repository) -> None:
 def _select_current_records(
     records: Sequence[RevocationRecord], audit_entries: Mapping[str, AuditEntry]
 ) -> list[RevocationRecord]:
-    """A node that has not run since a restore with ``--undo-revocations`` still records what that undid."""
-    undo_ids = select_undo_ids(audit_entries).union(*(record.undo_ids for record in records))
-    return [record for record in records if record.undo_ids == undo_ids]
+    """A node that has not run since a restore with ``--undo-revocations`` still records what that undid.
+
+    One that ran after a later recovery is current, but lacks the id if no informed node answered that one.
+    """
+    undo_ids = select_undo_ids(audit_entries)
+    return [
+        record
+        for record in records
+        if record.undo_ids >= undo_ids
+        and all(
+            record.undo_ids >= other.undo_ids or record.recovery_time > other.undo_time for other in records
+        )
+    ]
 
 
 async def create_report(repository: Repository, records: Sequence[RevocationRecord]) -> RecoveryReport:

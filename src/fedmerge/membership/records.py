@@ -35,10 +35,12 @@ class NodeRecord(StoredRecord):
     ``url`` is the public API and ``peer_url`` the internal one. ``disk_id`` changes when the node starts
     with an empty data directory, which invalidates every replica recorded with the previous id.
     ``etcd_url`` is the client URL of the node's etcd member, if it is a voter. ``algorithm_version`` is the
-    newest that the node's release implements, as of its last start.
+    newest that the node's release implements, as of its last start. Nodes with the same ``memory_scope``
+    share one memory limit.
 
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
     ``certificate_serials``: those of every certificate with which a node has started.
+    ``replaced_disk_ids`` are the earlier disks of this generation.
     ``is_restored`` marks a voter that has not started since the restore of this record.
     """
 
@@ -50,9 +52,11 @@ class NodeRecord(StoredRecord):
     state: NodeState = NodeState.ACTIVE
     etcd_url: str | None = None
     algorithm_version: int | None = None
+    memory_scope: str | None = None
     generation: int = 0
     certificate_serials: tuple[str, ...] = ()
     revoked_serials: tuple[str, ...] = ()
+    replaced_disk_ids: tuple[str, ...] = ()
     is_restored: bool = False
 
     @property

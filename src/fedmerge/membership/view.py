@@ -57,6 +57,7 @@ class Heartbeat(BaseModel):
     wall_time: float | None = None
     is_voter_failing: bool = False
     is_disk_failing: bool = False
+    is_disk_stalled: bool = False  # No read of its disk returns.
 
 
 class Membership:
@@ -72,6 +73,7 @@ class Membership:
         self.collected_revision = 0
         self.is_voter_failing = False
         self.is_disk_failing = False
+        self.is_disk_stalled = False
         self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
@@ -138,9 +140,13 @@ class Membership:
         """The active and draining nodes that answer, this one included, sorted by name."""
         return [node for node in self._nodes.values() if self.is_live(node.name)]
 
+    def list_readable_nodes(self) -> list[NodeRecord]:
+        """The live nodes whose disks have not stalled."""
+        return [node for node in self.list_live_nodes() if not self._heartbeats[node.name].is_disk_stalled]
+
     def list_writable_nodes(self) -> list[NodeRecord]:
         """The live nodes that accept new replicas."""
-        return [node for node in self.list_live_nodes() if node.state is NodeState.ACTIVE]
+        return [node for node in self.list_readable_nodes() if node.state is NodeState.ACTIVE]
 
     def is_live(self, name: str) -> bool:
         return self.get_heartbeat(name) is not None
@@ -151,6 +157,12 @@ class Membership:
         if node is None or heartbeat is None or not node.is_member or heartbeat.disk_id != node.disk_id:
             return None
         return heartbeat
+
+    def get_memory_share(self) -> int:
+        """Return this node's memory limit in bytes, divided among the nodes that share it, live or not."""
+        scope = self._local_node.memory_scope
+        node_count = sum(node.is_member and node.memory_scope == scope for node in self._nodes.values())
+        return self._memory_bytes // max(node_count, 1) if scope else self._memory_bytes
 
     def list_peer_times(self) -> list[float]:
         """Estimate the wall clocks of the live peers or, while none is live, of all that have answered."""
@@ -194,7 +206,9 @@ class Membership:
                 raise NodeRetiredError(stored.name)
             changes = record.model_dump(exclude={"state", "generation", "revoked_serials"})
             serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))
-            record = stored.model_copy(update=changes | {"certificate_serials": serials})
+            disk_ids = {*stored.replaced_disk_ids, stored.disk_id} - {record.disk_id, ""}
+            changes |= {"certificate_serials": serials, "replaced_disk_ids": tuple(sorted(disk_ids))}
+            record = stored.model_copy(update=changes)
             if record == stored:
                 return True
         guard = KeyUnchanged(key, entry.revision if entry else 0)
@@ -263,7 +277,7 @@ class Membership:
             disk_id=self._local_node.disk_id,
             pid=os.getpid(),
             process_id=self.process_id,
-            memory_bytes=self._memory_bytes,
+            memory_bytes=self.get_memory_share(),
             free_bytes=usage.free,
             total_bytes=usage.total,
             certificate_expires_at=self._certificate_expires_at,
@@ -271,6 +285,7 @@ class Membership:
             wall_time=time.time(),
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,
+            is_disk_stalled=self.is_disk_stalled,
         )
 
     async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:

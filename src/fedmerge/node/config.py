@@ -16,7 +16,7 @@ from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
 from fedmerge.metadata.store import MetadataStore
-from fedmerge.system import get_core_count
+from fedmerge.system import get_core_count, get_memory_scope
 
 Port = Annotated[int, Field(ge=1, le=65535)]
 _Model = TypeVar("_Model", bound=BaseModel)
@@ -129,6 +129,7 @@ class NodeConfig(Schema):
             peer_url=self.peer_url,
             disk_id=load_disk_id(self.data_directory),
             etcd_url=self.etcd_url,
+            memory_scope=get_memory_scope(),
             certificate_serials=(self.tls.read_serial(),),
         )
 

@@ -30,6 +30,7 @@ from fedmerge.protocol.monitoring_messages import Webhook
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
+from fedmerge.rounds.recovery import select_recoveries
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.snapshots import FederationSnapshot, read_snapshot
 
@@ -44,6 +45,8 @@ class RevocationRecord(Schema):
     """``federations`` are by id, and ``removed_webhooks`` are names by the id of the removal's audit entry.
 
     ``undo_ids`` are the audit entries of all restores with ``--undo-revocations`` that the node has seen.
+    ``recovery_time`` is the highest Unix time of a recovery that it has seen. ``undo_time`` was that value
+    when ``undo_ids`` last grew.
     ``checked_at`` is when the node last compared the record with the store. On disk it is the file's mtime.
     ``last_seen_times`` replaces it for the federations that the store lacked then.
     """
@@ -53,6 +56,8 @@ class RevocationRecord(Schema):
     nodes: dict[str, NodeRecord] = {}  # noqa: RUF012
     removed_webhooks: dict[str, str] = {}  # noqa: RUF012
     undo_ids: frozenset[str] = frozenset()
+    recovery_time: float = 0.0
+    undo_time: float = 0.0
     checked_at: datetime | None = None
     last_seen_times: dict[str, datetime] = {}  # noqa: RUF012
 
@@ -144,9 +149,12 @@ class RevocationRecorder:
         deletions = await repository.list_records(DELETION_PREFIX, Deletion)
         deletion_ids = previous.deletion_ids.difference(live).union(deletions)
         removals, undo_ids = previous.removed_webhooks, previous.undo_ids
+        recovery_time = previous.recovery_time
         if webhooks != self._webhooks:
             entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
             undo_ids |= select_undo_ids(entries)
+            recoveries = select_recoveries(entries.values())
+            recovery_time = max([recovery_time, *(entry.time.timestamp() for entry in recoveries)])
             removals = {key: name for key, name in removals.items() if name not in webhooks} | {
                 key: str(entry.details["name"])
                 for key, entry in entries.items()
@@ -160,6 +168,8 @@ class RevocationRecorder:
             nodes={**previous.nodes, **self._membership.get_nodes_by_name()},
             removed_webhooks=removals,
             undo_ids=undo_ids,
+            recovery_time=recovery_time,
+            undo_time=previous.undo_time if undo_ids == previous.undo_ids else recovery_time,
             last_seen_times={key: previous.last_seen_times.get(key, checked_at) for key in missing_ids},
         )
 

@@ -5,7 +5,7 @@ import re
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator
+from pydantic import AfterValidator, Field
 
 from fedmerge.formats.credentials import Endpoint
 from fedmerge.formats.schema import Schema
@@ -49,6 +49,12 @@ class NewNode(Schema):
 
 class ChangeNodeState(Schema):
     state: NodeStateName
+
+
+class NodeListQuery(Schema):
+    """A new ``verification_id`` makes each node hash its replicas. They count once that node has finished."""
+
+    verification_id: str | None = Field(default=None, min_length=1, max_length=64)
 
 
 class NodeDetail(Schema):

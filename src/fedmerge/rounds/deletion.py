@@ -46,9 +46,15 @@ async def find_erasure_bound(reader: Reader, federation: Federation, member: str
         if member not in federation.reused_names:
             message = f"Member {member!r} is still in the federation. Run `fedmerge member remove` first."
             raise ConflictError("member_not_removed", message)
-        return federation.reused_names[member].first_round
-    if member not in (await administration.read_token_table(reader, federation.name)).removed_members:
+    elif member not in (await administration.read_token_table(reader, federation.name)).removed_members:
         raise NotFoundError("member_not_found", f"The federation never had a member {member!r}.")
+    return get_erasure_bound(federation, member)
+
+
+def get_erasure_bound(federation: Federation, member: str) -> int:
+    """Like ``find_erasure_bound``, for a name that is known to have a removed holder."""
+    if member in federation.members:
+        return federation.get_holder(member).first_round
     return federation.round.number + (not federation.round.is_scheduled)
 
 

@@ -12,6 +12,7 @@ DELETION_PREFIX = "deletions/"
 FEDERATION_PREFIX = "federations/"
 REPLAY_PREFIX = "replays/"
 STAGED_MODEL_PREFIX = "staged-models/"
+LOST_DELETIONS_KEY = Key("lost-deletions", records.LostDeletions)
 
 
 def get_deletion_key(deletion_id: str) -> Key[records.Deletion]:

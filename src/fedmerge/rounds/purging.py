@@ -13,7 +13,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
 from fedmerge.rounds import cleanup, recovery, uploads
-from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
+from fedmerge.rounds.keys import DELETION_PREFIX, LOST_DELETIONS_KEY, FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.catalog import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
@@ -45,6 +45,7 @@ async def advance_deletions(repository: Repository, membership: Membership) -> N
             await advance_deletion(deletion_id, deletion)
         except Exception as error:
             errors.append(error)
+    await repository.run_transaction(partial(_complete_lost_deletions, membership=membership))
     if errors:
         raise errors[0]
 
@@ -65,16 +66,30 @@ async def read_deletion_status(
     )
     if deletion.state != "collecting":
         return status
+    pending = _list_pending_nodes(membership, entry.revision)
+    is_held = await find_oldest_hold(repository.store) < entry.revision
+    return status.model_copy(update={"state": "held" if is_held else "collecting", "pending_nodes": pending})
+
+
+def _list_pending_nodes(membership: Membership, revision: int) -> tuple[str, ...]:
+    """Return the nodes that have not confirmed the deletions up to ``revision``."""
     heartbeats = {
         node.name: membership.get_heartbeat(node.name) for node in membership.list_nodes() if node.is_member
     }
-    pending = tuple(
+    return tuple(
         name
         for name, heartbeat in heartbeats.items()
-        if heartbeat is None or heartbeat.collected_revision < entry.revision
+        if heartbeat is None or heartbeat.collected_revision < revision
     )
-    is_held = await find_oldest_hold(repository.store) < entry.revision
-    return status.model_copy(update={"state": "held" if is_held else "collecting", "pending_nodes": pending})
+
+
+async def _complete_lost_deletions(transaction: Transaction, membership: Membership) -> None:
+    """A later recovery from this store then keeps its own orphans."""
+    if entry := await transaction.read_entry(LOST_DELETIONS_KEY.path):
+        lost = LOST_DELETIONS_KEY.decode_record(entry.value)
+        if lost.pending_ids and not _list_pending_nodes(membership, entry.revision):
+            changes = {"pending_ids": frozenset(), "completed_ids": lost.completed_ids | lost.pending_ids}
+            transaction.put_record(LOST_DELETIONS_KEY, lost.model_copy(update=changes))
 
 
 async def _leave_state(

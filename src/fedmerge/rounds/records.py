@@ -338,6 +338,13 @@ class Deletion(StoredRecord):
     state: Literal["purging", "collecting", "complete"] = "purging"
 
 
+class LostDeletions(StoredRecord):
+    """The deletions whose records a recovery lacked, and which it repeats by deleting all orphans."""
+
+    pending_ids: frozenset[str] = frozenset()
+    completed_ids: frozenset[str] = frozenset()
+
+
 class StagedModelRecord(StoredRecord):
     model_digest: str
     staged_at: float

@@ -6,7 +6,7 @@ current round, which may have been published already, and refuses every update t
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import Literal, get_args
 
@@ -28,9 +28,13 @@ RecoveryAction = Literal["metadata_restored", "quorum_forced"]
 _REASON = "The cluster lost its latest metadata, and continues from an earlier state."
 
 
+def select_recoveries(entries: Iterable[AuditEntry]) -> list[AuditEntry]:
+    return [entry for entry in entries if entry.action in get_args(RecoveryAction)]
+
+
 async def has_lost_metadata(repository: Repository) -> bool:
     entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
-    return any(entry.action in get_args(RecoveryAction) for entry in entries.values())
+    return bool(select_recoveries(entries.values()))
 
 
 async def recover_federations(

@@ -25,12 +25,24 @@ async def apply_snapshot(repository: Repository, snapshot: FederationSnapshot) -
             partial(_adopt_review, name=later.name, origin=origin, review=snapshot.reviews[origin])
         )
     await repository.run_transaction(partial(_adopt_state, snapshot=snapshot))
+    for member, stop_round in (await repository.read_federation(later.name)).erasure_stop_rounds.items():
+        await repository.run_transaction(
+            partial(deletion.erase_member, name=later.name, member=member, max_stop_round=stop_round)
+        )
+
+
+def _adopt_erasures(stored: Federation, changed: Federation, later: Federation) -> Federation:
+    """Mark the erasures in ``changed``, whose holders are those of ``later``.
+
+    Only ``stored`` has the rounds of its own holders, so this cannot follow in another transaction.
+    """
     for member in later.erasure_stop_rounds:
-        stop_round = _translate_erasure(stored, later, member)
+        stop_round = min(
+            _translate_erasure(stored, later, member), deletion.get_erasure_bound(changed, member)
+        )
         if stop_round > stored.erasure_stop_rounds.get(member, 0):
-            await repository.run_transaction(
-                partial(deletion.erase_member, name=later.name, member=member, max_stop_round=stop_round)
-            )
+            changed = changed.mark_erased(member, stop_round)
+    return changed
 
 
 def _translate_erasure(stored: Federation, later: Federation, member: str) -> int:
@@ -41,7 +53,7 @@ def _translate_erasure(stored: Federation, later: Federation, member: str) -> in
         return stop_round
     # The round numbers of different epochs are not comparable, but the generations of holders are.
     if holder.generation > stop_generation or stored.is_erased(member, holder.first_round):
-        # The store has this erasure, unless an interrupted recovery has adopted only the later holder.
+        # The store has this erasure, unless an earlier recovery branched the history before it.
         return stored.erasure_stop_rounds.get(member, min(stop_round, holder.first_round))
     return holder.first_round if holder.generation == stop_generation else stored.round.number + 1
 
@@ -70,7 +82,7 @@ async def _adopt_review(transaction: Transaction, name: str, origin: int, review
 async def _adopt_state(transaction: Transaction, snapshot: FederationSnapshot) -> None:
     """This is one transaction, because each write can advance the store's position beyond the snapshot's."""
     stored = await transaction.read_federation(snapshot.federation.name)
-    changed = _adopt_membership(transaction, stored, snapshot)
+    changed = _adopt_erasures(stored, _adopt_membership(transaction, stored, snapshot), snapshot.federation)
     if get_position(snapshot.federation) >= get_position(stored):
         changed = _adopt_limits(transaction, changed, snapshot.federation)
         changed = _adopt_version_decisions(transaction, changed, snapshot)

@@ -30,8 +30,8 @@ class MemoryBudget:
     def __init__(
         self, capacity_bytes: int, timeout_seconds: float | None, shared_fraction: float = 0.5
     ) -> None:
-        self._capacity_bytes = capacity_bytes
-        self._shared_bytes = capacity_bytes * shared_fraction
+        self.capacity_bytes = capacity_bytes
+        self._shared_fraction = shared_fraction
         self._timeout_seconds = timeout_seconds
         self._held_bytes: Counter[str] = Counter()
         self._waiting: list[_Request] = []
@@ -40,7 +40,7 @@ class MemoryBudget:
     @asynccontextmanager
     async def reserve_bytes(self, owner: str, size: int) -> AsyncIterator[None]:
         """Hold ``size`` bytes of the budget; raise ``UnavailableError`` after the queue timeout."""
-        request = _Request(owner, min(max(size, _MIN_CHARGE_BYTES), self._capacity_bytes))
+        request = _Request(owner, min(max(size, _MIN_CHARGE_BYTES), self.capacity_bytes))
         self._waiting.append(request)
         self._admit_requests()
         try:
@@ -64,8 +64,9 @@ class MemoryBudget:
     def _admit_requests(self) -> None:
         while self._waiting:
             request = min(self._waiting, key=lambda request: self._held_bytes[request.owner])
-            limit = self._shared_bytes if self._held_bytes[request.owner] else self._capacity_bytes
-            if self.used_bytes + request.size > limit:
+            limit = self.capacity_bytes * (self._shared_fraction if self._held_bytes[request.owner] else 1)
+            # A waiting request can exceed a capacity that has decreased since.
+            if self.used_bytes and self.used_bytes + request.size > limit:
                 return
             self._waiting.remove(request)
             self.used_bytes += request.size

@@ -7,6 +7,7 @@ import time
 
 from aiohttp import web
 
+from fedmerge.concurrency import cancel_tasks, run_for_each
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient, UnknownRouteError
@@ -19,6 +20,8 @@ from fedmerge.storage.replica_access import ReplicaAccess
 logger = logging.getLogger(__name__)
 
 _CHECK_PATH = "/internal/storage/check"
+_VERIFICATION_CONCURRENCY = 2
+_VERIFICATION_WAIT_SECONDS = 1.0  # Below the timeout of a check.
 
 MissingReplicas = dict[str, set[int]]
 """Chunk indices, by object id."""
@@ -48,6 +51,12 @@ class DiskChecker:
         self._lock = asyncio.Lock()
         self._check_time = -math.inf
         self._missing_replicas: MissingReplicas = {}
+        self._verification: asyncio.Task[None] | None = None
+        self._requested_ids: set[str] = set()
+        self._verified_ids: set[str] = set()
+
+    async def close(self) -> None:
+        await cancel_tasks([self._verification] if self._verification else [])
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_get(_CHECK_PATH, self._handle_check)
@@ -63,14 +72,19 @@ class DiskChecker:
                     self._check_time = start_time
         return self._missing_replicas
 
-    async def check_live_disks(self, max_age_seconds: float) -> dict[str, MissingReplicas]:
-        """Run ``check_local_disk`` on the live nodes. Omit those that fail, or have another disk."""
+    async def check_live_disks(
+        self, max_age_seconds: float, verification_id: str | None
+    ) -> dict[str, MissingReplicas]:
+        """Run ``check_local_disk`` on the live nodes. Omit those that fail, or have another disk.
+
+        A node is also omitted until it has hashed all its replicas after first receiving ``verification_id``.
+        """
         responses: dict[str, _CheckResponse] = {}
 
         async def check_node(node: NodeRecord) -> None:
             try:
                 async with asyncio.timeout(self._timeout_seconds):
-                    responses[node.name] = await self._request_check(node, max_age_seconds)
+                    responses[node.name] = await self._request_check(node, max_age_seconds, verification_id)
             except UnknownRouteError:  # A rolling upgrade must not wait for the nodes of an earlier release.
                 responses[node.name] = _CheckResponse(disk_id=node.disk_id, missing_replicas={})
             except (FedmergeError, TimeoutError) as error:
@@ -104,11 +118,39 @@ class DiskChecker:
             and (missing := {index for index in indices if node.name in entry.stored_object.replicas[index]})
         }
 
-    async def _request_check(self, node: NodeRecord, max_age_seconds: float) -> _CheckResponse:
+    async def _require_verification(self, verification_id: str) -> None:
+        if verification_id not in self._verified_ids:
+            self._requested_ids.add(verification_id)
+            if self._verification is None or self._verification.done():
+                self._verification = asyncio.create_task(self._verify_replicas())
+            await asyncio.wait([self._verification], timeout=_VERIFICATION_WAIT_SECONDS)
+        if verification_id not in self._verified_ids:
+            raise UnavailableError("node_busy", "The node has not hashed all its replicas yet.")
+
+    async def _verify_replicas(self) -> None:
+        """Quarantine the corrupt replicas, so that the next check finds them missing."""
+        verification_ids, self._requested_ids = self._requested_ids, set()
+        try:
+            indices = await self._access.run_disk_read(self._chunk_store.list_chunk_indices)
+            await run_for_each(
+                lambda replica: self._access.run_disk_read(self._chunk_store.scrub_replica, *replica),
+                ((object_id, index) for object_id in indices for index in indices[object_id]),
+                _VERIFICATION_CONCURRENCY,
+            )
+        except UnavailableError as error:
+            logger.warning("Hashing the replicas failed: %s", error)
+        else:
+            self._verified_ids |= verification_ids
+
+    async def _request_check(
+        self, node: NodeRecord, max_age_seconds: float, verification_id: str | None
+    ) -> _CheckResponse:
         if self._access.is_local(node):
+            if verification_id:
+                await self._require_verification(verification_id)
             missing_replicas = await self.check_local_disk(max_age_seconds)
             return _CheckResponse(disk_id=node.disk_id, missing_replicas=missing_replicas)
-        parameters = {"max_age_seconds": max_age_seconds}
+        parameters = {"max_age_seconds": max_age_seconds, "verification_id": verification_id or ""}
         return _CheckResponse.decode_stored(
             await self._peers.request_bytes(node, "GET", _CHECK_PATH, params=parameters)
         )
@@ -117,6 +159,8 @@ class DiskChecker:
         if not self._access.tombstones_loaded.is_set():  # The node's record may still have its former disk.
             raise UnavailableError("node_busy", "The node's storage has not started yet.")
         response = await self._request_check(
-            self._membership.local_node, float(request.query["max_age_seconds"])
+            self._membership.local_node,
+            float(request.query["max_age_seconds"]),
+            request.query.get("verification_id"),
         )
         return web.json_response(text=response.model_dump_json())

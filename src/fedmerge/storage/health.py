@@ -36,7 +36,9 @@ def is_holder_retired(stored_object: StoredObject, name: str, nodes: Mapping[str
     if (node := nodes.get(name)) is None:
         return False
     is_successor = node.generation > stored_object.generations.get(name, 0)
-    return not node.is_member or (is_successor and node.disk_id != stored_object.disk_ids[name])
+    # During a rolling upgrade, a node of an earlier release records no generation.
+    is_own_disk = stored_object.disk_ids[name] in (node.disk_id, *node.replaced_disk_ids)
+    return not node.is_member or (is_successor and not is_own_disk)
 
 
 def has_lost_chunk(stored_object: StoredObject, nodes: Mapping[str, NodeRecord]) -> bool:

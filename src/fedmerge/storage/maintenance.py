@@ -87,7 +87,11 @@ class Maintenance:
         await cancel_tasks(self._tasks)
 
     async def _report_disk_failure(self) -> None:
-        is_writable = await self._access.run_disk_read(self._chunk_store.check_writability)
+        read_count = self._access.completed_read_count
+        try:
+            is_writable = await self._access.run_disk_read(self._chunk_store.check_writability)
+        finally:  # On a disk that is only overloaded, other reads complete before the timeout.
+            self._membership.is_disk_stalled = self._access.completed_read_count == read_count
         self._membership.is_disk_failing = not is_writable
 
     async def _repair_objects(self) -> None:
@@ -95,8 +99,9 @@ class Maintenance:
         now = time.monotonic()
         entries = list(self._mirror.entries.values())
         nodes = self._membership.get_nodes_by_name()
+        readable_names = {node.name for node in self._membership.list_readable_nodes()}
         for name in nodes:
-            if self._membership.is_live(name) or name not in self._last_live_times:
+            if name in readable_names or name not in self._last_live_times:
                 self._last_live_times[name] = now
         damaged = []
         for entry in entries:
@@ -134,7 +139,7 @@ class Maintenance:
         def compute_rank(node: NodeRecord) -> bytes:
             return hashlib.sha256(f"{record.object_id}/{node.name}".encode()).digest()
 
-        node = min(self._membership.list_live_nodes(), key=compute_rank, default=None)
+        node = min(self._membership.list_readable_nodes(), key=compute_rank, default=None)
         return node is not None and self._access.is_local(node)
 
     async def _repair_entry(self, entry: CatalogEntry) -> None:

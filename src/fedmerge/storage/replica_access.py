@@ -34,7 +34,6 @@ _LIST_PATH = "/internal/storage/list"
 _ABSENCE_PATH = "/internal/storage/confirm_absence"
 # For a node whose disk hangs while it still answers heartbeats, when no other node can take its part.
 _TRANSFER_TIMEOUT_SECONDS = 120.0
-_READ_TIMEOUT_SECONDS = 30.0
 _BATCH_TIMEOUT_SECONDS = 3.0  # Its chunks are then fetched one by one, with hedging.
 _REQUESTS_PER_PEER = 12  # Of each kind. Every concurrent request needs its own TLS connection.
 _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls share a journal commit.
@@ -110,7 +109,12 @@ class ReplicaAccess:
 
     async def run_disk_read(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
         """Raise ``UnavailableError`` if the disk fails or stalls."""
-        return await self._run_on_disk(self._read_pool, partial(function, *arguments), _READ_TIMEOUT_SECONDS)
+        read = partial(function, *arguments)
+        return await self._run_on_disk(self._read_pool, read, self._settings.read_timeout_seconds)
+
+    @property
+    def completed_read_count(self) -> int:
+        return self._read_pool.completed_call_count
 
     async def _run_on_disk(
         self, pool: BoundedThreadPool, function: Callable[[], _Result], timeout_seconds: float

@@ -134,7 +134,7 @@ class Replicator:
         def is_complete() -> bool:
             return likely_names is not None and not locations.list_deficient_indices()
 
-        nodes = self._membership.list_live_nodes()
+        nodes = self._membership.list_readable_nodes()
         tasks = {asyncio.create_task(ask_node(node)) for node in nodes if node.name in (likely_names or ())}
         try:
             if tasks:

@@ -150,6 +150,7 @@ class StorageService:
 
     async def close(self) -> None:
         await self._maintenance.close()
+        await self._disk_checker.close()
         await self._reader.close()
         await self._access.close()
         self.spill_pool.close()
@@ -434,10 +435,13 @@ class StorageService:
         return (await read_entry(self._metadata, object_id)).stored_object
 
     async def confirm_loss(self, stored_object: StoredObject) -> bool:
-        """Return whether a chunk stays lost after a search of the live nodes for unrecorded replicas."""
-        locations = await self._replicator.locate_chunks(stored_object.object_id, stored_object.chunks)
-        replicas = tuple(stored_object.replicas[index] for index in locations.list_missing_indices())
+        """Return whether a chunk is lost after all nodes have answered a search for unrecorded replicas."""
         nodes = self._membership.get_nodes_by_name()
+        locations = await self._replicator.locate_chunks(stored_object.object_id, stored_object.chunks)
+        # A node without a disk id has never started.
+        if any(n.is_member and n.disk_id and n.name not in locations.answered_names for n in nodes.values()):
+            return False
+        replicas = tuple(stored_object.replicas[index] for index in locations.list_missing_indices())
         return has_lost_chunk(stored_object.model_copy(update={"replicas": replicas}), nodes)
 
     async def confirm_absence(self, stored_object: StoredObject, index: int) -> bool:
@@ -487,9 +491,11 @@ class StorageService:
             and heartbeat.disk_id == stored_object.disk_ids[name]
         ]
 
-    async def get_health(self, max_check_age_seconds: float = 0.0) -> StorageHealth:
+    async def get_health(
+        self, max_check_age_seconds: float = 0.0, verification_id: str | None = None
+    ) -> StorageHealth:
         """Compare the current records with the disks. A drain is complete when its node has no replica."""
-        missing_replicas = await self._disk_checker.check_live_disks(max_check_age_seconds)
+        missing_replicas = await self._disk_checker.check_live_disks(max_check_age_seconds, verification_id)
         await self._mirror.refresh()  # Later, because no node reports a replica that a repair has unrecorded.
         stored_objects = [entry.stored_object for entry in self._mirror.entries.values()]
         live_names = {node.name for node in self._membership.list_live_nodes()}

@@ -21,6 +21,7 @@ class StorageSettings:
     min_read_hedge_seconds: float = 0.5
     disk_check_timeout_seconds: float = 5.0
     local_read_hedge_seconds: float = 2.0
+    read_timeout_seconds: float = 30.0
     read_stall_seconds: float = 10.0  # A replica counts as absent while one read of it takes longer.
 
     maintenance_interval_seconds: float = 2.0

@@ -18,15 +18,17 @@ from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
-from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList
+from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList, NodeListQuery
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
 async def list_nodes(call: Call) -> NodeList:
-    membership = call.node.membership
+    membership, query = call.node.membership, call.parse_query(NodeListQuery)
     await membership.refresh()
     records = membership.list_nodes()
-    health, voting_urls = await asyncio.gather(call.node.storage.get_health(), _find_voting_urls(call.node))
+    health, voting_urls = await asyncio.gather(
+        call.node.storage.get_health(verification_id=query.verification_id), _find_voting_urls(call.node)
+    )
     nodes = []
     for record in records:
         heartbeat = membership.get_heartbeat(record.name)

@@ -165,14 +165,17 @@ async def download_update(call: Call) -> web.StreamResponse:
     if status.receipt is None:
         raise ConflictError("upload_not_accepted", f"Upload {upload.upload_id} is {status.state}.")
     # The operator exports a carried input, which a prune spares, with the versions that carried it.
-    descriptor_path = FederationKeys(name).get_descriptor_key(upload.upload_id).path
-    if status.version is not None and (call.member or not await node.repository.read_entry(descriptor_path)):
+    if status.version is not None and call.member:
         administration.check_not_pruned(call.federation, status.version)
-    update_file = UpdateFile(
-        await node.get_upload_plan(name, upload.upload_id),
-        await node.storage.get_object(upload.upload_id),
-        node.storage,
-    )
+    try:
+        plan = await node.get_upload_plan(name, upload.upload_id)
+        update_file = UpdateFile(plan, await node.storage.get_object(upload.upload_id), node.storage)
+    except NotFoundError:
+        federation = await node.repository.read_federation(name)  # The deletion can be newer than the call.
+        administration.check_not_erased(federation, upload.member, upload.round)
+        if status.version is not None:
+            administration.check_not_pruned(federation, status.version)
+        raise
     return await send_file(call.request, update_file.size, upload.digest, update_file.iterate_range)
 
 

@@ -21,7 +21,6 @@ from fedmerge.node.executor.process_pool import ForkServer
 from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerResources, WorkerRun
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
-from fedmerge.system import get_memory_limit
 
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
 _DETACHED_POLL_SECONDS = 0.1
@@ -40,7 +39,7 @@ class Worker:
         self._membership = membership
         self._peers = peers
         self.fork_server = ForkServer()
-        task_memory = MemoryBudget(int(get_memory_limit() * TASK_MEMORY_FRACTION), None, shared_fraction=1)
+        task_memory = MemoryBudget(self._get_task_memory_bytes(), None, shared_fraction=1)
         self._resources = WorkerResources(
             storage, thread_count, spill_directory, task_memory, self.fork_server, self.fetch_result
         )
@@ -150,8 +149,13 @@ class Worker:
         if expiration := self._expirations.pop(run_id, None):
             expiration.cancel()
         if run_id not in self._runs:
+            self._resources.task_memory.capacity_bytes = self._get_task_memory_bytes()
             self._runs[run_id] = WorkerRun(self._resources, run_id, command.document)
         return self._runs[run_id]
+
+    def _get_task_memory_bytes(self) -> int:
+        """The result changes when a node joins or leaves this node's machine."""
+        return int(self._membership.get_memory_share() * TASK_MEMORY_FRACTION)
 
     async def _expire_run(self, run_id: str) -> None:
         with suppress(TimeoutError):
