@@ -481,7 +481,7 @@ def test_expired_id_is_not_renewed_after_a_lost_response(create_federation, monk
         monkeypatch.setattr(Endpoint, "open_response", open_response)
         with open_response(endpoint, method, *arguments) as response:
             response.read()
-        federation.operator.reject_input("a")
+        federation.operator.reject_input("a", round_number=2)
         fill_request_log(federation)
         raise ConnectionFailedError("cluster_unreachable", "No response arrived.")
 

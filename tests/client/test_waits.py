@@ -62,7 +62,7 @@ def test_rejection_before_the_wait_is_reported_until_a_later_round_has_a_version
     config_path = federation.config_paths["member-00"]
     remote = Client(config_path, state_directory=tmp_path / "without-receipt")
     client.upload(federation.create_update(1, 1))
-    federation.operator.reject_input("member-00", "wrong labels")
+    federation.operator.reject_input("member-00", "wrong labels", round_number=2)
     code = client.get_status().rejected_uploads[0].code
     command = ("download", "--wait", "--output", tmp_path / "model", "--config", config_path)
     for base_version in (1, 2):
@@ -77,7 +77,7 @@ def test_rejection_before_the_wait_is_reported_until_a_later_round_has_a_version
 def test_corrected_upload_supersedes_a_rejection(federation):
     client = federation.clients["member-00"]
     client.upload(federation.create_update(1, 1))
-    federation.operator.reject_input("member-00")
+    federation.operator.reject_input("member-00", round_number=2)
     latest = federation.run_round()
     assert client.wait_for_pending_version() == latest
 
@@ -106,7 +106,7 @@ def test_end_of_the_round_is_reported_during_and_after_the_wait(federation, tmp_
 
 def test_rejection_is_reported_without_the_receipt_after_several_cancellations(federation, tmp_path):
     federation.clients["member-00"].upload(federation.create_update(1, 1))
-    code = federation.operator.reject_input("member-00").rejected_uploads[0].code
+    code = federation.operator.reject_input("member-00", round_number=2).rejected_uploads[0].code
     for number in (2, 3):
         federation.operator.cancel_round(round_number=number)
     assert_wait_fails(Client(federation.config_paths["member-00"], state_directory=tmp_path / "other"), code)

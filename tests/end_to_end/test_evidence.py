@@ -54,7 +54,7 @@ def test_every_honest_end_of_a_receipt_is_recognised(shared_cluster, tmp_path):
     operator, client = trained.operator, trained.clients[3]
     trained.run_round([0, 1, 2, 3])
     trained.upload(3)
-    operator.reject_input("member-03")
+    operator.reject_input("member-03", round_number=2)
     trained.run_round([0, 1, 2])
     trained.upload(3)
     operator.cancel_round(round_number=3)
