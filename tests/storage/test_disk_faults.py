@@ -164,6 +164,18 @@ async def test_replicas_of_a_node_whose_reads_all_block_are_copied_to_other_node
     await wait_until_async(lambda: len(cluster.nodes["node0"].membership.list_writable_nodes()) == 3)
 
 
+async def test_nodes_whose_disk_checks_fail_still_repair_the_chunks_of_another(start_cluster, monkeypatch):
+    cluster = await start_cluster(repair_delay_seconds=0, third_replica_idle_seconds=3600)
+    upload = await cluster.store_upload()
+
+    def time_out_check(*_):
+        raise TimeoutError
+
+    monkeypatch.setattr(ChunkStore, "find_missing_replicas", time_out_check)
+    await cluster.stop_node("node1")
+    await wait_for_replicas(cluster, upload, {"node0", "node2"})
+
+
 async def test_scrub_continues_after_a_slow_read(start_cluster, monkeypatch):
     """At this ``scrub_time_fraction``, every read is as slow as a stall."""
     cluster = await start_cluster(node_count=2, min_scrub_interval_seconds=3600)

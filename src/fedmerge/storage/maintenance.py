@@ -95,7 +95,11 @@ class Maintenance:
         self._membership.is_disk_failing = not is_writable
 
     async def _repair_objects(self) -> None:
-        missing_replicas = await self._disk_checker.check_local_disk()
+        try:
+            missing_replicas = await self._disk_checker.check_local_disk()
+        except UnavailableError as error:  # The other nodes' chunks need no read of this disk.
+            logger.info("The local disk check failed: %s", error)
+            missing_replicas = {}
         now = time.monotonic()
         entries = list(self._mirror.entries.values())
         nodes = self._membership.get_nodes_by_name()
