@@ -1,18 +1,20 @@
 # Tests that could fail now and then
 
 **Found by.** A review of the tests for races and unseeded generators, and shuffled runs with random delays in the
-nodes' threads, timers and syncs. No assertion or limit has changed.
+nodes' threads, timers and syncs.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
 | Each test that pauses a node on SQLite | SIGSTOP inside a commit keeps the write lock, and the coordinator commits four times a second. With syncs of 0 to 20 ms, 7 of 100 pauses kept it. | `FaultCluster.pause` holds the lock until the node has stopped: 0 of 100. |
 | `copy_disk`, `test_cluster_leaves_no_process_and_resumes_its_state` | SIGSTOP is asynchronous. A file could be renamed during the copy, and an orphan that stops late gets no SIGHUP. | Wait until every thread has stopped. |
 | `test_outcome_is_unknown_only_if_the_transaction_was_sent` | A connection attempt that is pending at the call's timeout counts as sent. That is safe, but the test expects the exact answer. | The test allows one attempt, which ends long before the timeout. |
-| The catalog benchmark's test, and others outside `tests/torch` | Secret noise seeds reached accuracy assertions. | The fixture that seeds the generators applies to every test. |
+| The catalog benchmark's test, and others outside `tests/torch` | They drew secret noise seeds or unseeded weights. Two runs gave equal accuracies, so this is a precaution. | The fixture that seeds the generators applies to every test. |
 | Flower's deployment test | A secret noise seed. Both runs installed one app into one directory, which Flower does without a lock. Its log stream can end before the last lines arrive. | Each run has its own copy of the app, with a fixed seed and a log file. |
 | Storage tests that count replicas | A sync of more than 4 s started a hedged write. | Only the tests of hedging enable it. |
 | `test_scrub_continues_after_a_slow_read` | It timed out once. A repair takes a node that does not answer for an empty one, and can overwrite replicas that the scrub has not counted. | The test runs no repair. |
 | `test_connections_are_limited_by_address_and_in_total` | On a loaded machine the first address's connections reached their idle timeout, and one address cannot reach the total limit. | The test replaces the connections of both addresses. |
+| `test_transactions_at_the_limits_commit` | A commit of 4 MiB takes 0.8 s of a voter's CPU time, and exceeded the call timeout of 6 s on an overloaded machine. | The 6 s now bound each voter's CPU time. The test sends no hedges. |
+| `test_forced_quorum_takes_a_revocation_that_the_survivor_missed_from_another_node` | On an overloaded machine, the rotation returned after its 3 s of waiting for the nodes' records, and the test killed the nodes. | The test waits for the record. The tests of restores still rely on the call's own wait. |
 | `TrainedFederation.run_round` | After the merge had rejected an input, it could change the deadline of a sealed round. | It leaves a sealed round alone. |
 | Tests of in-process nodes | A full garbage collection took 0.7 s, which exceeds the hedge delays. | `gc.freeze()` after the collection of the tests. |
 

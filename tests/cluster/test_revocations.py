@@ -9,6 +9,7 @@ from fedmerge import AuthenticationError, Client, ConflictError
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster import backup
 from fedmerge.errors import UnavailableError
+from fedmerge.protocol.tokens import hash_token
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.end_to_end.test_deletion import list_stored_ids
 from tests.support.commands import run_json_command
@@ -177,6 +178,9 @@ def test_forced_quorum_takes_a_revocation_that_the_survivor_missed_from_another_
     federation = start_federation(cluster, tmp_path, 3)
     cluster.kill("node-1")
     rotated = Client(federation.operator.rotate_token("member-00", tmp_path / "new"))
+    # The call waits for a node's record only for 3 s, which an overloaded node can exceed.
+    record_path = cluster.nodes["node-2"].config.revocation_file
+    wait_until(lambda: hash_token(rotated.credentials.token) in record_path.read_text(), "the record")
     for name in ("node-2", "node-3"):
         cluster.delete_disk(name)
     start_metadata_only(cluster.nodes["node-2"])

@@ -3,9 +3,11 @@
 import asyncio
 import uuid
 
+import numpy as np
 import pytest
 
 from fedmerge.errors import LimitExceededError
+from fedmerge.metadata import etcd_gateway
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import (
     MAX_TRANSACTION_BYTES,
@@ -18,21 +20,29 @@ from fedmerge.metadata.store import (
     ValueEquals,
 )
 from tests.support.etcd import run_voters, wait_for_voters
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.anyio
 
 
 @pytest.fixture(scope="module", params=["sqlite", "etcd"])
-def create_store(request, tmp_path_factory):
-    """A function that connects client number ``index``; on etcd, each prefers another voter."""
-    directory = tmp_path_factory.mktemp(request.param)
+def voters(request, tmp_path_factory):
+    """The etcd cluster, or None for SQLite."""
     if request.param == "sqlite":
-        create_database(directory / "metadata.sqlite")
-        yield lambda index: SqliteStore(directory / "metadata.sqlite")
+        yield None
     else:
-        with run_voters(directory) as cluster:
+        with run_voters(tmp_path_factory.mktemp("etcd")) as cluster:
             asyncio.run(wait_for_voters(cluster))
-            yield lambda index: cluster.nodes[f"node-{index + 1}"].config.create_store()
+            yield cluster
+
+
+@pytest.fixture(scope="module")
+def create_store(voters, tmp_path_factory):
+    """A function that connects client number ``index``; on etcd, each prefers another voter."""
+    if voters:
+        return lambda index: voters.nodes[f"node-{index + 1}"].config.create_store()
+    create_database(path := tmp_path_factory.mktemp("sqlite") / "metadata.sqlite")
+    return lambda index: SqliteStore(path)
 
 
 @pytest.fixture
@@ -163,13 +173,28 @@ async def test_concurrent_increments_are_each_counted_once(stores, prefix):
     assert (await stores[0].get(prefix)).value == b"24"
 
 
-async def test_transactions_at_the_limits_commit(store, prefix):
+async def test_transactions_at_the_limits_commit(store, prefix, voters, monkeypatch):
+    """The call timeout applies to each voter's CPU time, because elapsed time depends on the load."""
+    max_cpu_seconds = etcd_gateway._CALL_TIMEOUT_SECONDS
+    for name in ("_CALL_TIMEOUT_SECONDS", "_HEDGE_DELAY_SECONDS"):
+        monkeypatch.setattr(etcd_gateway, name, DEFAULT_TIMEOUT_SECONDS)
+    processes = list(map(voters.find_etcd_process, voters.nodes)) if voters else []
+
+    def read_cpu_seconds():
+        return np.array([process.cpu_times().user + process.cpu_times().system for process in processes])
+
+    async def run_call(call):
+        start_seconds, result = read_cpu_seconds(), await call
+        assert all(read_cpu_seconds() - start_seconds < max_cpu_seconds)
+        return result
+
     keys = [f"{prefix}{index:04}" for index in range(MAX_TRANSACTION_OPERATIONS)]
     value = bytes(MAX_TRANSACTION_BYTES // len(keys) - len(keys[0]))
-    assert await store.commit([KeyUnchanged(key, 0) for key in keys], [Put(key, value) for key in keys])
-    assert await store.commit([], [Put(prefix, bytes(MAX_TRANSACTION_BYTES - len(prefix)))])
-    assert [entry.value for entry in await store.get_many(keys)] == [value] * len(keys)
-    assert len((await store.list_prefix(prefix)).entries) == len(keys) + 1
+    guards, writes = [KeyUnchanged(key, 0) for key in keys], [Put(key, value) for key in keys]
+    assert await run_call(store.commit(guards, writes))
+    assert await run_call(store.commit([], [Put(prefix, bytes(MAX_TRANSACTION_BYTES - len(prefix)))]))
+    assert [entry.value for entry in await run_call(store.get_many(keys))] == [value] * len(keys)
+    assert len((await run_call(store.list_prefix(prefix))).entries) == len(keys) + 1
 
 
 async def test_transactions_above_the_limits_are_refused(store, prefix):
