@@ -62,6 +62,8 @@ CASES["realigned"] = cases.Case(
     cases.create_inputs(3, cases.Input(step=1.2, gain=None, is_permuted=True), step=1.2, gain=None),
     seed=1,
 )
+CASES["realigned-without-base"] = replace(CASES["realigned"], has_base=False)
+CASES["far-from-base"] = cases.Case(cases.MLP_SPEC, cases.create_inputs(4, step=1.5, gain=None))
 CASES["dominant-factors"] = cases.Case(create_mlp_spec((32, 32, 32, 4)), cases.create_inputs(3))
 CASES["common-permutation"] = cases.Case(
     create_mlp_spec((40, 36, 4)), cases.create_inputs(3), importance="diagonal"

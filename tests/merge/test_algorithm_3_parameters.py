@@ -24,6 +24,7 @@ FIRST_CASES = {
     "quantize_products": ["int16-solver"],
     "align_reordered_tensors": ["common-permutation"],
     "replace_distant_references": ["distant-first"],
+    "match_all_to_base": ["far-from-base"],
     "min_noise_rank": ["rare-classes"],
     "rare_class_variance": ["rare-classes"],
     "rare_row_variance": ["untrained-majority"],

@@ -8,7 +8,7 @@ from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.alignment import build_alignment, schedule
 from fedmerge.merge.alignment.parameters import AlignmentParameters
-from fedmerge.merge.api import prepare_merge
+from fedmerge.merge.api import OldBase, prepare_merge
 from fedmerge.merge.permutation import permute_tensor
 from tests.merge.alignment_support import (
     create_general_spec,
@@ -178,6 +178,37 @@ def test_a_reordered_input_gives_the_same_model(importance):
     result = merge_updates(spec, [Update(arrays, 9), *updates[1:]], base_model=model)
     for name, tensor in expected.tensors.items():
         np.testing.assert_allclose(result.tensors[name], tensor, atol=2e-3)
+
+
+@pytest.mark.parametrize("reordered_index", [0, 1, 3])
+def test_one_reordered_input_far_from_the_base_changes_no_match(reordered_index):
+    spec, generator = create_mlp_spec([24, 48, 48, 5]), np.random.default_rng(6)
+    model = create_model(spec, generator)
+    updates = [create_update(spec, model, "diagonal", 9 - index, generator, noise=3) for index in range(4)]
+    expected, _ = run_alignment(spec, updates, model)
+    update, permutations = updates[reordered_index], create_permutations(spec, generator)
+    arrays = {
+        key: permute_tensor(array, spec.tensors_by_name[key.partition("/")[2]], permutations)
+        for key, array in update.arrays.items()
+    }
+    updates[reordered_index] = Update(arrays, update.sample_count)
+    found, executed_keys = run_alignment(spec, updates, model)
+    assert not [key for key in executed_keys if "reference" in key]
+    for group, stack in found.items():
+        restored = stack.copy()
+        restored[reordered_index] = permutations[group][stack[reordered_index]]
+        assert np.array_equal(restored, expected[group])
+
+
+def test_a_late_input_is_matched_to_its_own_base():
+    spec, generator = create_mlp_spec([24, 48, 5]), np.random.default_rng(7)
+    old_base, base = create_model(spec, generator), create_model(spec, generator)
+    updates = [
+        Update(create_update(spec, model, "diagonal", 1, generator, noise=0.1).arrays, 9, version)
+        for model, version in [(old_base, 0), (base, 1), (base, 1), (base, 1)]
+    ]
+    found, _ = run_alignment(spec, updates, base, old_bases={0: OldBase(1, old_base)})
+    assert (found["layers.0"] == np.arange(48)).all()
 
 
 def test_realignment_corrects_inputs_that_met_a_noisy_reference():

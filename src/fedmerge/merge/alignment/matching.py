@@ -61,7 +61,7 @@ class InputReader:
 
 
 class BaseReader(InputReader):
-    """A base has no importance, so F̂ is 0."""
+    """F̂ is 0, as for a base, which has no importance. The matching cost is then the Euclidean one."""
 
     def read_importance(self, layer: LayerSpec, name: str) -> TensorImportance:
         shape = self._plan.spec.tensors_by_name[name].shape

@@ -11,7 +11,10 @@ class AlignmentParameters:
     """A sweep matches each of this many subsets of the inputs, in turn, to the mean of the other subsets."""
 
     min_moved_fraction: float = 0.25
-    """Realignment runs if this fraction of the inputs had more than this fraction of their units moved."""
+    """Realignment runs if this fraction of the inputs had more than this fraction of their units moved.
+
+    With ``match_all_to_base``, it also limits the fraction of an input's matches that may be ambiguous.
+    """
 
     align_equal_units: bool = True
     """A frozen tensor pins only the units that it tells apart, not their whole group."""
@@ -21,6 +24,9 @@ class AlignmentParameters:
 
     replace_distant_references: bool = True
     """In a reference, the base replaces an input that is more than twice the median distance from it."""
+
+    match_all_to_base: bool = True
+    """Every input is matched to its own base. That is final unless one has many ambiguous matches."""
 
     defer_refinement: bool = False
     """Without a base, and with realignment, only one last sweep runs the refinement pass.

@@ -38,6 +38,12 @@ def get_anchor_index(plan: MergePlan) -> int:
     return BASE_INDEX if plan.has_base else 0
 
 
+def get_own_base_index(plan: MergePlan, input_index: int) -> int:
+    """Return the index of the model that the input was trained from, or else that of the round's base."""
+    base_index = plan.get_base_index(input_index)
+    return BASE_INDEX if base_index is None else base_index
+
+
 def inspect_tensors(
     plan: MergePlan, parameters: AlignmentParameters, tensors: Iterable[TensorSpec], context: TaskContext
 ) -> Arrays:

@@ -18,6 +18,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import tasks as functions
+from fedmerge.merge.alignment.ambiguity import find_ambiguous_inputs, find_ambiguous_units
 from fedmerge.merge.alignment.attachments import Step, list_steps
 from fedmerge.merge.alignment.certificate import (
     find_movable_inputs,
@@ -26,8 +27,15 @@ from fedmerge.merge.alignment.certificate import (
     measure_separations,
 )
 from fedmerge.merge.alignment.parameters import AlignmentParameters
-from fedmerge.merge.alignment.pinning import get_anchor_index, inspect_tensors
-from fedmerge.merge.alignment.tasks import DECISION_KEY, DISTANT_KEY, MOVABLE_KEY, MOVED_KEY, Locations
+from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
+from fedmerge.merge.alignment.tasks import (
+    AMBIGUITY_KEY,
+    DECISION_KEY,
+    DISTANT_KEY,
+    MOVABLE_KEY,
+    MOVED_KEY,
+    Locations,
+)
 from fedmerge.merge.fusion import MAX_BATCH_SIZE, MAX_TINY_ELEMENT_COUNT
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.importance import list_importance_reads
@@ -82,6 +90,9 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
     sweep_count = plan.settings.realignment_count
     is_deferred = parameters.defer_refinement and sweep_count > 0 and not plan.has_base
     steps = forward_steps if is_deferred else forward_steps + refinement_steps
+    if plan.has_base and parameters.match_all_to_base:
+        schedule.add_stage("own-base", steps, range(input_count), None, matches_own_base=True)
+        schedule.add_ambiguity_check(refinement_steps, parameters.min_moved_fraction)
     if plan.has_base:
         schedule.add_stage("base", steps, [0], None)
     start = 1
@@ -113,6 +124,7 @@ class _Schedule:
         self._read_keys: dict[str, list[str]] = {}
         self._is_realigning = False
         self._distant_keys: tuple[str, ...] = ()
+        self._ambiguity_keys: tuple[str, ...] = ()
         # One input of a small model takes less than a task, so its tasks are not split by layer.
         self._is_small = 2 * sum(step.cost_seconds for step in refinement_steps) < _TASK_SECONDS
         layers: dict[str, _LayerTensors] = {}
@@ -200,7 +212,12 @@ class _Schedule:
         return movable.key
 
     def add_stage(
-        self, name: str, steps: Sequence[Step], inputs: Sequence[int], reference_inputs: Sequence[int] | None
+        self,
+        name: str,
+        steps: Sequence[Step],
+        inputs: Sequence[int],
+        reference_inputs: Sequence[int] | None,
+        matches_own_base: bool = False,
     ) -> None:
         """Match ``inputs`` to the mean of ``reference_inputs``, or to the base if that is None."""
         reference_keys: dict[str, str] | None = None
@@ -217,7 +234,30 @@ class _Schedule:
             task_count = min(math.ceil(len(inputs) * input_seconds / task_seconds), len(inputs))
             for shard in range(task_count):
                 key = f"align/{name}/match-{index}-{shard}"
-                self._add_match_task(key, task_steps, inputs[shard::task_count], reference_keys)
+                self._add_match_task(
+                    key, task_steps, inputs[shard::task_count], reference_keys, matches_own_base
+                )
+
+    def add_ambiguity_check(self, steps: Sequence[Step], min_fraction: float) -> None:
+        """Make the later stages depend on an input with many ambiguous matches; see ``ambiguity.py``."""
+        plan, indices = self._plan, range(len(self._plan.inputs))
+        inputs = dict.fromkeys([*(get_own_base_index(plan, index) for index in indices), *indices])
+        keys = tuple(f"align/ambiguous/{step.group}" for step in steps)
+        for key, step in zip(keys, steps, strict=True):
+            locations = self._get_locations(indices, step.groups)
+            task = Task(
+                key,
+                partial(find_ambiguous_units, plan, step, locations),
+                _list_weight_reads(inputs, (attachment.tensor for attachment in step.attachments)),
+                self._list_dependencies(locations, [MOVABLE_KEY]),
+                step.cost_seconds,
+                memory_bytes=estimate_matching_bytes(step.size),
+                has_sparse_reads=True,
+            )
+            self._add_conditional_task(task, MOVABLE_KEY)
+        function = partial(find_ambiguous_inputs, keys, min_fraction)
+        self._add_conditional_task(Task(AMBIGUITY_KEY, function, (), (MOVABLE_KEY, *keys)), MOVABLE_KEY)
+        self._ambiguity_keys = (AMBIGUITY_KEY,)
 
     def add_sweeps(self, sweeps: Sequence[Sequence[Step]], fold_count: int) -> None:
         """Run each sweep's steps for one fold after another, with the other folds as the reference."""
@@ -237,7 +277,9 @@ class _Schedule:
         """Add the task that decides whether the stages after it run."""
         keys = tuple(initial_keys.values())
         function = partial(functions.decide_realignment, keys, min_moved_fraction)
-        self.tasks.append(Task(DECISION_KEY, function, dependencies=keys))
+        if self._ambiguity_keys:
+            function = partial(functions.run_conditionally, AMBIGUITY_KEY, function)
+        self.tasks.append(Task(DECISION_KEY, function, dependencies=(*keys, *self._ambiguity_keys)))
         self._is_realigning = True
         self._locations = [
             {group: (key, index) for group, key in initial_keys.items()}
@@ -271,10 +313,10 @@ class _Schedule:
             key,
             functions.AverageInputs(self._plan, tensors, locations, self._shares, groups, bool(bases)),
             self._list_input_reads(inputs, tensors) + _list_weight_reads(bases, (t for _, t in tensors)),
-            self._list_dependencies(locations, [MOVABLE_KEY, *self._distant_keys]),
+            self._list_dependencies(locations, [MOVABLE_KEY, *self._distant_keys, *self._ambiguity_keys]),
             cost_seconds=len(inputs) * _estimate_streaming_seconds(tensor for _, tensor in tensors),
         )
-        self._add_conditional_task(task, MOVABLE_KEY)
+        self._add_conditional_task(task, AMBIGUITY_KEY if self._ambiguity_keys else MOVABLE_KEY)
 
     def _add_conditional_task(self, task: Task, movable_key: str) -> None:
         condition_key = DECISION_KEY if self._is_realigning else movable_key
@@ -282,19 +324,33 @@ class _Schedule:
         self.tasks.append(replace(task, function=function, condition_key=condition_key))
 
     def _add_match_task(
-        self, key: str, steps: Sequence[Step], inputs: Sequence[int], reference_keys: Mapping[str, str] | None
+        self,
+        key: str,
+        steps: Sequence[Step],
+        inputs: Sequence[int],
+        reference_keys: Mapping[str, str] | None,
+        matches_own_base: bool,
     ) -> None:
         tensors = _list_step_tensors(steps)
         locations = self._get_locations(inputs, [group for step in steps for group in step.groups])
         movable_key = MOVABLE_KEY if self._is_small or len(steps) > 1 else f"{MOVABLE_KEY}/{steps[0].group}"
-        reads, dependencies = self._list_input_reads(inputs, tensors), [movable_key]
+        reads, dependencies = self._list_input_reads(inputs, tensors), [movable_key, *self._ambiguity_keys]
         if reference_keys is None:
-            reads += _list_weight_reads([BASE_INDEX], (tensor for _, tensor in tensors))
+            bases = [get_own_base_index(self._plan, i) for i in inputs] if matches_own_base else [BASE_INDEX]
+            reads += _list_weight_reads(dict.fromkeys(bases), (tensor for _, tensor in tensors))
         else:
             dependencies += [reference_keys[tensor.name] for _, tensor in tensors]
         task = Task(
             key,
-            functions.MatchInputs(self._plan, steps, locations, reference_keys, movable_key),
+            functions.MatchInputs(
+                self._plan,
+                steps,
+                locations,
+                reference_keys,
+                movable_key,
+                matches_own_base,
+                bool(self._ambiguity_keys),
+            ),
             reads,
             self._list_dependencies(locations, dependencies),
             cost_seconds=len(inputs) * sum(step.cost_seconds for step in steps),

@@ -11,7 +11,7 @@ from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import BaseReader, InputReader, compute_references, match_group
-from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key
+from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key, get_own_base_index
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
@@ -22,6 +22,9 @@ MOVABLE_KEY = "align/movable"
 
 DISTANT_KEY = "align/distant"
 """The task whose result ``is_distant`` (inputs,) marks the inputs that the base replaces in references."""
+
+AMBIGUITY_KEY = "align/ambiguity"
+"""The task whose result is empty if the inputs' matches to their bases are final."""
 
 DECISION_KEY = "align/decision"
 """The task whose result is empty unless realignment runs."""
@@ -51,33 +54,43 @@ def merge_results(keys: Sequence[str], context: TaskContext) -> Arrays:
 
 @dataclass(frozen=True)
 class MatchInputs:
-    """Runs ``steps`` for each of ``inputs``. ``reference_keys`` is by tensor name, or None for the base."""
+    """Runs ``steps`` for each of ``inputs``. ``reference_keys`` is by tensor name, or None for the base.
+
+    With ``matches_own_base``, the reference is each input's own base, and the cost is the Euclidean one.
+    With ``needs_ambiguity``, the inputs keep their permutations if the result of ``AMBIGUITY_KEY`` is empty.
+    """
 
     plan: MergePlan
     steps: Sequence[Step]
     inputs: Mapping[int, Locations]
     reference_keys: Mapping[str, str] | None
     movable_key: str
+    matches_own_base: bool
+    needs_ambiguity: bool
 
     def __call__(self, context: TaskContext) -> Arrays:
         @functools.cache
-        def get_reference(name: str) -> FlatTensor:
+        def read_reference(base_index: int, name: str) -> FlatTensor:
             if self.reference_keys is None:
-                return flatten_tensor(context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name))
+                return flatten_tensor(context.read_tensor(base_index, WEIGHT_PREFIX + name))
             return flatten_tensor(context.get_result(self.reference_keys[name])[name])
 
-        movable = context.get_result(self.movable_key)
+        is_final = self.needs_ambiguity and not context.get_result(AMBIGUITY_KEY)
+        movable = {} if is_final else context.get_result(self.movable_key)
         result = {
             step.group: np.tile(create_identity(step.size), (len(self.inputs), 1)) for step in self.steps
         }
         for row, (input_index, locations) in enumerate(self.inputs.items()):
-            reader = InputReader(context, self.plan, input_index)
+            reader = (BaseReader if self.matches_own_base else InputReader)(context, self.plan, input_index)
+            base_index = get_own_base_index(self.plan, input_index) if self.matches_own_base else BASE_INDEX
+            get_reference = functools.partial(read_reference, base_index)
             permutations = read_permutations(context, locations)
             for step in self.steps:
                 is_movable = movable.get(get_movable_key(self.plan, step.group))
                 if is_movable is not None and is_movable[input_index]:
                     classes = movable.get(get_classes_key(step.group))
                     permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
+                if step.group in permutations:
                     result[step.group][row] = permutations[step.group]
         return result
 

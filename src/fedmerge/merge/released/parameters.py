@@ -17,6 +17,7 @@ def create_alignment_parameters(align_equal_units: bool = True) -> AlignmentPara
         align_equal_units=align_equal_units,
         align_reordered_tensors=False,
         replace_distant_references=False,
+        match_all_to_base=False,
         defer_refinement=False,
     )
 

@@ -1,0 +1,28 @@
+# One reordered member changed how all members were matched
+
+**Found by.** The property test on trained members.
+
+**Symptom.** Permuting one update exactly changed over 5% of the predictions in 21 of 292 rounds. The property test reports more,
+because it creates the permuted update again, with other samples and without omitted tensors.
+
+**Cause.** Three decisions depended on the stored order.
+
+- In the base's order, the certificate pinned an input by its Euclidean distance from the base. Reordered, it was matched by
+  importance to the mean of other inputs, which has another optimum.
+- One reordered input among three or four started the realignment of all.
+- A late input was matched to the newest inputs, although rebasing subtracts its own base unit by unit.
+
+**Fix.** With a base, each input is first matched to its own base by Euclidean distance. That is final unless one input has many
+ambiguous matches, a count that no unit order changes. It leaves 11 of the 292 rounds, at the same mean accuracy.
+
+**Still open.** Two of those had independent starts, where the digest orders inputs of equal size. In the others, a member had moved so
+far that the inputs were matched to each other.
+
+**Failed attempts.** Matching the inputs to each other only if most of them moved many units left 4 rounds. But an unrelated model
+was then fitted to the base so well that the outlier stage missed it. Matching only the ambiguous inputs to the others left 10, and
+also weakened that stage.
+
+**Cost.** A round with an ambiguous input has one more matching pass. Other rounds build no reference.
+
+**Test.** `test_one_reordered_input_far_from_the_base_changes_no_match` and `test_a_late_input_is_matched_to_its_own_base` in
+`tests/merge/test_alignment.py`.
