@@ -9,8 +9,6 @@ did not train scored 5%, against 95% without the distant ones. Losses began at a
 
 **Fix.** Rows near the mean row count as new only if they do not correlate with their measured means.
 
-**Still open.** Distant classes in many directions cost tens of points, as they did before both fixes.
-
 **Cost.** One cosine over a sample of the classes.
 
 **Test.** `test_distant_classes_do_not_make_the_others_count_as_new` in `tests/merge/classifier/test_unstocked_classes.py`.

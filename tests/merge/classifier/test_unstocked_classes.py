@@ -45,7 +45,6 @@ def test_distant_classes_do_not_make_the_others_count_as_new(trained_count):
     assert federation.compute_accuracy(federation.base, np.arange(0, 190, 5)) > 0.85
 
 
-@pytest.mark.xfail(reason="Classes at 300 standard deviations degrade the others' rows.", strict=True)
 def test_distant_classes_in_many_directions_keep_the_others_accurate():
     federation = GaussianFederation()
     federation.centers[180:, :16] += federation.generator.normal(0, 75, (20, 16))

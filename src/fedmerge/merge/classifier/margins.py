@@ -10,6 +10,9 @@ from fedmerge.merge.classifier.neighbors import find_neighbors
 from fedmerge.merge.classifier.pooling import sample_evenly
 from fedmerge.merge.kernels.floats import dot_rows, sum_floats
 
+_MAX_RELATIVE_DISTANCE = 4.0
+"""Limits a pair's distance, relative to the median one, so that distant classes do not dominate the mean."""
+
 
 class Margin(NamedTuple):
     """The difference of a pair's logits has the standard ``deviation`` within a class. It differs by
@@ -26,7 +29,11 @@ class NeighborPairs:
         means, measured = classes.means, classes.measured_classes
         self._whitening, self._first = classes.whitening, sample_evenly(measured, max_count)
         self._second = find_neighbors(means, self._first, measured, 1)[:, 0]
-        self._mean_differences = means[self._first] - means[self._second]
+        differences = means[self._first] - means[self._second]
+        distances = np.sqrt(dot_rows(differences, differences))
+        limit = _MAX_RELATIVE_DISTANCE * max(float(np.median(distances)), 1.0)
+        factors = (limit / np.maximum(distances, limit)).astype(np.float32)
+        self._mean_differences = factors[:, None] * differences
 
     def measure_margin(self, weight: Array) -> Margin:
         """Return the margin of the classifier with the float32 ``weight`` (C, D).
