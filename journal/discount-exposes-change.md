@@ -15,6 +15,4 @@ and 0.73 to 0.90 with an honest third member. A mean step needs four inputs that
 **Cost.** With a third input at the factor 2⁻²⁰, versions scored from 2.0 points below to 1.8 above the merge of two without noise
 (21 rounds of three tasks). A round of four with a strongly discounted input has no drift correction.
 
-**Open.** Buffers get no noise. A fit recovered 0.92 of a change of running variances, against 0.86 with an honest third member.
-
-**Tests.** Those on a discounted third and fourth input in `tests/merge/test_blinding.py`. The one on a buffer is expected to fail.
+**Tests.** Those on a discounted third and fourth input in `tests/merge/test_blinding.py`. [Buffers](discount-exposes-buffers.md) have their own rule.

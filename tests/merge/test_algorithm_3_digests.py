@@ -57,6 +57,9 @@ CASES["distant-first"] = cases.Case(
     cases.MLP_SPEC, cases.create_inputs(3, cases.Input(sample_count=20_000, step=3), is_permuted=True)
 )
 CASES["discounted-third"] = cases.Case(cases.MLP_SPEC, cases.create_inputs(2, cases.Input(step=3)))
+CASES["discounted-third-buffers"] = cases.Case(
+    cases.NETWORK_SPEC, cases.create_inputs(2, cases.Input(step=3))
+)
 CASES["realigned"] = cases.Case(
     cases.MLP_SPEC,
     cases.create_inputs(3, cases.Input(step=1.2, gain=None, is_permuted=True), step=1.2, gain=None),

@@ -2,12 +2,15 @@
 
 import numpy as np
 import pytest
+import torch
+from torch import nn
 
 from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import permute_tensor
+from fedmerge.torch import derive_spec
 from tests.merge.released.cases import NETWORK_SPEC, perturb_model
-from tests.merge.test_outliers import train_member, train_peers
+from tests.merge.test_outliers import scale_arrays, train_member, train_peers
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
     BASE,
@@ -95,7 +98,6 @@ def test_discounted_fourth_input_does_not_allow_a_mean_step():
     assert result.mean_step is None
 
 
-@pytest.mark.xfail(reason="Only parameters get blinding noise.", strict=True)
 def test_discounted_third_input_does_not_reveal_a_buffer():
     base, name = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0)), "range"
     options = {"start": base, "spec": NETWORK_SPEC, "step_count": 9}
@@ -104,6 +106,32 @@ def test_discounted_third_input_does_not_reveal_a_buffer():
     estimate = 2 * merge_updates(NETWORK_SPEC, updates, base_model=base).tensors[name] - first.tensors[name]
     error, change = (np.linalg.norm(array - second.tensors[name]) for array in (estimate, base[name]))
     assert error > 0.1 * change
+
+
+@pytest.mark.xfail(reason="A buffer is mixed only between two inputs without a strong discount.", strict=True)
+def test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third():
+    base, name = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0)), "range"
+    updates = train_peers(3, step=0.1, start=base, spec=NETWORK_SPEC)
+    prefixes = ("weight/stem.weight", "weight/head.weight")
+    updates[1:] = [scale_arrays(update, 20, p) for update, p in zip(updates[1:], prefixes, strict=True)]
+    merged = merge_updates(NETWORK_SPEC, updates, base_model=base).tensors[name]
+    error, change = (np.linalg.norm(array - updates[0].tensors[name]) for array in (merged, base[name]))
+    assert error > 0.1 * change
+
+
+@pytest.mark.parametrize("sample_counts", [(500, 500), (100, 5000), (5000, 100)])
+def test_running_statistics_of_two_inputs_are_hidden_and_stay_between_them(sample_counts):
+    width = 2048
+    spec = derive_spec(nn.Sequential(nn.BatchNorm1d(width), nn.Linear(width, 2)), torch.zeros(2, width))
+    base, updates = perturb_model(spec, None, 1, np.random.default_rng(9)), []
+    for seed, (count, step) in enumerate(zip((*sample_counts, 500), (0.1, 0.1, 3), strict=True)):
+        options = {"importance": "diagonal", "step_count": 9, "rate": min(step, 0.5)}
+        updates.append(train_member(seed, step, count, base, spec, **options))
+    result = merge_updates(spec, updates, base_model=base)
+    assert result.input_reports[updates[2].digest].weight_factor <= 2**-15
+    own, other, merged = (item.tensors["0.running_mean"] for item in (*updates[:2], result))
+    assert compute_explained_shares([merged - own], [other - own]) < 16 / 17
+    assert (np.abs(merged - (own + other) / 2) <= np.abs(other - own) / 2 + 1e-4).all()
 
 
 def test_noise_follows_the_rows_of_a_permuted_late_input():

@@ -17,6 +17,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.factors import take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_dtype
@@ -30,11 +31,14 @@ from fedmerge.merge.graph import (
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
-from fedmerge.merge.permutation import compute_axis_index, compute_column_index
+from fedmerge.merge.permutation import compute_axis_index, compute_column_index, permute_tensor
 from fedmerge.merge.shares import find_hiding_inputs
-from fedmerge.merge.views import ContextView
+from fedmerge.merge.views import ContextView, OverridingContext
 
 MIN_CONTRIBUTOR_COUNT = 3
+
+_BUFFER_FRACTION_DEVIATION = 0.5
+"""That of a uniform fraction from -0.87 to 0.87, which keeps the bound also with size weights of 4 to 1."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +77,37 @@ def blind_changes(
         create_noise = partial(_create_noise, inputs, parameters, name, rows, is_changed)
         results = map_in_parallel(create_noise, indices, inputs.get_tensor_spec(name).element_count)
         noises.update(zip((TensorReference(i, WEIGHT_PREFIX + name) for i in indices), results, strict=True))
-    return replace(inputs, context=_BlindedContext(inputs.context, inputs.plan, noises)) if noises else inputs
+    if noises:
+        inputs = replace(inputs, context=_BlindedContext(inputs.context, inputs.plan, noises))
+    return _blind_buffers(inputs, component)
+
+
+def _blind_buffers(inputs: AlignedInputs, component: Component) -> AlignedInputs:
+    """If only two inputs hide each other, move one toward the other by a secret fraction in each element.
+
+    Unlike additive noise, that keeps every value between the two, so a variance stays positive.
+    """
+    indices = np.flatnonzero(find_hiding_inputs(inputs.shares)).tolist()
+    if not _is_blinded(inputs.plan) or len(indices) != 2:
+        return inputs
+    tensors = map(inputs.get_tensor_spec, component.tensor_names)
+    pairs = {
+        tensor.name: np.array([inputs.read_aligned(index, tensor.name) for index in indices], np.float64)
+        for tensor in tensors
+        if not (tensor.has_importance or is_discrete(tensor))
+    }
+    seed, arrays = hashlib.sha256(b"".join(pair.tobytes() for pair in pairs.values())).digest(), {}
+    for name, pair in pairs.items():
+        tensor, is_finite = inputs.get_tensor_spec(name), np.isfinite(pair).all(axis=0)
+        fractions = _BUFFER_FRACTION_DEVIATION * _draw_uniform(seed + name.encode(), tensor.shape)
+        finite = np.where(is_finite, pair, 0)
+        for position, (index, sign) in enumerate(zip(indices, (1, -1), strict=True)):
+            weights = np.maximum(sign * fractions, 0).astype(np.float64)
+            mixed = round_to_dtype((1 - weights) * finite[position] + weights * finite[1 - position], tensor)
+            mixed = np.where(finite[0] != finite[1], mixed, inputs.read_aligned(index, name))
+            inverses = {g: np.argsort(p, kind="stable") for g, p in inputs.permutations[index].items()}
+            arrays[TensorReference(index, WEIGHT_PREFIX + name)] = permute_tensor(mixed, tensor, inverses)
+    return replace(inputs, context=OverridingContext(inputs.context, arrays))
 
 
 def _is_blinded(plan: MergePlan) -> bool:

@@ -1,10 +1,11 @@
 """Views, which present the stored tensors to a task in another form."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
-from fedmerge.merge.graph import Arrays, Task, TaskContext, TaskGraph, TensorReference
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.graph import Arrays, Rows, Task, TaskContext, TaskGraph, TensorReference, select_rows
 
 
 @dataclass(frozen=True)
@@ -15,6 +16,15 @@ class ContextView:
 
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(task_key)
+
+
+@dataclass(frozen=True)
+class OverridingContext(ContextView):
+    arrays: Mapping[TensorReference, Array]
+
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        array = self.arrays.get(TensorReference(input_index, key))
+        return self.context.read_tensor(input_index, key, rows) if array is None else select_rows(array, rows)
 
 
 def apply_view(

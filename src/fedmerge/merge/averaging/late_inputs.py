@@ -1,6 +1,6 @@
 """Algorithm 3's rebasing: inputs without a base, tensors that all inputs share, and dead channels."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -11,11 +11,11 @@ from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.degenerate_rows import find_degenerate_rows
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
 from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebased_inputs, list_rebasing_reads
-from fedmerge.merge.graph import BASE_INDEX, Rows, TensorReference, select_rows
+from fedmerge.merge.graph import BASE_INDEX, TensorReference
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
 from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_axis_index
-from fedmerge.merge.views import ContextView
+from fedmerge.merge.views import OverridingContext
 
 
 @dataclass(frozen=True)
@@ -51,7 +51,7 @@ def rebase_late_inputs(inputs: AlignedInputs, component: Component) -> AlignedIn
         and (weight_name := str(component.layers[0].weight)) not in kept_names
         for index, old_index in old_indices.items()
     }
-    return replace(inputs, context=_OverridingContext(context, variances))
+    return replace(inputs, context=OverridingContext(context, variances))
 
 
 def _compute_squared_row_norms(inputs: AlignedInputs, index: int, name: str) -> Array:
@@ -78,12 +78,3 @@ def _estimate_variance(
     estimates = sum_rows(variances)[rows] * rebased_norms[rows] / total_norms[rows]
     variance[rows if order is None else order[rows]] = estimates
     return round_to_tensor(variance, tensor)
-
-
-@dataclass(frozen=True)
-class _OverridingContext(ContextView):
-    arrays: Mapping[TensorReference, Array]
-
-    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
-        array = self.arrays.get(TensorReference(input_index, key))
-        return self.context.read_tensor(input_index, key, rows) if array is None else select_rows(array, rows)
