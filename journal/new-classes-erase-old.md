@@ -18,8 +18,7 @@ of the separation. An MLP with 40 old and 20 new classes, where the base has 74%
 | After | 63 / 68 | 69 / 58 | 71 / 53 | 73 / 47 | 73 / 51 |
 | Other old classes of the refitted base, before / after | 0 / 76 | 0 / 75 | 25 / 74 | 57 / 73 | 68 / 73 |
 
-**Still open.** A few new classes give a poor centre and scale. On the demo's data, a round on only 4 new classes took the other 36
-from 71% to 27% and from 78% to 66%; both fell below 1% before. In one trial, the Kronecker solution kept less than the plain mean.
+A round of [only a few new classes](few-new-classes-misplace-old.md) needed another fix.
 
 **Cost.** One temporary copy of the classifier's weight.
 

@@ -74,6 +74,27 @@ def test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_poi
     assert accuracy >= expected - 0.1
 
 
+@pytest.mark.xfail(reason="The backbone changes for classes that no feature map covers.", strict=False)
+def test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points():
+    old_stocks = [tuple(label for label in range(36) if (label + index) % 5 < 3) for index in range(5)]
+    stocks = [*old_stocks, *[(36, 37, 38, 39)] * 3]
+    plan = replace(
+        draw_plan(0),
+        architecture="mlp",
+        normalization="batch",
+        initialization="default",
+        class_count=40,
+        members=tuple(MemberPlan(classes, 1500, 60, "AdamW", 0.004, 0, None, True) for classes in stocks),
+        base_ages=(*[dict.fromkeys(range(5), 0)] * 3, dict.fromkeys(range(5, 8), 0)),
+    )
+    federation = Federation(plan)
+    for _ in range(ROUND_COUNT):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    labels = federation.test_labels
+    before, after = (federation.predict_labels(federation.models[version]) == labels for version in (3, 4))
+    assert after[labels < 36].float().mean() >= before[labels < 36].float().mean() - 0.1
+
+
 def test_shifted_labels_in_round_2_are_rejected(federation):
     member = federation.members[0]
     member.labels.add_(1).remainder_(12)  # The loader's batches are views of this tensor.

@@ -28,12 +28,12 @@ def test_round_of_mostly_new_classes_learns_them_and_keeps_the_others(old_count)
     assert federation.compute_accuracy(federation.base, np.arange(160, 200)) > 0.7
 
 
-@pytest.mark.xfail(reason="A few new classes do not give the others' centre and scale.", strict=True)
 def test_round_of_only_four_new_classes_keeps_the_others():
     federation = GaussianFederation()
     for classes in (np.arange(196), np.arange(196), np.arange(196, 200)):
         federation.run_round(classes, change=0.2)
-    assert federation.compute_accuracy(federation.base, np.arange(196)) > 0.7
+    assert federation.compute_accuracy(federation.base, np.arange(196)) > 0.85
+    assert federation.compute_accuracy(federation.base, np.arange(196, 200)) > 0.6
 
 
 @pytest.mark.parametrize("trained_count", [190, 200])

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.merge.classifier.boundaries import fit_boundaries
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Whitening
 from fedmerge.merge.classifier.offsets import remove_member_offsets
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -22,7 +23,7 @@ from fedmerge.merge.classifier.pooling import (
 from fedmerge.merge.classifier.transport import transport_vectors
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
 from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
@@ -35,7 +36,10 @@ describes only a class that the base's rows do not encode, or a shared one."""
 
 
 def estimate_classes(
-    groups: Sequence[Sequence[InputStatistics]], base_weight: Array, parameters: ClassifierParameters
+    groups: Sequence[Sequence[InputStatistics]],
+    base_weight: Array,
+    base_bias: Array,
+    parameters: ClassifierParameters,
 ) -> GaussianClasses:
     """``groups`` is the result of ``group_statistics``. ``base_weight`` is float32 (C, D).
 
@@ -64,7 +68,7 @@ def estimate_classes(
     errors = _shrink_means(pooled, parameters)
     fitted_counts = _exclude_new_classes(rows, pooled, parameters)
     if np.count_nonzero(fitted_counts) < 2:
-        means = _rescale_rows(rows, pooled)
+        means = _rescale_rows(rows, base_bias + multiply_vector(base_weight, center), pooled, parameters)
     else:
         correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
         is_trained = correlation >= _MIN_TRAINED_CORRELATION
@@ -145,15 +149,20 @@ def _compute_cosine(first: Array, second: Array) -> float:
     return dot_all(first, second) / (math.sqrt(dot_all(first, first) * dot_all(second, second)) or 1.0)
 
 
-def _rescale_rows(rows: Array, pooled: ClassMeans) -> Array:
+def _rescale_rows(rows: Array, biases: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
     """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
 
-    The encoded classes get the centre and the variance of the measured ones.
+    The encoded classes get the centre and the variance of the measured ones. A few measured classes give
+    both poorly, so the boundaries between the others correct them.
     """
     means, is_measured = _center_rows(rows), pooled.counts > 0
     measured = pooled.means[is_measured]
-    row_variance = dot_all(means, means) / np.count_nonzero(_find_encoded_classes(rows))
+    is_encoded = _find_encoded_classes(rows)
+    row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
     means *= np.float32(math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance))
+    classes = sample_evenly(np.flatnonzero(is_encoded & ~is_measured), parameters.large_sample_size)
+    if classes.size > 1:
+        fit_boundaries(means, rows, biases, classes)
     means[is_measured] = measured
     return means
 

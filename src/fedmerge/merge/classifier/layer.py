@@ -104,7 +104,8 @@ def correct_classifier(
     Their class means are those of different networks, and predict the merged features poorly.
     """
     weight = merged[str(layer.weight)].astype(np.float32)
-    classes = estimate_classes(groups, weight, parameters)
+    bias = np.zeros(len(weight)) if layer.bias is None else merged[layer.bias].astype(np.float64)
+    classes = estimate_classes(groups, weight, bias, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
@@ -129,10 +130,10 @@ def merge_classifier(
     """
     summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
     base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
-    classes = base_classes = estimate_classes(groups, base_weight, parameters)
     base_bias = np.zeros(len(base_weight))
     if layer.bias is not None:
         base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
+    classes = base_classes = estimate_classes(groups, base_weight, base_bias, parameters)
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
     )
