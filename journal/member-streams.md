@@ -67,9 +67,8 @@ and 0.6 to 0.9 in round 1 of sparse and short ones. Shuffled shards are the usua
 
 ## Ranks
 
-A checkpoint is often saved by rank 0 alone, where no collective is possible, so the counts are summed in every step. A
-blocking sum would deadlock under `DistributedDataParallel.join`. The sum is asynchronous and carries running totals, so it
-may complete late.
+A checkpoint is often saved by rank 0 alone, where no collective is possible, so the counts are summed in every step.
+[join-step-collectives.md](join-step-collectives.md) tells how that works under `DistributedDataParallel.join`.
 
 ## Cost at catalog size
 

@@ -3,7 +3,6 @@
 import itertools
 import os
 import shutil
-from datetime import timedelta
 
 import numpy as np
 import pytest
@@ -14,7 +13,7 @@ import fedmerge
 import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from fedmerge.torch.data.samplers import unwrap_loader
-from fedmerge.torch.member import base_monitor, ranks
+from fedmerge.torch.member import base_monitor
 from tests.torch.stream_training import (
     BATCH_SIZE,
     CENTERS,
@@ -111,7 +110,6 @@ def test_restarted_fsdp_gives_the_update_of_uninterrupted_ddp(federation, tmp_pa
 
 
 def train_uneven_shards(rank, directory, config):
-    ranks._STEP_TIMEOUT = timedelta(seconds=0.5)
     shard = create_shard(rank, STEP_COUNT + 3 * rank)
     process = TrainingProcess(config, shard)
     model = nn.parallel.DistributedDataParallel(process.model)

@@ -1,7 +1,6 @@
 """Lets the ranks of a data-parallel job act as one member: rank 0 talks to the cluster for all of them."""
 
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from datetime import timedelta
 from functools import cached_property
 from itertools import chain, islice
@@ -16,7 +15,10 @@ Result = TypeVar("Result")
 
 # Rank 0 can wait for days for a version. NCCL's watchdog would end the other ranks after minutes.
 _TIMEOUT = timedelta(days=365)
-_STEP_TIMEOUT = timedelta(seconds=10)
+
+
+def create_process_group() -> Any:
+    return distributed.new_group(backend="gloo", timeout=_TIMEOUT)
 
 
 def _capture_outcome(function: Callable[[], Result]) -> tuple[Result | None, Exception | None]:
@@ -34,8 +36,6 @@ class RankGroup:
 
     def __init__(self, is_local: bool = False) -> None:
         self._is_local = is_local
-        self._sum_count = 0
-        self._pending_sum: tuple[Any, torch.Tensor] | None = None
 
     @property
     def size(self) -> int:
@@ -47,14 +47,14 @@ class RankGroup:
         return distributed.get_rank() if self.size > 1 else 0
 
     @cached_property
-    def _groups(self) -> dict[str, Any]:
-        return {name: distributed.new_group(backend="gloo", timeout=_TIMEOUT) for name in ("calls", "sums")}
+    def _group(self) -> Any:
+        return create_process_group()
 
     def run_on_first_rank(self, function: Callable[[], Result]) -> Result:
         """Call ``function`` on rank 0; return its result, or raise its exception, on every rank."""
         if self.size == 1:
             return function()
-        group = self._groups["calls"]
+        group = self._group
         outcome: list[Any] = [*_capture_outcome(function)] if self.rank == 0 else [None, None]
         distributed.broadcast_object_list(outcome, 0, group)
         if outcome[1] is not None:
@@ -66,7 +66,7 @@ class RankGroup:
         if self.size == 1:
             return [function()]
         outcomes: list[Any] = [None] * self.size
-        distributed.all_gather_object(outcomes, _capture_outcome(function), self._groups["calls"])
+        distributed.all_gather_object(outcomes, _capture_outcome(function), self._group)
         for _, error in outcomes:
             if error is not None:
                 raise error
@@ -79,40 +79,12 @@ class RankGroup:
             if not any(self.run_on_all_ranks(chunk.__len__)):
                 return
             chunks: list[Any] | None = None if self.rank else [None] * self.size
-            distributed.gather_object(chunk, chunks, 0, self._groups["calls"])
+            distributed.gather_object(chunk, chunks, 0, self._group)
             yield from chain.from_iterable(chunks or ())
 
-    def try_sum(self, values: Array) -> Array | None:
-        """Return the sum of each rank's running totals ``values``, or None while a rank makes no calls.
-
-        A rank whose shard has ended takes no more steps under ``DistributedDataParallel.join``, and waiting
-        for it would deadlock. Its next call completes the pending sum.
-        """
-        if self.size == 1:
-            return values
-        if self._pending_sum is None:
-            self._pending_sum = self._start_sum(values)
-            with suppress(RuntimeError):  # The timeout leaves the operation pending.
-                self._pending_sum[0].wait(_STEP_TIMEOUT)
-        work, total = self._pending_sum
-        if not work.is_completed():
-            return None
-        self._pending_sum = None
-        work.wait()
-        return total.numpy()
-
     def compute_sum(self, values: Array) -> Array:
-        """Return the sum of each rank's ``values``, after completing a pending call of ``try_sum``."""
-        if self.size == 1:
-            return values
-        if self._sum_count < max(self.run_on_all_ranks(lambda: self._sum_count)):
-            self._start_sum(values)[0].wait()
-        self._pending_sum = None
-        work, total = self._start_sum(values)
-        work.wait()
-        return total.numpy()
-
-    def _start_sum(self, values: Array) -> tuple[Any, torch.Tensor]:
-        self._sum_count += 1
-        total = torch.from_numpy(values.copy())
-        return distributed.all_reduce(total, group=self._groups["sums"], async_op=True), total
+        """Return the sum of each rank's ``values``."""
+        total = values.copy()
+        if self.size > 1:
+            distributed.all_reduce(torch.from_numpy(total), group=self._group)
+        return total

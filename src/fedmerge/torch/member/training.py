@@ -29,6 +29,7 @@ from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt, atta
 from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.optimizers import replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
@@ -67,6 +68,8 @@ class _Round:
     base_name: str
     starting_weights: WeightExcerpt
     first_items: list[Any]
+    check_first_step: Callable[[], None]
+    share_step: Callable[[], None]
     checked_structure: object = None
     is_checked: bool = False
     is_progress_lost: bool = False
@@ -169,7 +172,15 @@ class LocalTraining:
             template = max(
                 first_items, key=lambda item: len(self.source.read_labels(root, item)), default=None
             )
-        current = _Round(start, settings, _name_base(start), WeightExcerpt(self._model), first_items)
+        current = _Round(
+            start,
+            settings,
+            _name_base(start),
+            WeightExcerpt(self._model),
+            first_items,
+            register_step_call(self._ranks, self._check_first_step),
+            register_step_call(self._ranks, self._share_step),
+        )
         self._refuse_ignored_data(start.spec)
         self._run_dry_run(current)
         if not settings.is_continued:
@@ -280,26 +291,39 @@ class LocalTraining:
         if not self._round.is_checked:
             if not any((*args[1:], *kwargs.values())):  # A closure has not computed its loss yet.
                 self._check_label_order(self._round)
-            self._check_checkpoint(self._round)
-            is_changed = self._round.checked_structure != _describe_structure(self._model)
-            if self._ranks.run_on_first_rank(lambda: is_changed):
-                with unshard_model(self._model):
-                    self._run_dry_run(self._round)
-            self._check_loop_arguments()
-            self._round.is_checked = True
+            self._round.check_first_step()
+
+    def _check_first_step(self, _: StepRanks) -> None:
+        assert self._round is not None
+        self._check_checkpoint(self._round)
+        is_changed = self._round.checked_structure != _describe_structure(self._model)
+        if self._ranks.run_on_first_rank(lambda: is_changed):
+            with unshard_model(self._model):
+                self._run_dry_run(self._round)
+        self._round.is_checked = True
 
     def _complete_step(self, *_: Any) -> None:
-        if self._round is None:
-            return
+        if self._round is not None:
+            self._data.complete_step()
+            self._round.share_step()
+
+    def _share_step(self, step_ranks: StepRanks) -> None:
+        """Give every rank the step's label counts, its progress and the error of ``base_monitor``."""
+        assert self._round is not None
         monitor, has_failed = self._round.settings.base_monitor, False
         try:
             if monitor and self._ranks.rank == 0:
                 monitor.check_base()
         except FedmergeError:
             has_failed = True
-        if self._data.complete_step(has_failed) and monitor:
+        if self._data.sum_counts(has_failed) and monitor:
             self._ranks.run_on_first_rank(monitor.check_base)
         self.trainer.refresh_prior()
+        # Join ends by copying the weights to the joined ranks, so this step counts on them too.
+        if step_ranks.joined and (schedule := self.trainer.hooks.schedule) is not None:
+            progress = self._ranks.run_on_all_ranks(lambda: (schedule.rate_sums, schedule.step_counts))
+            if self._ranks.rank in step_ranks.joined:
+                schedule.rate_sums, schedule.step_counts = progress[step_ranks.caller]
 
     def may_assume_label_order(self, spec: ModelSpec) -> bool:
         """Whether the classifier was built with one row per label, although logit i is not label i."""
@@ -386,6 +410,7 @@ class LocalTraining:
         """
         if (current := self._round) is None:
             return None
+        answer_step_calls(self._ranks)
         self._ranks.run_on_all_ranks(self._check_loop_inputs)
         self._check_loop_arguments()  # The loop may have a closure, or no attached optimizer.
         if not current.is_checked:

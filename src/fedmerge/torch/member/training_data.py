@@ -247,26 +247,23 @@ class TrainingData:
                 indices[(values.flatten(1).amax(dim=1) < _MIN_UNMIXED_PROBABILITY).numpy()] = -1
             self._recorder.record_batch(indices)
 
-    def complete_step(self, has_failed: bool) -> bool:
-        """Sum the counts over the ranks. Return whether any rank ``has_failed``."""
+    def complete_step(self) -> None:
+        """Count and record this rank's last batch. It needs no other rank."""
         self._last_labels = None
         self._own_counts[0] += self._unlabeled_batch_size
         if self._recorder is not None:
             self._recorder.flush_batch()
             self._recorder.discard_inputs()
-        totals = self._ranks.try_sum(self._pack_totals(has_failed))
-        return totals is not None and self._unpack_totals(totals)
 
-    def _pack_totals(self, has_failed: bool) -> Array:
-        return np.concatenate([[has_failed], self._own_counts])
-
-    def _unpack_totals(self, totals: Array) -> bool:
+    def sum_counts(self, has_failed: bool = False) -> bool:
+        """Sum the counts over the ranks. Return whether any rank ``has_failed``."""
+        totals = self._ranks.compute_sum(np.concatenate([[has_failed], self._own_counts]))
         self._trained_counts = totals[1:]
         return bool(totals[0])
 
     def select_samples(self, update_options: Mapping[str, Any]) -> tuple[Iterable[Any], dict[str, Any]]:
         """Return the loader and the default options of ``create_update``, for rank 0."""
-        self._unpack_totals(self._ranks.compute_sum(self._pack_totals(False)))
+        self.sum_counts()
         source, label_count = self._source, len(self._label_names)
         counts = np.pad(self.get_label_counts(), (0, label_count))[:label_count]
         options: dict[str, Any] = {}
