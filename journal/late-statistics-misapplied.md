@@ -15,6 +15,10 @@ A discriminant on the merged backbone's true features showed that the backbone w
 **Fix.** With fewer than 8 shared classes, a late mean is used only for a shared or a new class. Only current inputs give the map.
 Replaying the 174 rounds with a late input, the mean accuracy rose from 79.2% to 80.7%, and 4 stayed 10 points below the mean.
 
+**Still open.** In seed 1045, a class that nobody stocks keeps its random row after independent starts. Later rounds transport it like
+an absent member's class, and it takes 16% of the predictions. In seed 1046, two of three inputs are late, so the classifier is the
+Kronecker solution. Seed 3007 loses in the diagonal average of the classifier.
+
 **Failed attempts.** Fitting the map also on the transported means was 1 point worse. Counting a late map as the identity, or
 using it when the features had moved little, gained nothing.
 

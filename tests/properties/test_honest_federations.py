@@ -22,9 +22,14 @@ def test_honest_members_are_merged_in_any_unit_order_and_match_the_plain_mean(se
     assert check_seed(seed)[1] == {"rejection": [], "accuracy": [], "permutation": []}
 
 
-@pytest.mark.xfail(reason="Some versions are more than 10 points below the plain mean.", strict=False)
 def test_members_with_different_optimizers_and_frozen_layers_match_the_plain_mean():
     assert check_seed(1)[1]["accuracy"] == []
+
+
+@pytest.mark.xfail(reason="Some versions are more than 10 points below the plain mean.", strict=False)
+@pytest.mark.parametrize("seed", [1045, 1046])
+def test_members_with_a_single_class_match_the_plain_mean(seed):
+    assert check_seed(seed)[1]["accuracy"] == []
 
 
 @pytest.mark.xfail(reason="Alignment does not undo every permutation of an input.", strict=False)
