@@ -146,3 +146,44 @@ def test_final_fine_tuning_that_adds_held_out_errors_is_discarded(monkeypatch):
     inputs, labels = create_ring_samples(1)
     personalized, _ = personalize(create_model(), create_ring_samples(0), (inputs, labels))
     assert (personalized(inputs).argmax(dim=1) == labels).float().mean() > 0.9
+
+
+class NoisyDataset(torch.utils.data.TensorDataset):
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs + 0.2 * torch.randn_like(inputs), label
+
+
+class NoisyStream(torch.utils.data.IterableDataset):
+    def __init__(self, dataset, epoch_count):
+        self.dataset, self.epoch_count = dataset, epoch_count
+
+    def __iter__(self):
+        for _ in range(self.epoch_count):
+            yield from map(self.dataset.__getitem__, torch.randperm(len(self.dataset)))
+
+
+@pytest.mark.parametrize(
+    "epoch_count",
+    [None, 1, pytest.param(8, marks=pytest.mark.xfail(strict=False, reason="A pass repeats its samples."))],
+    ids=["indexed", "stream", "repeating_stream"],
+)
+def test_augmented_copies_of_held_out_samples_are_not_fitted(epoch_count):
+    """The version is the Bayes classifier, so every fit to the few samples is worse."""
+    torch.manual_seed(0)
+    centers, labels, test_labels = (
+        torch.randn(40, 32),
+        torch.arange(40).repeat(5),
+        torch.arange(40).repeat(200),
+    )
+    model = nn.Sequential(nn.Linear(32, 32), nn.Linear(32, 40))
+    weights = (torch.eye(32), torch.zeros(32), centers / 4, -centers.square().sum(dim=1) / 8)
+    model.load_state_dict(dict(zip(model.state_dict(), weights, strict=True)))
+    inputs, test_inputs = (centers[item] + 2 * torch.randn(len(item), 32) for item in (labels, test_labels))
+    dataset = NoisyDataset(inputs, labels)
+    loader = torch.utils.data.DataLoader(NoisyStream(dataset, epoch_count) if epoch_count else dataset, 32)
+    spec, log_prior = fedmerge.torch.derive_spec(model, inputs), recipe.compute_log_prior(labels.bincount())
+    published_accuracy = (model(test_inputs).argmax(dim=1) == test_labels).float().mean()
+    arrays = personalize_model(model, spec, loader, None, None, None, lambda *_: log_prior)
+    fedmerge.torch.load_model(model, arrays)
+    assert (model(test_inputs).argmax(dim=1) == test_labels).float().mean() > published_accuracy - 0.06

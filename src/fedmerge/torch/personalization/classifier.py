@@ -60,12 +60,12 @@ def fit_classifier(
     for batch in report_progress(batches, "class statistics", batch_count):
         features, labels = read_features(batch)
         is_fitted = torch.zeros_like(labels, dtype=torch.bool)
-        is_fitted[data.list_fitted_rows(batch)] = True
+        is_fitted[data.split_pass(batch, sample_count)] = True
         samples.add_batch(features[is_fitted], labels[is_fitted])
         if not is_fitted.all():
             withheld_batches.append((features[~is_fitted], labels[~is_fitted]))
     discriminant = samples.moments.compute_discriminant()
-    held_out = list(map(read_features, data.held_out))
+    held_out = list(map(read_features, data.held_out)) if data.has_stable_keys else withheld_batches
     bias = tensors[layer.bias] if layer.bias else torch.zeros_like(log_prior)
     published = torch.column_stack([weight.float(), bias.float()])
     prior = nn.functional.pad(log_prior[:, None], (weight.shape[1], 0))

@@ -2,8 +2,9 @@
 
 import itertools
 import logging
-from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
@@ -15,10 +16,19 @@ from torch.utils._pytree import tree_leaves
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, merge_batches, sample_loader
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.fingerprints import compute_sample_keys
+from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
+    has_index_batches,
+    list_drawn_indices,
+    list_sample_indices,
+    rebuild_loader,
+)
 from fedmerge.torch.importance.classification import validate_targets
 from fedmerge.torch.model.inference import compute_logits
 
 logger = logging.getLogger("fedmerge")
+
+Sample = TypeVar("Sample")
 
 _MAX_HELD_OUT_COUNT = 2048
 _HELD_OUT_DIVISOR = 4
@@ -29,6 +39,8 @@ class MemberData:
     """Batches whose labels are rows of the classifier. ``root`` is an isolated model.
 
     ``held_out`` comes from ``validation_loader``, or else is at most a quarter of the training samples.
+    ``has_stable_keys`` is false if a second read of those samples gave other inputs, as an augmentation does.
+    A hash of the inputs then does not identify a held-out sample.
     """
 
     def __init__(
@@ -42,17 +54,53 @@ class MemberData:
         self.root, self._loader, self._unpack_batch, self._mapping = root, loader, unpack_batch, mapping
         self._generator = np.random.default_rng(0)
         sample = sample_loader(root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, self._generator)
+        self._read_fitted_items: Callable[[], Iterable[Any]] = lambda: loader
+        self.has_stable_keys = True
         self.sample_count = sample.population_count
         self.batch_size = min(sample.loader_batch_size, _MAX_BATCH_SIZE)
         if validation_loader is None:
-            rows = [batch.select_rows([row]) for batch in sample.batches for row in range(len(batch))]
-            indices = self._generator.permutation(len(rows))[: self.sample_count // _HELD_OUT_DIVISOR]
-            self.held_out = list(self._prepare_batches(rows[index] for index in sorted(indices)))
+            rows = _split_rows(sample.batches)
+            repeated = sample_loader(
+                root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, np.random.default_rng(0)
+            )
+            self.has_stable_keys = _count_keys(rows) == _count_keys(repeated.batches)
+            if self.has_stable_keys:
+                rows = self._split_samples(rows, self.sample_count // _HELD_OUT_DIVISOR)[0]
+            else:
+                rows.clear()  # It frees their memory before the next read.
+                rows = self._hold_out_unstable_samples()
+            self.held_out = list(self._prepare_batches(rows))
         else:
             self.held_out = list(self.draw_batches(_MAX_HELD_OUT_COUNT, validation_loader))
         self._held_out_keys = {
             key for batch in self.held_out if validation_loader is None for key in _compute_keys(batch)
         }
+
+    def _split_samples(self, samples: Sequence[Sample], count: int) -> tuple[list[Sample], list[Sample]]:
+        """Return a random selection of ``count`` samples and the others, each in their order."""
+        indices = self._generator.permutation(len(samples))
+        return [samples[i] for i in sorted(indices[:count])], [samples[i] for i in sorted(indices[count:])]
+
+    def _hold_out_unstable_samples(self) -> list[Batch]:
+        """Hold out by index. A loader without indices is read once, and the trials repeat that sample."""
+        loader, indices = self._loader, list_sample_indices(self._loader)
+        count = min(self.sample_count // _HELD_OUT_DIVISOR, _MAX_HELD_OUT_COUNT)
+        if can_rebuild_loader(loader) and indices and has_index_batches(loader):
+            held_out_indices = self._split_samples(indices, count)[0]
+            excluded = set(held_out_indices)
+            self._read_fitted_items = lambda: rebuild_loader(
+                loader, [index for index in list_drawn_indices(loader) if index not in excluded]
+            )
+            items = rebuild_loader(loader, held_out_indices)
+            return list(LabeledBatches(self.root, items, self._unpack_batch, is_subset=True))
+        sample = sample_loader(
+            self.root, loader, self._unpack_batch, 2 * _MAX_HELD_OUT_COUNT, self._generator
+        )
+        held_out, fitted = self._split_samples(_split_rows(sample.batches), count)
+        self._read_fitted_items = lambda: merge_batches(
+            (fitted[index] for index in self._generator.permutation(len(fitted))), self.batch_size
+        )
+        return held_out
 
     def _prepare_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
         return merge_batches(
@@ -71,20 +119,39 @@ class MemberData:
         return logits, read_labels(batch, logits)
 
     def list_fitted_rows(self, batch: Batch) -> list[int]:
-        """Return the indices of the samples of ``batch`` that are not held out."""
+        """Return the indices of the samples of ``batch`` whose inputs are not in ``held_out``."""
         return [row for row, key in enumerate(_compute_keys(batch)) if key not in self._held_out_keys]
+
+    def split_pass(self, batch: Batch, pass_sample_count: int) -> list[int]:
+        """Return the rows of ``batch`` to fit, in a single pass of ``pass_sample_count`` samples.
+
+        Without stable keys, the pass holds out samples of its own. Equal inputs stay on the same side.
+        """
+        if self.has_stable_keys:
+            return self.list_fitted_rows(batch)
+        divisor = max(_HELD_OUT_DIVISOR, pass_sample_count // _MAX_HELD_OUT_COUNT)
+        return [row for row, key in enumerate(_compute_keys(batch)) if int(key, 16) % divisor]
 
     def repeat_batches(self, *, include_held_out: bool) -> Iterator[Batch]:
         """Yield the training loader's samples epoch after epoch; stop if an epoch has none."""
 
         def read_epoch() -> Iterator[Batch]:
-            for batch in LabeledBatches(self.root, self._loader, self._unpack_batch):
+            items = self._loader if include_held_out else self._read_fitted_items()
+            for batch in LabeledBatches(self.root, items, self._unpack_batch, is_subset=True):
                 rows = list(range(len(batch))) if include_held_out else self.list_fitted_rows(batch)
                 if rows:
                     yield batch.select_rows(self._generator.permutation(rows).tolist())
 
         while first_batches := list(itertools.islice(epoch := self._prepare_batches(read_epoch()), 1)):
             yield from itertools.chain(first_batches, epoch)
+
+
+def _split_rows(batches: Iterable[Batch]) -> list[Batch]:
+    return [batch.select_rows([row]) for batch in batches for row in range(len(batch))]
+
+
+def _count_keys(batches: Iterable[Batch]) -> Counter[str]:
+    return Counter(key for batch in batches for key in _compute_keys(batch))
 
 
 def _compute_keys(batch: Batch) -> list[str]:
