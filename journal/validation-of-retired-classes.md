@@ -6,6 +6,7 @@
 
 **Cause.** The mapping removed every sample, so the counts stayed a scalar.
 
-**Fix.** Both raise `invalid_loader`, as for a training loader of only retired classes.
+**Fix.** Both skip the report with a warning. The first fix raised `invalid_loader`, and an independent test of the PyTorch
+client showed that a retirement then stopped a member that trains other classes.
 
-**Test.** `test_validation_loader_of_only_retired_classes_is_refused` in tests/torch/test_member_stacks.py.
+**Test.** `test_validation_loader_of_only_retired_classes_skips_the_report` in tests/torch/test_member_stacks.py.

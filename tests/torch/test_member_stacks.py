@@ -198,14 +198,29 @@ def test_samples_of_a_retired_class_are_ignored(federation, monkeypatch):
         TrainingProcess(federation.paths[1], [(inputs, labels)])
 
 
-def test_validation_loader_of_only_retired_classes_is_refused(federation):
+def test_validation_loader_of_only_retired_classes_skips_the_report(federation, caplog):
+    federation.run_round()
     federation.operator.retire_classes(["salt"])
     model, options = create_model(), {"class_names": CLASS_NAMES, "validation_loader": [create_batch([3], 0)]}
     member = Member(federation.paths[0], model, BATCHES, **options)
     for call in (member.start_round, member.load_version):
-        with pytest.raises(fedmerge.InvalidInputError, match=r"validation_loader.* only samples of retired"):
-            call()
+        caplog.clear()
+        assert call().number in (0, 1)
+        assert "Version 1 gets no report" in caplog.text
+    assert not member.client.list_evaluations()
     assert member.load_version(0, personalize=True).number == 0
+
+
+@pytest.mark.parametrize("validation_loader", [None, BATCHES], ids=["alone", "validated"])
+def test_load_version_needs_neither_training_samples_nor_counts(federation, validation_loader):
+    federation.run_round()
+    assert federation.run_round().manifest.refitted_classifier_digest
+    model = create_model()
+    member = Member(
+        federation.paths[0], model, [], class_names=CLASS_NAMES, validation_loader=validation_loader
+    )
+    assert member.load_version().number in (1, 2)
+    assert bool(member.client.list_evaluations()) == bool(validation_loader)
 
 
 def test_member_trains_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd(federation):

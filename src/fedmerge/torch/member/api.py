@@ -101,7 +101,12 @@ class Member:
             )
         self.client = config if isinstance(config, Client) else Client(config)
         self._reviewer = VersionReviewer(
-            self.client, self._trainer, validation_loader, unpack_batch, score_function
+            self.client,
+            self._trainer,
+            validation_loader,
+            unpack_batch,
+            score_function,
+            self._trainer.compute_log_prior,
         )
         self._state = MemberState(self.client)
         self._created_update: Update | None = None
@@ -179,10 +184,13 @@ class Member:
         # A machine that only deploys may have an empty loader.
         batch_counts = self._ranks.run_on_all_ranks(partial(length_hint, self._source.loader, 1))
         can_check_inputs = self._source.check_inputs and all(batch_counts)
+        reviewer = self._reviewer
+        if needs_counts and not any(batch_counts):
+            needs_counts, reviewer = False, replace(reviewer, compute_prior=None)
         with unshard_model(self._model):
             if personalize or (is_scored and (needs_counts or can_check_inputs)):
                 self._inspect_data()
-            fetch_model = partial(self._fetch_model, version, personalize)
+            fetch_model = partial(self._fetch_model, reviewer, version, personalize)
             loaded, spec, arrays = self._ranks.run_on_first_rank(fetch_model)
             self._trainer.load_model(spec, arrays)
         if self._training.may_assume_label_order(spec):
@@ -277,10 +285,10 @@ class Member:
         return receipt
 
     def _fetch_model(
-        self, number: Version | int | None, personalize: bool
+        self, reviewer: VersionReviewer, number: Version | int | None, personalize: bool
     ) -> tuple[Version, ModelSpec, ModelArrays]:
         if number is None:
-            version = self._reviewer.select_version(self._state.read_update())
+            version = reviewer.select_version(self._state.read_update())
         else:
             is_refitted = isinstance(number, Version) and number.is_refitted
             version = replace(self.client.get_version(number), is_refitted=is_refitted)

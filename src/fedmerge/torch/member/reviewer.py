@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
+from operator import length_hint
 from typing import Any
 
 from fedmerge.client import Client, Version
@@ -13,12 +14,12 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.rounds.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
-from fedmerge.torch.data.batches import BatchUnpacker
+from fedmerge.torch.data.batches import BatchUnpacker, LabeledBatches
 from fedmerge.torch.evaluation import PriorFunction, measure_accuracy
 from fedmerge.torch.loss_scores import measure_score
 from fedmerge.torch.member.trainer import RoundTrainer
 from fedmerge.torch.model.losses import ScoreFunction
-from fedmerge.torch.model.state import ModelSource
+from fedmerge.torch.model.state import ModelSource, isolate_model
 
 logger = logging.getLogger("fedmerge")
 
@@ -37,13 +38,17 @@ class _FirstBatches:
 
 @dataclass(frozen=True)
 class VersionReviewer:
-    """Both methods overwrite the trainer's model. ``own_update`` is the member's last update, if any."""
+    """Both methods overwrite the trainer's model. ``own_update`` is the member's last update, if any.
+
+    Without ``compute_prior``, the member's class mix is unknown.
+    """
 
     client: Client
     trainer: RoundTrainer
     validation_loader: Iterable[Any] | None
     unpack_batch: BatchUnpacker | None
     score_function: ScoreFunction | None
+    compute_prior: PriorFunction | None
 
     def review_latest_version(self, own_update: Update | None) -> Version | None:
         """Report on the latest version. If that withdraws it, return the version that replaces it."""
@@ -51,7 +56,14 @@ class VersionReviewer:
         if version is None or self.validation_loader is None:
             return version
         spec, own_score = self.client.get_spec(), None
-        score_model = partial(self._score_model, spec, self.validation_loader, self.trainer.compute_log_prior)
+        if self._has_only_ignored_samples(spec, self.validation_loader):
+            logger.warning(
+                "Version %d gets no report: validation_loader has only samples of classes that are retired "
+                "or not in the catalog.",
+                version.number,
+            )
+            return version
+        score_model = partial(self._score_model, spec, self.validation_loader, self.compute_prior)
         if own_update and any(item.digest == own_update.digest for item in version.manifest.inputs):
             tensors = own_update.tensors
             if own_update.omitted_names:
@@ -80,26 +92,39 @@ class VersionReviewer:
                 best.number,
             )
         if best.is_refitted and self.client.get_version(best.refitted_by).status != "approved":
-            return replace(best, is_refitted=not is_refit_harmful([self._compare_refit(best, best)]))
+            return replace(best, is_refitted=not is_refit_harmful(self._compare_refit(best, best)))
         return best
 
     def _select_unapproved(self, latest: Version) -> Version:
         """Return ``latest``, or its refitted base if that is better on the member's own data."""
         if latest.manifest.refitted_classifier_digest is not None:
             base = self.client.get_version(latest.manifest.base_version)
-            if base.status != "withdrawn" and is_refit_preferred([self._compare_refit(base, latest)]):
+            comparisons = [] if base.status == "withdrawn" else self._compare_refit(base, latest)
+            if comparisons and is_refit_preferred(comparisons):
                 return replace(base, is_refitted=True)
         return latest
 
-    def _compare_refit(self, base: Version, reference: Version) -> Comparison:
-        """Compare ``base`` with its refitted classifier to ``reference`` as it was published."""
-        loader = (
-            _FirstBatches(self.trainer.loader) if self.validation_loader is None else self.validation_loader
-        )
-        score_model = partial(self._score_model, self.client.get_spec(), loader, None)
+    def _compare_refit(self, base: Version, reference: Version) -> list[Comparison]:
+        """Compare ``base`` with its refitted classifier to ``reference`` as it was published.
+
+        The result is empty if the member has no sample to score.
+        """
+        spec, loader = self.client.get_spec(), self.validation_loader
+        if loader is None or self._has_only_ignored_samples(spec, loader):
+            loader = _FirstBatches(self.trainer.loader)
+            if not length_hint(self.trainer.loader, 1) or self._has_only_ignored_samples(spec, loader):
+                return []
+        score_model = partial(self._score_model, spec, loader, None)
         refitted = score_model(self.client.download_model(base, refitted=True))
         reference_score = score_model(self.client.download_model(reference.number)).score
-        return Comparison(refitted.score, reference_score, refitted.sample_count)
+        return [Comparison(refitted.score, reference_score, refitted.sample_count)]
+
+    def _has_only_ignored_samples(self, spec: ModelSpec, loader: Iterable[Any]) -> bool:
+        mapping = self.trainer.map_classes(spec)
+        if mapping is None or (mapping.label_rows >= 0).all():
+            return False
+        with isolate_model(self.trainer.model, loader) as root:
+            return next(mapping.map_batches(LabeledBatches(root, loader, self.unpack_batch)), None) is None
 
     def _score_model(
         self, spec: ModelSpec, loader: Iterable[Any], compute_prior: PriorFunction | None, source: ModelSource
