@@ -146,6 +146,25 @@ def test_evidence_survives_a_restore_and_a_new_authority(start_cluster, tmp_path
     assert both == report.model_dump(mode="json")
 
 
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_export_replaces_a_damaged_manifest_and_omits_a_damaged_receipt(
+    create_federation, tmp_path, caplog, is_truncated
+):
+    federation = create_federation(1)
+    client = federation.clients["member-00"]
+    federation.run_round()
+    export_evidence(client, tmp_path)
+    for pattern in ("manifest-1-*.json", "receipt-*.json"):
+        (path,) = client.evidence_directory.glob(pattern)
+        content = path.read_bytes()
+        path.write_bytes(
+            content[:100] if is_truncated else content.replace(b"federation_id", b"federation_ie")
+        )
+    report = verify_evidence([export_evidence(client, tmp_path)], [client.credentials.ca_certificate])
+    assert (report.versions, report.receipts, report.violations) == ((1,), (), ())
+    assert str(path) in caplog.text
+
+
 def test_export_is_signed_and_changed_or_foreign_evidence_is_refused(
     create_federation, shared_cluster, tmp_path
 ):

@@ -37,8 +37,8 @@ _WRITER_THREAD_COUNT = 32  # The file system commits concurrent fsyncs together.
 class EvidenceStore:
     """A directory with one evidence file per statement, and the CA certificate that verifies them.
 
-    A file is named by a digest and is never replaced, so both sides of a fork stay. With ``federation_id``,
-    a statement of a later federation with the same name is refused.
+    A file is named by a digest and is replaced only if it is damaged, so both sides of a fork stay. With
+    ``federation_id``, a statement of a later federation with the same name is refused.
     """
 
     def __init__(
@@ -124,7 +124,30 @@ class EvidenceStore:
 
     @translate_state_errors()
     def list_statements(self) -> list[SignedStatement]:
-        return [signed for path in list_evidence_files(self.path) for signed in _read_statements(path)]
+        """Skip a damaged file with a warning, because it would make the other statements unverifiable."""
+        statements: list[SignedStatement] = []
+        for path in list_evidence_files(self.path):
+            try:
+                statements += self._read_verified_statements(path)
+            except (IntegrityError, InvalidInputError) as error:
+                logger.warning("The export omits a file that does not verify: %s", error)
+        return statements
+
+    def _read_verified_statements(self, path: Path) -> tuple[SignedStatement, ...]:
+        from fedmerge.formats.signatures import Verifier
+
+        statements, verifier = _read_statements(path), Verifier([self._ca_certificate])
+        for signed in statements:
+            verifier.verify_statement(signed, str(path))
+        return statements
+
+    def _is_intact(self, path: Path) -> bool:
+        try:
+            return path.exists() and bool(self._read_verified_statements(path))
+        except (IntegrityError, InvalidInputError):
+            return False
+        except PermissionError:  # Another user of the directory has kept it.
+            return True
 
     def _get_manifest_path(self, manifest: Manifest) -> Path:
         return self.path / f"manifest-{manifest.version}-{manifest.digest}.json"
@@ -150,7 +173,7 @@ class EvidenceStore:
         if not (self.path / "ca.crt").exists():
             create_directory(self.path)
             write_file_durably(self.path / "ca.crt", self._ca_certificate.encode())
-        paths = [path for path in statements if not path.exists()]
+        paths = [path for path in statements if not self._is_intact(path)]
         with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as pool:
             map_paths = pool.map if len(paths) > 1 else map
             list(map_paths(lambda path: write_evidence(path, [statements[path]]), paths))
