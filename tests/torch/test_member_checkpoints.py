@@ -1,17 +1,23 @@
 """A round that continues in a new process, from an ordinary checkpoint of the model and the optimizer."""
 
 import json
+import os
 import shutil
 
 import pytest
 import torch
 
 import fedmerge
+from fedmerge.torch.member.state import MemberState
+from tests.support.commands import run_json_command
+from tests.support.federations import start_federation
 from tests.torch.stream_training import (
+    CENTERS,
     CLASS_NAMES,
     CatalogFederation,
     Stream,
     TrainingProcess,
+    create_model,
     create_unsent_update,
 )
 
@@ -52,6 +58,57 @@ def test_restarts_give_the_uninterrupted_update_and_correction(federation, loade
         process.load_checkpoint(checkpoint).member.attach_optimizer(process.optimizer)
     assert create_unsent_update(process.member).digest == expected.digest
     assert len({client.get_state_path("drift.safetensors").read_bytes() for client in clients}) == 1
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_crash_while_the_update_is_saved_gives_the_uninterrupted_state(
+    federation, tmp_path, monkeypatch, is_committed
+):
+    def write_record_and_crash(*arguments, **changes):
+        if is_committed:
+            write_record(*arguments, **changes)
+        raise KeyboardInterrupt
+
+    federation.run_round()
+    federation.run_round()
+    clients = [copy_client(federation.paths[0], tmp_path / name) for name in "ab"]
+    expected = create_unsent_update(TrainingProcess(clients[0], BATCHES).train_batches(BATCHES).member)
+    process, write_record = TrainingProcess(clients[1], BATCHES), MemberState._write_record
+    checkpoint = process.train_batches(BATCHES[:2]).save_checkpoint()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(MemberState, "_write_record", write_record_and_crash)
+        process.train_batches(BATCHES[2:]).finish_round()
+    if not is_committed:
+        process = TrainingProcess(clients[1], BATCHES).load_checkpoint(checkpoint)
+        create_unsent_update(process.train_batches(BATCHES[2:]).member)
+    state = MemberState(clients[1])
+    assert state.read_update().digest == expected.digest
+    assert state.read_trained_counts() == MemberState(clients[0]).read_trained_counts()
+    assert len({client.get_state_path("drift.safetensors").read_bytes() for client in clients}) == 1
+
+
+@pytest.mark.parametrize("has_early_client", [False, True])
+def test_saved_update_is_uploaded_with_the_credentials_of_a_new_authority(
+    start_cluster, tmp_path, has_early_client
+):
+    cluster, spec = start_cluster(node_count=2), fedmerge.torch.derive_spec(create_model(), CENTERS)
+    path = start_federation(cluster, tmp_path, 1, spec=spec).config_paths["member-00"]
+    process = TrainingProcess(path, BATCHES, None).train_batches(BATCHES)
+    cluster.kill(*cluster.nodes)
+    run_json_command("cluster", "replace-authority", "--cluster-dir", cluster.bundles.path)
+    cluster.restart(*cluster.nodes)
+    options = ("--config", cluster.bundles.operator_config_path, "--output-dir", path.parent)
+    run_json_command("member", "rotate-token", "member-00", *options)
+    if has_early_client:
+        record_path = fedmerge.Client(path).get_state_path("member.json")
+        os.utime(record_path, (0, 0))  # The order of the records must not depend on the clock.
+    update = create_unsent_update(process.member)
+    restarted = TrainingProcess(path, BATCHES, None)
+    assert [item.digest for item in restarted.version.manifest.inputs] == [update.digest]
+    records = [MemberState(item.member.client).read_record() for item in (process, restarted)]
+    assert records[0].noise_seed == records[1].noise_seed
+    os.utime(restarted.member.client.get_state_path("member.json"), (0, 0))  # As after a copy of the disk.
+    assert MemberState(fedmerge.Client(path)).read_record() == records[1]
 
 
 def test_unfinished_round_keeps_its_base_until_a_restart(federation):

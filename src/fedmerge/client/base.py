@@ -12,9 +12,11 @@ from typing import Self
 
 from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
+from fedmerge.client.inheritance import inherit_training_state
 from fedmerge.client.state import (
     FederationState,
     find_operator_directory,
+    list_other_authority_directories,
     select_state_directory,
 )
 from fedmerge.client.transfer import ProgressCallback
@@ -318,9 +320,10 @@ class BaseClient:
                 state = self._open_state(select_directory(info.id, info.generation > 0), info.id)
         elif state is None:
             federation_id = credentials.federation_id or credentials.issuing_federation_id
-            state = self._open_state(
-                select_directory(federation_id, bool(credentials.federation_id)), federation_id
-            )
+            directory = select_directory(federation_id, bool(credentials.federation_id))
+            if federation_id and (others := list_other_authority_directories(directory, federation_id)):
+                inherit_training_state(directory, others)
+            state = self._open_state(directory, federation_id)
         self._cached_state = state
         return state
 

@@ -6,7 +6,9 @@ Names recur: in another cluster, after a deletion, and after a restore that lost
 
 import os
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 from fedmerge.client.evidence import EvidenceStore, list_evidence_files
@@ -62,6 +64,19 @@ def select_state_directory(
 
 
 @translate_state_errors()
+def list_other_authority_directories(directory: Path, federation_id: str) -> list[Path]:
+    """Return the state directories that the same member of the same federation has under other CAs."""
+    cluster_id, _, qualified_name = directory.parent.name.partition("-")
+    pattern = f"{'?' * len(cluster_id)}-{qualified_name.partition('@')[0]}*/{directory.name}"
+    return [
+        path
+        for path in sorted(directory.parents[1].glob(pattern))
+        if not path.parent.name.startswith(cluster_id)
+        and federation_id in _read_federation_ids(path, "member.json", REPORTED_VERSION_FILE_NAME)
+    ]
+
+
+@translate_state_errors()
 def find_operator_directory(root: Path, credentials: Credentials, federation: str | None) -> tuple[str, Path]:
     """Return the federation's name and the directory with its newest evidence, without a request."""
     prefix = f"{compute_cluster_id(credentials.ca_certificate)}-"
@@ -84,9 +99,15 @@ def find_operator_directory(root: Path, credentials: Credentials, federation: st
 def _is_foreign_directory(directory: Path, federation_id: str) -> bool:
     """Whether some file in ``directory`` names its federation, and none names ``federation_id``."""
     has_other_id = False
-    for path in [*list_evidence_files(directory / "evidence"), *directory.glob(REPORTED_VERSION_FILE_NAME)]:
-        if match := _FEDERATION_ID.search(path.read_bytes()):
-            if match[1].decode() == federation_id:
-                return False
-            has_other_id = True
+    for stored_id in _read_federation_ids(directory, REPORTED_VERSION_FILE_NAME):
+        if stored_id == federation_id:
+            return False
+        has_other_id = True
     return has_other_id
+
+
+def _read_federation_ids(directory: Path, *file_names: str) -> Iterator[str]:
+    """Yield the ids in the evidence of ``directory``, and in its files ``file_names``."""
+    for path in chain(list_evidence_files(directory / "evidence"), *map(directory.glob, file_names)):
+        if match := _FEDERATION_ID.search(path.read_bytes()):
+            yield match[1].decode()

@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+import shutil
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +20,7 @@ from fedmerge.errors import (
     NotFoundError,
     UploadRejectedError,
 )
-from fedmerge.formats.files import replace_file
+from fedmerge.formats.files import create_directory, replace_file, sync_directory
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.spec import ModelSpec
@@ -54,6 +55,7 @@ class MemberRecord(StoredRecord):
     """``update_digest`` is that of the last update. It is pending until it is merged or rejected."""
 
     noise_seed: int = Field(default_factory=lambda: secrets.randbits(128))
+    federation_id: Digest | None = None
     update_digest: Digest | None = None
     is_pending: bool = False
     receipt: StoredReceipt | None = None
@@ -64,7 +66,8 @@ class MemberRecord(StoredRecord):
 class MemberState:
     """Each file is replaced atomically, and a missing or damaged one reads as empty.
 
-    The files name the update that they belong to, so a crash between two writes leaves them consistent.
+    Writing the record commits an update. The next round's correction and counts are staged until then,
+    because a round that resumes after a crash needs the previous ones.
     """
 
     def __init__(self, client: Client) -> None:
@@ -73,6 +76,7 @@ class MemberState:
         self._update_path = client.get_state_path("update.safetensors")
         self._drift_path = client.get_state_path("drift.safetensors")
         self._counts_path = client.get_state_path("trained-counts.json")
+        self._staging_directory = client.get_state_path("staged")
 
     @translate_state_errors()
     def create_directory(self) -> None:
@@ -96,8 +100,18 @@ class MemberState:
         return self._read_file(self._record_path, load_record) or self._write_record(MemberRecord())
 
     @translate_state_errors()
+    def _commit_staged_files(self) -> None:
+        if self._staging_directory.exists() and self.read_record().is_pending:
+            for path in (self._drift_path, self._counts_path):
+                with suppress(FileNotFoundError):
+                    (self._staging_directory / path.name).replace(path)
+            sync_directory(self._record_path.parent)
+            shutil.rmtree(self._staging_directory, ignore_errors=True)
+
+    @translate_state_errors()
     def _write_record(self, record: MemberRecord, **changes: object) -> MemberRecord:
-        record = record.model_copy(update=changes)
+        federation_id = self._client.credentials.issuing_federation_id  # It identifies the directory.
+        record = record.model_copy(update=changes | {"federation_id": federation_id})
         self.create_directory()
         with replace_file(self._record_path, 0o600) as file:
             file.write(record.model_dump_json().encode())
@@ -140,6 +154,7 @@ class MemberState:
         def load_counts(path: Path) -> dict[str, float]:
             return TrainedCounts.parse_document(path.read_bytes(), "invalid_state_file", "The file").counts
 
+        self._commit_staged_files()
         return self._read_file(self._counts_path, load_counts) or {}
 
     def read_update(self) -> Update | None:
@@ -151,8 +166,9 @@ class MemberState:
     def save_update(self, update: Update, drift: DriftState, trained_counts: Mapping[str, float]) -> None:
         record = self.read_record()
         update.save(self._update_path)
-        drift.save(self._drift_path)
-        with replace_file(self._counts_path, 0o600) as file:
+        create_directory(self._staging_directory)
+        drift.save(self._staging_directory / self._drift_path.name)
+        with replace_file(self._staging_directory / self._counts_path.name, 0o600) as file:
             file.write(TrainedCounts(counts=dict(trained_counts)).model_dump_json().encode())
         self._write_record(
             record,
@@ -162,6 +178,7 @@ class MemberState:
             merged_version=None,
             unfinished_round=None,
         )
+        self._commit_staged_files()
 
     def upload_update(self, update: Update | None = None) -> Receipt | None:
         """Return the receipt of the pending update, after uploading it if it has none."""
@@ -198,6 +215,7 @@ class MemberState:
 
     def wait_for_pending_update(self) -> None:
         """Wait until the pending update is merged or rejected, and complete or reset its correction."""
+        self._commit_staged_files()
         version, weight_factor = None, 1.0
         try:
             if receipt := self._upload_intact_update():
