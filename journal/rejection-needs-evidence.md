@@ -21,6 +21,8 @@ and 87 with shifted or permuted labels. The median ratio of the squared distance
 least 0.44 for the former, and below the limit of ¼ for three quarters of the latter. With `benchmarks.accidents` on seed 106, among three
 inputs of four tasks, a label order that is now only discounted cost at most 0.3 points, and 30 times the rate at most 0.6.
 
+Seeds 7000 to 7119, which no rule was chosen on, gave no rejection in 2,143 updates.
+
 **A further bug.** With diagonal importance and a catalog, a member at 25 times the rate had the factor 2⁻¹³ or less, but its three exclusive rows
 were published whole: 10% and 20% on two seeds, against 68% and 69% without it. Both now equal the merge without it.
 
@@ -38,6 +40,6 @@ exclusive classes less: at 7.5 times the rate, one seed lost 6 points and anothe
 **Open.** The update with inverted images is accepted, but has almost no weight. A member with wrong labels whose true classes nobody else
 holds gives the same statistics, and keeping its classes is the first failed attempt.
 
-**Tests.** The last five in `tests/merge/test_outliers.py`, and those on inverted inputs and on seed 5116 in `tests/properties`. The case
+**Tests.** The five from `test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted` on in `tests/merge/test_outliers.py`, and those on inverted inputs and on seed 5116 in `tests/properties`. The case
 of `test_a_faulty_input_is_rejected_with_its_reason` that rejected a far change without a gain became a bound on its part in the model.
-`tests/end_to_end/test_input_reports.py` now causes its rejections with exploded values.
+`tests/end_to_end/test_input_reports.py` now causes its rejections with exploded values, and checks the step on a cluster.

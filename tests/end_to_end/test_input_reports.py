@@ -3,11 +3,13 @@
 import pytest
 
 from fedmerge import UploadRejectedError
+from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.protocol.messages import UploadStatus
 from fedmerge.protocol.monitoring_messages import MonitoringReport
+from tests.merge.test_outliers import BASE, SPEC, STEP, TRAINED_OVERCONFIDENCE, merge_members, train_peers
 from tests.support.commands import run_json_command
 from tests.support.training import TrainedFederation
-from tests.support.waiting import wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 DIVERGED_STEP_SIZE = 200.0
 HIGH_STEP_SIZE = 0.08
@@ -71,3 +73,14 @@ def test_discount_is_shown_to_its_member_and_the_operator_only(shared_cluster, t
     assert read_upload_discount(4) == discount
     trained.run_round([0, 1, 2, 3, 4])
     wait_until(lambda: not list_alerts(), "the alert to resolve")
+
+
+def test_cluster_applies_the_step_of_a_majority_that_damages_its_base(create_federation, tmp_path):
+    write_model_file(tmp_path / "initial", BASE)
+    federation = create_federation(4, spec=SPEC, importance="kronecker", initial_model=tmp_path / "initial")
+    updates = train_peers(4, step=6 * STEP, gain=-0.3, overconfidence=TRAINED_OVERCONFIDENCE)
+    clients = list(federation.clients.values())
+    receipts = [client.upload(update) for client, update in zip(clients, updates, strict=True)]
+    version = clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+    assert clients[0].get_upload(receipts[0]).discount.weight_factor == 1 / 16
+    assert version.model_digest == merge_members(updates).model_digest
