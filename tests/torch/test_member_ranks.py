@@ -1,8 +1,10 @@
 """A member on two ranks, each with its own classes in its shard of a stream."""
 
+import contextlib
 import itertools
 import os
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -13,7 +15,9 @@ import fedmerge
 import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from fedmerge.torch.data.samplers import unwrap_loader
-from fedmerge.torch.member import base_monitor
+from fedmerge.torch.member import base_monitor, reviewer
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from tests.torch.stream_training import (
     BATCH_SIZE,
     CENTERS,
@@ -21,6 +25,7 @@ from tests.torch.stream_training import (
     CatalogFederation,
     Stream,
     TrainingProcess,
+    create_batch,
     create_model,
     create_unsent_update,
     run_ranks,
@@ -237,3 +242,73 @@ def load_version_with_one_empty_loader(rank, directory, config):
 
 def test_load_version_blocks_no_rank_if_only_one_loader_is_empty(federation, tmp_path):
     run_ranks(load_version_with_one_empty_loader, tmp_path, federation.paths[0])
+
+
+def load_version_with_one_validation_loader(rank, directory, config):
+    batches = list(Stream([[0, 1, 2, 3]]))
+    for validating_rank in range(2):
+        options = {"validation_loader": batches if rank == validating_rank else None}
+        member = fedmerge.torch.Member(config, create_model(), batches, class_names=CLASS_NAMES, **options)
+        assert member.load_version().number == 0
+
+
+def test_load_version_needs_a_validation_loader_on_no_more_than_one_rank(federation, tmp_path):
+    run_ranks(load_version_with_one_validation_loader, tmp_path, federation.paths[0])
+
+
+def personalize_with_sorted_shards(rank, directory, config):
+    shards = [list(Stream([[2 * index, 2 * index + 1]] * (1 + index), seed=index)) for index in range(2)]
+    dataset = torch.utils.data.TensorDataset(*map(torch.cat, zip(*shards[rank], strict=True)))
+    inputs, labels = create_batch([0, 1, 2, 3], seed=7)
+    for loader in (shards[rank], torch.utils.data.DataLoader(dataset, 125, shuffle=True)):
+        torch.manual_seed(0)
+        member = fedmerge.torch.Member(config, model := create_model(), loader, class_names=CLASS_NAMES)
+        random_state = torch.get_rng_state()
+        member.load_version(0, personalize=True)
+        assert torch.equal(torch.get_rng_state(), random_state)
+        is_correct = model(inputs).argmax(dim=1) == labels
+        assert min(is_correct[labels == label].float().mean() for label in range(4)) > 0.8
+
+
+def test_personalization_fits_the_classes_of_every_rank(federation, tmp_path):
+    run_ranks(personalize_with_sorted_shards, tmp_path, federation.paths[0])
+
+
+def read_shared_loaders(rank, directory):
+    class FailingLoader:
+        def __iter__(self):
+            yield rank
+            if rank == 1:
+                raise OSError("A file of rank 1 is missing.")
+
+    def read_passes(finite_loader, endless_loader):
+        return [*zip(finite_loader, finite_loader, strict=True)], [*itertools.islice(endless_loader, 3)]
+
+    run = partial(run_with_shared_loaders, RankGroup(), isolate_reads=contextlib.nullcontext)
+    with pytest.raises(OSError, match="rank 1"):
+        run(list, [FailingLoader()])
+    result = run(read_passes, [[[0], [1, 2]][rank], itertools.repeat(rank)])
+    assert result == ([(0, 0), (1, 1), (2, 2)], [0, 1, 0])
+
+
+def test_shared_loaders_have_independent_passes_and_raise_on_every_rank(tmp_path):
+    run_ranks(read_shared_loaders, tmp_path)
+
+
+def compare_refit_on_all_shards(rank, directory, config):
+    scored_labels, measure_accuracy = set(), reviewer.measure_accuracy
+
+    def record_labels(model, loader, *arguments):
+        scored_labels.update(label for _, labels in loader for label in labels.tolist())
+        return measure_accuracy(model, loader, *arguments)
+
+    reviewer.measure_accuracy = record_labels
+    loader = Stream([[2 * rank, 2 * rank + 1]], is_endless=True, seed=rank)
+    fedmerge.torch.Member(config, create_model(), loader, class_names=CLASS_NAMES).load_version()
+    assert scored_labels == (set() if rank else {0, 1, 2, 3})
+
+
+def test_refit_is_compared_on_the_batches_of_every_rank(federation, tmp_path):
+    federation.run_round()
+    federation.run_round()
+    run_ranks(compare_refit_on_all_shards, tmp_path, federation.paths[0])

@@ -29,12 +29,14 @@ from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
+from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from fedmerge.torch.member.state import MemberState
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
 from fedmerge.torch.member.training import LocalTraining, RoundSettings
 from fedmerge.torch.member.training_data import NamedCounts
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import unshard_model
+from fedmerge.torch.model.state import isolate_model
 from fedmerge.torch.personalization import personalize_model
 
 logger = logging.getLogger("fedmerge")
@@ -107,6 +109,7 @@ class Member:
             unpack_batch,
             score_function,
             self._trainer.compute_log_prior,
+            self._source.loader,
         )
         self._state = MemberState(self.client)
         self._created_update: Update | None = None
@@ -187,11 +190,23 @@ class Member:
         reviewer = self._reviewer
         if needs_counts and not any(batch_counts):
             needs_counts, reviewer = False, replace(reviewer, compute_prior=None)
+        needs_data = personalize or (is_scored and (needs_counts or can_check_inputs))
+
+        def fetch_model(
+            rank_batches: Iterable[Any], shards: Iterable[Any]
+        ) -> tuple[Version, ModelSpec, ModelArrays]:
+            # A loss_function needs its batches on their device, and a dispatched loader has all batches.
+            is_shared = self._source.has_labels and not self._source.is_dispatched and any(batch_counts)
+            selector = replace(reviewer, training_loader=rank_batches) if is_shared else reviewer
+            return self._fetch_model(selector, version, shards if personalize else None)
+
         with unshard_model(self._model):
-            if personalize or (is_scored and (needs_counts or can_check_inputs)):
+            if self._ranks.run_on_first_rank(lambda: needs_data):  # Other ranks need no validation_loader.
                 self._inspect_data()
-            fetch_model = partial(self._fetch_model, reviewer, version, personalize)
-            loaded, spec, arrays = self._ranks.run_on_first_rank(fetch_model)
+            loaders = self._source.loader, self._training.select_shard() if personalize else ()
+            loaded, spec, arrays = run_with_shared_loaders(
+                self._ranks, fetch_model, loaders, partial(isolate_model, self._model, self._source.loader)
+            )
             self._trainer.load_model(spec, arrays)
         if self._training.may_assume_label_order(spec):
             logger.warning(
@@ -285,8 +300,9 @@ class Member:
         return receipt
 
     def _fetch_model(
-        self, reviewer: VersionReviewer, number: Version | int | None, personalize: bool
+        self, reviewer: VersionReviewer, number: Version | int | None, shards: Iterable[Any] | None
     ) -> tuple[Version, ModelSpec, ModelArrays]:
+        """With ``shards``, the result is personalised."""
         if number is None:
             version = reviewer.select_version(self._state.read_update())
         else:
@@ -294,12 +310,12 @@ class Member:
             version = replace(self.client.get_version(number), is_refitted=is_refitted)
         spec = self.client.get_spec()
         arrays = ModelArrays.load(self.client.download_model(version))
-        if personalize:
+        if shards is not None:
             mapping = self._trainer.load_model(spec, arrays)
             arrays = personalize_model(
                 self._model,
                 spec,
-                self._training.limit_loader(),
+                self._training.limit_loader(shards),
                 self._reviewer.validation_loader,
                 self._source.unpack_batch,
                 mapping,

@@ -28,6 +28,13 @@ def _capture_outcome(function: Callable[[], Result]) -> tuple[Result | None, Exc
         return None, error
 
 
+def _unpack_outcomes(outcomes: list[Any]) -> list[Any]:
+    for _, error in outcomes:
+        if error is not None:
+            raise error
+    return [result for result, _ in outcomes]
+
+
 class RankGroup:
     """With a process group, every rank must make the same calls in the same order.
 
@@ -67,10 +74,13 @@ class RankGroup:
             return [function()]
         outcomes: list[Any] = [None] * self.size
         distributed.all_gather_object(outcomes, _capture_outcome(function), self._group)
-        for _, error in outcomes:
-            if error is not None:
-                raise error
-        return [result for result, _ in outcomes]
+        return _unpack_outcomes(outcomes)
+
+    def gather_on_first_rank(self, function: Callable[[], Result]) -> list[Result]:
+        """Call ``function`` on every rank. Only rank 0 gets the results, or raises the first exception."""
+        outcomes: list[Any] | None = None if self.rank else [None] * self.size
+        distributed.gather_object(_capture_outcome(function), outcomes, 0, self._group)
+        return _unpack_outcomes(outcomes or [])
 
     def send_to_first_rank(self, items: Iterator[Result], chunk_size: int) -> Iterator[Result]:
         """Yield the ``items`` of the other ranks on rank 0. Every rank must exhaust the result."""

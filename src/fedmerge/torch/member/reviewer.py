@@ -49,6 +49,7 @@ class VersionReviewer:
     unpack_batch: BatchUnpacker | None
     score_function: ScoreFunction | None
     compute_prior: PriorFunction | None
+    training_loader: Iterable[Any]
 
     def review_latest_version(self, own_update: Update | None) -> Version | None:
         """Report on the latest version. If that withdraws it, return the version that replaces it."""
@@ -111,8 +112,8 @@ class VersionReviewer:
         """
         spec, loader = self.client.get_spec(), self.validation_loader
         if loader is None or self._has_only_ignored_samples(spec, loader):
-            loader = _FirstBatches(self.trainer.loader)
-            if not length_hint(self.trainer.loader, 1) or self._has_only_ignored_samples(spec, loader):
+            loader = _FirstBatches(self.training_loader)
+            if not length_hint(self.training_loader, 1) or self._has_only_ignored_samples(spec, loader):
                 return []
         score_model = partial(self._score_model, spec, loader, None)
         refitted = score_model(self.client.download_model(base, refitted=True))

@@ -157,8 +157,11 @@ class LocalTraining:
     def check_validation_inputs(self, validation_loader: Iterable[Any]) -> None:
         self._data.check_validation_inputs(validation_loader)
 
-    def limit_loader(self) -> Iterable[Any]:
-        return self._data.limit_loader()
+    def select_shard(self) -> Iterable[Any]:
+        return self._data.select_shard()
+
+    def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
+        return self._data.limit_loader(shards)
 
     def _count_labels(self) -> Array:
         return self._data.get_label_counts() if self.source.class_counts is None else self.source.class_counts

@@ -28,7 +28,12 @@ from fedmerge.torch.data.label_counts import (
     expand_label_counts,
     summarize_loader,
 )
-from fedmerge.torch.data.samplers import is_indexed_loader
+from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
+    is_indexed_loader,
+    list_sample_indices,
+    rebuild_loader,
+)
 from fedmerge.torch.data.streams import LoaderPrefix, limit_stream
 from fedmerge.torch.member.argument_check import ArgumentCheck
 from fedmerge.torch.member.input_check import InputCheck, LoaderInputs, LoopMonitor, capture_loss_inputs
@@ -108,6 +113,7 @@ class TrainingData:
         # Ranks with equal identities share one data set, and the others hold shards.
         distinct_summaries = [*{summary.identity: summary for summary in summaries}.values()]
         self._shards: list[LoaderSummary] = summaries[:1] if source.is_dispatched else distinct_summaries
+        self._has_own_shard = any(shard is summaries[ranks.rank] for shard in self._shards)
         self._own_counts, self._trained_counts = np.zeros((2, label_count))
         self._recorder: SampleRecorder | None = None
         self._monitor: LoopMonitor | None = None
@@ -284,13 +290,25 @@ class TrainingData:
             distinct_counts = counts * (float(sample_count) / counts.sum())
             return self._recorder.collect_samples(self._ranks, batches, distinct_counts), options
 
-    def limit_loader(self) -> Iterable[Any]:
-        """Return the loader, with an end if it is a stream."""
+    def select_shard(self) -> Iterable[Any]:
+        """Return this rank's part of the data. Of the ranks that hold the same samples, one returns them."""
+        loader = self._source.loader
+        if not self._has_own_shard:
+            return ()
+        if len(self._shards) > 1 and can_rebuild_loader(loader) and (indices := list_sample_indices(loader)):
+            # The sampler may be endless, or omit samples.
+            order = np.random.default_rng(0).permutation(len(indices))
+            return rebuild_loader(loader, [indices[position] for position in order])
+        return loader
+
+    def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
+        """Return the data, with an end if it is a stream. ``shards`` interleaves each ``select_shard()``."""
+        loader = self._source.loader if len(self._shards) == 1 else shards
         given_total = 0 if self._source.class_counts is None else self._source.class_counts.sum()
         sample_limit = round(given_total or self._previous_counts.sum() or _DEFAULT_STREAM_LIMIT)
         with unwrap_model(self._model) as root:
             read_labels = partial(self._source.read_labels, root)
-        return limit_stream(self._source.loader, read_labels, None if self._dataset_size else sample_limit)
+        return limit_stream(loader, read_labels, None if self._dataset_size else sample_limit)
 
 
 def _count_labels(root: nn.Module, source: DataSource, spec: ModelSpec) -> int:
