@@ -9,6 +9,7 @@ from fedmerge import create_mlp_spec
 from fedmerge.client.monitoring import MonitoringClient
 from tests.api.federation import Federation, create_update, get_error
 from tests.monitoring.test_metrics_and_alerts import scrape_node, wait_for_alerts
+from tests.node.test_coordinator_faults import ControlledCluster
 from tests.support.waiting import wait_until
 
 # Python imports this at its start. A test cannot mount a small file system.
@@ -80,6 +81,16 @@ def test_node_that_starts_without_a_quorum_serves_health_and_metrics(start_clust
     assert federation.pool.request("GET", federation.urls[0] + "/dashboard/").status == 200
     cluster.restart(*others)
     assert federation.send("get_status").status == 200
+
+
+def test_healthy_node_exports_alerts_while_the_disk_of_another_stalls(tmp_path):
+    with ControlledCluster(tmp_path / "cluster", node_count=2) as cluster:
+        federation = Federation(cluster, tmp_path)
+        federation.upload("a")
+        control_path = cluster.write_control("node-2.no-check")
+        alert_key = ("fedmerge_alert", "cluster", "under_replicated", "warning")
+        wait_until(lambda: alert_key in scrape_node(federation, node=0))
+        control_path.unlink()
 
 
 def test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator(start_cluster, tmp_path):

@@ -6,6 +6,7 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.held``       written here, while a merge waits
 ``NODE.cut``        the peers that the node cannot reach
 ``NODE.no-fork``    no task process starts
+``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
 ``slow-lease``      each read of the lease takes 1.1 s
 ``read-fault``      ``stall`` or ``error``, and the id of the object whose replicas have that fault
@@ -67,8 +68,14 @@ def install_coordinator_faults(directory, node_name):
     )
 
 
-def install_read_faults(directory):
+def install_read_faults(directory, node_name):
     from fedmerge.node.coordinator import exclusions
+    from fedmerge.storage.chunk_store import ChunkStore
+
+    def check_unless_stalled(*arguments):
+        while (directory / f"{node_name}.no-check").exists():
+            time.sleep(0.05)
+        return check_disk(*arguments)
 
     def open_unless_faulty(path, *arguments, **options):
         if isinstance(path, Path) and path.parent.name in ("chunks", "corrupt"):
@@ -85,6 +92,7 @@ def install_read_faults(directory):
         return cause
 
     open_file, find_cause = io.open, exclusions.AvailabilityTracker._find_cause
+    check_disk, ChunkStore.find_missing_replicas = ChunkStore.find_missing_replicas, check_unless_stalled
     builtins.open = io.open = open_unless_faulty
     exclusions.AvailabilityTracker._find_cause = find_and_log_cause
     if (directory / "no-timeout").exists():
@@ -96,7 +104,7 @@ def main():
     node_name = Path(arguments[arguments.index("--config") + 1]).parent.name
     install_machine_faults(directory, node_name)
     install_coordinator_faults(directory, node_name)
-    install_read_faults(directory)
+    install_read_faults(directory, node_name)
     from fedmerge import cli
 
     cli.main(arguments)

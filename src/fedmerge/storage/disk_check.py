@@ -20,6 +20,7 @@ from fedmerge.storage.replica_access import ReplicaAccess
 logger = logging.getLogger(__name__)
 
 _CHECK_PATH = "/internal/storage/check"
+_STALLED_NODE_TIMEOUT_SECONDS = 2.0
 _VERIFICATION_CONCURRENCY = 2
 _VERIFICATION_WAIT_SECONDS = 1.0  # Below the timeout of a check.
 
@@ -54,6 +55,7 @@ class DiskChecker:
         self._verification: asyncio.Task[None] | None = None
         self._requested_ids: set[str] = set()
         self._verified_ids: set[str] = set()
+        self._stalled_names: set[str] = set()
 
     async def close(self) -> None:
         await cancel_tasks([self._verification] if self._verification else [])
@@ -82,12 +84,19 @@ class DiskChecker:
         responses: dict[str, _CheckResponse] = {}
 
         async def check_node(node: NodeRecord) -> None:
+            timeout_seconds = self._timeout_seconds
+            if max_age_seconds and node.name in self._stalled_names:
+                # Monitoring must stay responsive. A node that has recovered answers with a recent result.
+                timeout_seconds = min(timeout_seconds, _STALLED_NODE_TIMEOUT_SECONDS)
             try:
-                async with asyncio.timeout(self._timeout_seconds):
+                async with asyncio.timeout(timeout_seconds):
                     responses[node.name] = await self._request_check(node, max_age_seconds, verification_id)
+                self._stalled_names.discard(node.name)
             except UnknownRouteError:  # A rolling upgrade must not wait for the nodes of an earlier release.
                 responses[node.name] = _CheckResponse(disk_id=node.disk_id, missing_replicas={})
             except (FedmergeError, TimeoutError) as error:
+                if isinstance(error, TimeoutError):
+                    self._stalled_names.add(node.name)
                 logger.debug("Node %s did not check its disk: %r", node.name, error)
 
         await asyncio.gather(*map(check_node, self._membership.list_live_nodes()))

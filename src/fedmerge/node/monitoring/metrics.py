@@ -25,7 +25,8 @@ from fedmerge.protocol.operator_messages import FederationOverview
 
 METRICS_HEADERS = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
 
-_REPORT_TIMEOUT_SECONDS = 5.0  # Half of Prometheus's default scrape timeout.
+# Above the 5 s for which a report can wait for one disk, and below Prometheus's default scrape timeout.
+_REPORT_TIMEOUT_SECONDS = 8.0
 
 Value = float | datetime | None
 
