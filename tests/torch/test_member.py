@@ -4,6 +4,7 @@ import copy
 import shutil
 import subprocess
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -222,6 +223,31 @@ def test_next_process_sends_an_update_whose_upload_failed(alliance, monkeypatch)
         alliance.upload(0)
     for index in (1, 2, 3):
         alliance.upload(index)
+    version = alliance.create_member(0)[0].start_round()
+    assert (version.number, len(version.manifest.inputs)) == (1, 4)
+    assert alliance.measure_correction(0).any()
+
+
+@pytest.mark.parametrize("code", ["invalid_state_file", "sdk_too_old"])
+def test_local_error_keeps_an_unsent_update_and_its_correction(alliance, monkeypatch, code):
+    def fail_upload(error, *_, **__):
+        raise error
+
+    with monkeypatch.context() as patch, pytest.raises(fedmerge.UnavailableError):
+        outage = fedmerge.UnavailableError("cluster_unavailable", "No node answered.")
+        patch.setattr(fedmerge.Client, "upload", partial(fail_upload, outage))
+        alliance.upload(0)
+    for index in (1, 2, 3):
+        alliance.upload(index)
+    history_path = alliance.clients[0].get_state_path("versions.json")
+    with monkeypatch.context() as patch, pytest.raises(fedmerge.FedmergeError) as caught:
+        if code == "invalid_state_file":
+            history_path.write_text("{")
+        else:
+            patch.setattr(fedmerge.Client, "upload", partial(fail_upload, fedmerge.ConflictError(code, code)))
+        alliance.create_member(0)[0].start_round()
+    assert caught.value.code == code
+    history_path.unlink()
     version = alliance.create_member(0)[0].start_round()
     assert (version.number, len(version.manifest.inputs)) == (1, 4)
     assert alliance.measure_correction(0).any()

@@ -33,6 +33,9 @@ logger = logging.getLogger("fedmerge")
 
 Content = TypeVar("Content")
 
+# These errors are no answer of the cluster to an upload, so its update stays pending.
+_LOCAL_ERROR_CODES = ("invalid_state_file", "sdk_too_old")
+
 
 class StoredReceipt(StoredRecord):
     upload_id: str
@@ -225,6 +228,8 @@ class MemberState:
             elif self._client.credentials.member in self._client.get_status().accepted_members:
                 self._client.wait_for_pending_version()  # The record of this upload was lost.
         except (ConflictError, InvalidInputError, NotFoundError, UploadRejectedError) as error:
+            if error.code in _LOCAL_ERROR_CODES:
+                raise
             logger.warning("The last update was not merged (%s): %s", error.code, error)
         if (record := self.read_record()).is_pending:
             drift = self._read_file(self._drift_path, DriftState.load)
