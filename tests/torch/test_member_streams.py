@@ -13,6 +13,7 @@ import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from fedmerge.importance import CLASS_SAMPLE_COUNT, IMPORTANCE_SAMPLE_COUNT
 from fedmerge.torch.data.sample_store import SampleStore
+from fedmerge.torch.data.samplers import can_rebuild_loader
 from tests.torch.stream_training import (
     BATCH_SIZE,
     CENTERS,
@@ -239,6 +240,61 @@ def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(
     batches = itertools.islice(itertools.chain(*[loader] * epoch_count), len(loader) * epoch_count)
     update = TrainingProcess(paths[0], loader).train_batches(batches).finish_round()
     assert update.arrays[KEYS.counts][0 if loader_type is CustomLoader else 3] == pytest.approx(1 / 5)
+
+
+class TruncatedLoader(data.DataLoader):
+    def __iter__(self):
+        yield from itertools.islice(super().__iter__(), 3)
+
+
+class FixedStepLoader(data.DataLoader):
+    def __iter__(self):
+        iterator = super().__iter__()
+        for _ in range(3):
+            yield next(iterator)
+
+
+class SharedIteratorLoader(data.DataLoader):
+    """Its iterator outlasts an epoch, so it ignores a new ``batch_sampler``."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.iterator = itertools.cycle(super().__iter__())
+
+    def __iter__(self):
+        yield from itertools.islice(self.iterator, len(self))
+
+
+class FinalizedLoader(data.DataLoader):
+    """The finalizer releases a resource that a shallow copy shares, as it would a pool of workers."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.resource = SimpleNamespace(is_open=True)
+
+    def __iter__(self):
+        assert self.resource.is_open
+        yield from super().__iter__()
+
+    def __del__(self):
+        self.resource.is_open = False
+
+
+@pytest.mark.parametrize(
+    "loader_type", [TruncatedLoader, FixedStepLoader, SharedIteratorLoader, FinalizedLoader]
+)
+def test_loader_subclass_with_a_sampler_gives_statistics_of_every_class(paths, loader_type):
+    labels = torch.tensor([0, 1, 2, 3]).repeat_interleave(40)
+    dataset = data.TensorDataset(CENTERS[labels] + torch.randn(len(labels), 6), labels)
+    interleaved_indices = torch.arange(len(labels)).reshape(4, -1).T.flatten().tolist()
+    loader = loader_type(dataset, 8, sampler=interleaved_indices)
+    update = TrainingProcess(paths[0], loader).train_batches(loader).finish_round()
+    assert update.arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
+
+
+def test_loader_subclass_that_ignores_its_batch_sampler_is_not_read_by_index():
+    assert not can_rebuild_loader(SharedIteratorLoader(range(8), 2, sampler=[0, 0, 1, 2]))
+    assert can_rebuild_loader(TruncatedLoader(range(8), 2, sampler=[0, 0, 1, 2]))
 
 
 def test_restart_with_fewer_ranks_uses_and_deletes_the_samples_of_the_others(paths):

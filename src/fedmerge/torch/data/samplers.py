@@ -154,14 +154,45 @@ def _may_oversample(loader: data.DataLoader[Any]) -> bool:
     return loader.batch_sampler is not None
 
 
+class _ProbeSampler(list[Any]):
+    is_read = False
+
+    def __iter__(self) -> Iterator[Any]:
+        self.is_read = True
+        return super().__iter__()
+
+
 def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
     """Return whether ``__iter__`` yields one item per batch of a replaced ``batch_sampler``, and ends."""
-    batches = list(islice(loader.batch_sampler or (), 1))
-    probes = (_copy_loader(loader, batch_sampler=batches * count, num_workers=0) for count in (1, 2))
-    try:
-        return [sum(1 for _ in islice(probe, 3)) for probe in probes] == [1, 2]
-    except AttributeError:  # __iter__ uses an attribute of its own batch sampler, such as set_epoch.
+    if hasattr(loader, "__del__"):  # The finalizer of a copy would release the resources of loader.
         return False
+
+    def follows_sampler(sampler: _ProbeSampler) -> bool:
+        probe = _copy_loader(loader, batch_sampler=sampler, num_workers=0)
+        return sum(1 for _ in islice(probe, 3)) == len(sampler) and sampler.is_read
+
+    batches = list(islice(loader.batch_sampler or (), 1))
+    try:
+        return bool(batches) and all(follows_sampler(_ProbeSampler(batches * count)) for count in (1, 2))
+    except Exception:  # __iter__ needs its own batch sampler, such as its set_epoch or its length.
+        return False
+
+
+class _SubclassLoader(data.DataLoader[Any]):
+    """Reads ``batch_sampler`` through the ``__iter__`` of ``loader``, which may limit the steps of a pass."""
+
+    def __init__(self, loader: data.DataLoader[Any], **options: Any) -> None:
+        super().__init__(loader.dataset, **options)
+        self._loader = loader
+
+    def __iter__(self) -> Any:
+        batches = list(self.batch_sampler or ())
+        while batches:
+            item_count = 0
+            for item in _copy_loader(self._loader, batch_sampler=batches):
+                item_count += 1
+                yield item
+            batches = batches[item_count:] if item_count else []
 
 
 def _copy_loader(loader: data.DataLoader[Any], **attributes: Any) -> data.DataLoader[Any]:
@@ -198,7 +229,7 @@ def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> 
 def create_loader(loader: data.DataLoader[Any], **options: Any) -> data.DataLoader[Any]:
     """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
     if _overrides_iter(loader):  # Its __iter__ may transform the batches.
-        return _copy_loader(loader, **options)
+        return _SubclassLoader(loader, **options)
     return data.DataLoader(
         loader.dataset,
         collate_fn=loader.collate_fn,
