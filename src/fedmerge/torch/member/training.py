@@ -303,6 +303,7 @@ class LocalTraining:
         if self._ranks.run_on_first_rank(lambda: is_changed):
             with unshard_model(self._model):
                 self._run_dry_run(self._round)
+        self._check_loop_arguments()
         self._round.is_checked = True
 
     def _complete_step(self, *_: Any) -> None:
