@@ -89,16 +89,26 @@ def test_merge_that_kills_its_nodes_backs_off_and_other_federations_continue(sta
     assert len(version.manifest.inputs) == 3
 
 
-def test_large_tasks_run_one_at_a_time_on_nodes_that_fit_only_one(start_cluster, tmp_path):
-    memory_bytes = 18 * 10**8
-    (tmp_path / "site").mkdir()  # The machine has ``memory_bytes`` for each of its two nodes.
+def create_memory_environment(tmp_path, physical_memory_bytes):
+    """Return the environment variables of a process whose machine has ``physical_memory_bytes``."""
+    (tmp_path / "site").mkdir()
     (tmp_path / "site" / "sitecustomize.py").write_text(
         "import os\nsysconf = os.sysconf\n"
-        f"page_count = {2 * memory_bytes} // sysconf('SC_PAGE_SIZE')\n"
+        f"page_count = {physical_memory_bytes} // sysconf('SC_PAGE_SIZE')\n"
         "os.sysconf = lambda name: page_count if name == 'SC_PHYS_PAGES' else sysconf(name)\n"
     )
-    search_path = os.pathsep.join([str(tmp_path / "site"), os.environ.get("PYTHONPATH", "")])
-    cluster = start_cluster(node_count=2, thread_count=4, environment={"PYTHONPATH": search_path})
+    return {"PYTHONPATH": os.pathsep.join([str(tmp_path / "site"), os.environ.get("PYTHONPATH", "")])}
+
+
+def test_small_model_is_merged_on_a_machine_with_800_mb_per_node(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, environment=create_memory_environment(tmp_path, 2 * 800 * 10**6))
+    assert start_federation(cluster, tmp_path, 3).run_round().number == 1
+
+
+def test_large_tasks_run_one_at_a_time_on_nodes_that_fit_only_one(start_cluster, tmp_path):
+    memory_bytes = 18 * 10**8
+    environment = create_memory_environment(tmp_path, 2 * memory_bytes)
+    cluster = start_cluster(node_count=2, thread_count=4, environment=environment)
     federation = start_federation(cluster, tmp_path, 3, spec=create_mlp_spec((8, 16_000) * 4 + (4,)))
 
     with kill_large_nodes(cluster, memory_bytes) as killed_names:

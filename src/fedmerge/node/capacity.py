@@ -11,11 +11,14 @@ from fedmerge.formats.update_schema import KRONECKER_PREFIX
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 
-TASK_MEMORY_FRACTION = 0.5
-"""Concurrent tasks share this fraction of a node's memory. A task that needs more runs alone."""
-
+_TASK_MEMORY_FRACTION = 0.5
 _NODE_BYTES = 450 * 10**6  # The node and its fork server, with the kernels and the transfer buffers.
 _ESTIMATED_RANK = 32  # That of ``KroneckerBytes``.
+
+
+def compute_task_budget(memory_bytes: int) -> int:
+    """Return the bytes that a node's concurrent tasks share. A task that needs more runs alone."""
+    return max(int((memory_bytes - _NODE_BYTES) * _TASK_MEMORY_FRACTION), 1)
 
 
 def compute_rank_factor(entries: Iterable[TensorEntry]) -> float:
@@ -43,9 +46,10 @@ def check_merge_fits(
     estimate = get_algorithm(algorithm_version).estimate_memory(
         spec, importance, math.ceil(input_count * rank_factor)
     )
-    resident_bytes = _NODE_BYTES + estimate.result_bytes
-    required_bytes = max(resident_bytes + estimate.task_bytes, resident_bytes / (1 - TASK_MEMORY_FRACTION))
-    required_bytes += extra_bytes
+    merge_bytes = max(
+        estimate.result_bytes + estimate.task_bytes, estimate.result_bytes / (1 - _TASK_MEMORY_FRACTION)
+    )
+    required_bytes = _NODE_BYTES + merge_bytes + extra_bytes
     memory_bytes, name = find_smallest_memory(membership)
     if required_bytes > memory_bytes:
         remedy = (
@@ -57,5 +61,6 @@ def check_merge_fits(
             "insufficient_memory",
             f"A merge of {input_count:,} updates needs about {required_bytes / 1e9:,.1f} GB on each node, "
             f"but node {name} has {memory_bytes / 1e9:,.1f} GB. The largest task, {estimate.task_subject}, "
-            f"needs {estimate.task_bytes / 1e9:,.1f} GB. Add memory, or reduce {remedy}.",
+            f"needs {estimate.task_bytes / 1e9:,.1f} GB. "
+            f"Add memory, run fewer nodes per machine, or reduce {remedy}.",
         )

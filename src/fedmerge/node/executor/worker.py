@@ -14,7 +14,7 @@ from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.graph import Arrays, TaskGraph
-from fedmerge.node.capacity import TASK_MEMORY_FRACTION
+from fedmerge.node.capacity import compute_task_budget
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.job import InputCatalog
 from fedmerge.node.executor.process_pool import ForkServer
@@ -155,7 +155,7 @@ class Worker:
 
     def _get_task_memory_bytes(self) -> int:
         """The result changes when a node joins or leaves this node's machine."""
-        return int(self._membership.get_memory_share() * TASK_MEMORY_FRACTION)
+        return compute_task_budget(self._membership.get_memory_share())
 
     async def _expire_run(self, run_id: str) -> None:
         with suppress(TimeoutError):
