@@ -16,7 +16,7 @@ from fedmerge.rounds.keys import LOST_DELETIONS_KEY, FederationKeys
 from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.cluster.test_revocations import list_stored_ids, start_metadata_only
-from tests.support.commands import assert_command_fails
+from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
@@ -200,6 +200,30 @@ def test_interrupted_second_restore_repeats_the_erasure_of_a_second_holder(start
     with pytest.raises(ConflictError, match="erased"):
         operator.export_version(3, tmp_path / "erased")
     assert len(operator.list_deletions()) == 2
+
+
+@pytest.mark.xfail(
+    reason="Neither the backup nor an answering node has the undo.", raises=AssertionError, strict=True
+)
+def test_restore_with_only_outdated_records_keeps_a_federation_whose_deletion_was_undone(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    record_path = cluster.nodes["node-1"].config.revocation_file
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    federation.operator.delete_federation(confirm=federation.name, wait_seconds=0)
+    wait_until(lambda: (record := load_record(record_path)) and record.deletion_ids)
+    delete_metadata(cluster)
+    # node-1 does not start after the undo, and node-2 does not answer the second restore.
+    arguments = ("cluster", "restore", tmp_path / "backup", "--config", cluster.nodes["node-2"].config_path)
+    run_json_command(*arguments, "--undo-revocations")
+    cluster.start("node-2")
+    wait_until(
+        lambda: (record := load_record(cluster.nodes["node-2"].config.revocation_file)) and record.undo_ids
+    )
+    delete_metadata(cluster)
+    assert run_cluster_command(cluster, "restore", tmp_path / "backup")["federations"]
 
 
 def test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion(start_cluster, tmp_path):

@@ -120,6 +120,21 @@ async def test_loss_is_confirmed_only_after_every_member_has_answered(start_clus
     assert await node.storage.confirm_loss(record)
 
 
+async def test_absence_is_confirmed_only_after_every_member_has_answered(start_cluster):
+    cluster = await start_cluster(**NO_MAINTENANCE)
+    upload, node = await cluster.store_upload(), cluster.nodes["node0"]
+    record = await node.storage.get_object(upload.object_id)
+    index = record.replicas.index(("node1", "node2"))
+    record = record.model_copy(update={"replicas": (("node1",),) * len(record.chunks)})
+    cluster.get_replica_path("node1", upload.object_id, index).unlink()
+    assert not await node.storage.confirm_absence(record, index)  # node2 has an unrecorded replica.
+    await cluster.stop_node("node2")
+    assert not await node.storage.confirm_absence(record, index)
+    await cluster.set_state("node2", NodeState.LOST)
+    await node.membership.refresh()
+    await wait_until_async(lambda: node.storage.confirm_absence(record, index))
+
+
 async def test_commit_replaces_a_corrupt_replica(start_cluster):
     cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
     upload = Upload(create_update())

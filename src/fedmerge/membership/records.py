@@ -65,6 +65,11 @@ class NodeRecord(StoredRecord):
         return self.state in (NodeState.ACTIVE, NodeState.DRAINING)
 
     @property
+    def may_have_replicas(self) -> bool:
+        """A node without a ``disk_id`` has never started."""
+        return self.is_member and bool(self.disk_id)
+
+    @property
     def membership_change_count(self) -> int:
         """How often the name was retired or added again."""
         return 2 * self.generation + (not self.is_member)

@@ -438,25 +438,25 @@ class StorageService:
         """Return whether a chunk is lost after all nodes have answered a search for unrecorded replicas."""
         nodes = self._membership.get_nodes_by_name()
         locations = await self._replicator.locate_chunks(stored_object.object_id, stored_object.chunks)
-        # A node without a disk id has never started.
-        if any(n.is_member and n.disk_id and n.name not in locations.answered_names for n in nodes.values()):
+        if any(n.may_have_replicas and n.name not in locations.answered_names for n in nodes.values()):
             return False
         replicas = tuple(stored_object.replicas[index] for index in locations.list_missing_indices())
         return has_lost_chunk(stored_object.model_copy(update={"replicas": replicas}), nodes)
 
     async def confirm_absence(self, stored_object: StoredObject, index: int) -> bool:
-        """Return whether all disks that held the chunk were read, and none has an intact replica."""
+        """Return whether no disk has an intact replica. Any member node can have an unrecorded one."""
         if index in stored_object.replaced_disk_indices:
             return False
         header = ChunkHeader(
             object_id=stored_object.object_id, index=index, chunk=stored_object.chunks[index]
         )
-        holders = get_valid_holders(stored_object, self._membership.get_nodes_by_name())
+        nodes = self._membership.get_nodes_by_name()
+        if not get_valid_holders(stored_object, nodes).keys() >= set(stored_object.replicas[index]):
+            return False
         try:
-            for name in stored_object.replicas[index]:
-                if name not in holders:
-                    return False
-                await self._access.require_absence(holders[name], header)
+            for node in nodes.values():
+                if node.may_have_replicas:
+                    await self._access.require_absence(node, header)
         except (FedmergeError, OSError):
             return False
         return True

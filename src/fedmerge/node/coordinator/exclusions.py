@@ -24,7 +24,7 @@ Cause = Literal["missing", "unreachable"]
 class AvailabilityTracker:
     """Tracks the data of one request that no node can read.
 
-    A chunk is ``missing`` if all its holders confirm that they have no intact replica. It is ``unreachable``
+    A chunk is ``missing`` if all nodes confirm that they have no intact replica. It is ``unreachable``
     if those that may have one cannot read their disk, or answer neither this node nor any of its peers.
     """
 
