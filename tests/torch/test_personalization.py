@@ -169,6 +169,34 @@ class NoisyStream(torch.utils.data.IterableDataset):
     ids=["indexed", "stream", "repeating_stream"],
 )
 def test_augmented_copies_of_held_out_samples_are_not_fitted(epoch_count):
+    def create_loader(inputs, labels):
+        dataset = NoisyDataset(inputs, labels)
+        return torch.utils.data.DataLoader(NoisyStream(dataset, epoch_count) if epoch_count else dataset, 32)
+
+    assert_accuracy_is_preserved(create_loader, nn.Sequential)
+
+
+class UnpaddingModel(nn.Sequential):
+    def forward(self, inputs):
+        return super().forward(inputs[:, :32])
+
+
+@pytest.mark.parametrize("is_grouped_by_length", [False, True])
+def test_held_out_samples_with_another_padding_are_not_fitted(is_grouped_by_length):
+    """If it is grouped by length, every batch in another order has the maximum length."""
+    lengths = [min(index % 10, 8) if is_grouped_by_length else index for index in range(200)]
+
+    def create_loader(inputs, labels):
+        def pad_batch(indices):
+            return nn.functional.pad(inputs[indices], (0, max(lengths[i] for i in indices))), labels[indices]
+
+        sampler = sorted(range(200), key=lengths.__getitem__) if is_grouped_by_length else None
+        return torch.utils.data.DataLoader(range(200), 20, sampler is None, sampler, collate_fn=pad_batch)
+
+    assert_accuracy_is_preserved(create_loader, UnpaddingModel)
+
+
+def assert_accuracy_is_preserved(create_loader, model_class):
     """The version is the Bayes classifier, so every fit to the few samples is worse."""
     torch.manual_seed(0)
     centers, labels, test_labels = (
@@ -176,12 +204,11 @@ def test_augmented_copies_of_held_out_samples_are_not_fitted(epoch_count):
         torch.arange(40).repeat(5),
         torch.arange(40).repeat(200),
     )
-    model = nn.Sequential(nn.Linear(32, 32), nn.Linear(32, 40))
+    model = model_class(nn.Linear(32, 32), nn.Linear(32, 40))
     weights = (torch.eye(32), torch.zeros(32), centers / 4, -centers.square().sum(dim=1) / 8)
     model.load_state_dict(dict(zip(model.state_dict(), weights, strict=True)))
     inputs, test_inputs = (centers[item] + 2 * torch.randn(len(item), 32) for item in (labels, test_labels))
-    dataset = NoisyDataset(inputs, labels)
-    loader = torch.utils.data.DataLoader(NoisyStream(dataset, epoch_count) if epoch_count else dataset, 32)
+    loader = create_loader(inputs, labels)
     spec, log_prior = fedmerge.torch.derive_spec(model, inputs), recipe.compute_log_prior(labels.bincount())
     published_accuracy = (model(test_inputs).argmax(dim=1) == test_labels).float().mean()
     arrays = personalize_model(model, spec, loader, None, None, None, lambda *_: log_prior)

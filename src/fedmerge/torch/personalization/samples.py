@@ -39,7 +39,7 @@ class MemberData:
     """Batches whose labels are rows of the classifier. ``root`` is an isolated model.
 
     ``held_out`` comes from ``validation_loader``, or else is at most a quarter of the training samples.
-    ``has_stable_keys`` is false if a second read of those samples gave other inputs, as an augmentation does.
+    ``has_stable_keys`` is false if a sample's inputs vary between reads, by augmentation or by padding.
     A hash of the inputs then does not identify a held-out sample.
     """
 
@@ -60,10 +60,7 @@ class MemberData:
         self.batch_size = min(sample.loader_batch_size, _MAX_BATCH_SIZE)
         if validation_loader is None:
             rows = _split_rows(sample.batches)
-            repeated = sample_loader(
-                root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, np.random.default_rng(0)
-            )
-            self.has_stable_keys = _count_keys(rows) == _count_keys(repeated.batches)
+            self.has_stable_keys = self._compare_reads(rows)
             if self.has_stable_keys:
                 rows = self._split_samples(rows, self.sample_count // _HELD_OUT_DIVISOR)[0]
             else:
@@ -75,6 +72,26 @@ class MemberData:
         self._held_out_keys = {
             key for batch in self.held_out if validation_loader is None for key in _compute_keys(batch)
         }
+
+    def _compare_reads(self, rows: list[Batch]) -> bool:
+        """Return whether two reads of the same samples have equal keys. ``rows`` is the first selection.
+
+        Reads by index differ in their order, which determines a batch's padding and a seeded augmentation.
+        """
+        root, loader, unpack_batch = self.root, self._loader, self._unpack_batch
+        generator = np.random.default_rng(0)
+        if can_rebuild_loader(loader) and list_sample_indices(loader) and has_index_batches(loader):
+            drawn_indices = list_drawn_indices(loader)[:_MAX_HELD_OUT_COUNT]
+            shuffled_indices = [drawn_indices[index] for index in generator.permutation(len(drawn_indices))]
+            drawn_keys, shuffled_keys = (
+                _count_keys(
+                    LabeledBatches(root, rebuild_loader(loader, indices), unpack_batch, is_subset=True)
+                )
+                for indices in (drawn_indices, shuffled_indices)
+            )
+            return drawn_keys == shuffled_keys
+        repeated = sample_loader(root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, generator)
+        return _count_keys(rows) == _count_keys(repeated.batches)
 
     def _split_samples(self, samples: Sequence[Sample], count: int) -> tuple[list[Sample], list[Sample]]:
         """Return a random selection of ``count`` samples and the others, each in their order."""
