@@ -1,6 +1,6 @@
 """The update and the scores call the model with the same inputs as the training loop."""
 
-from collections import UserDict
+from collections import UserDict, namedtuple
 from dataclasses import dataclass
 from types import SimpleNamespace
 
@@ -57,6 +57,27 @@ class OffsetStream:
 class SlottedBatch:
     inputs: torch.Tensor
     labels: torch.Tensor
+
+
+class DelegatingBatch:
+    def __init__(self, **fields):
+        self.fields = fields
+
+    def __getattr__(self, name):
+        if name not in self.fields:
+            raise AttributeError(name)
+        return self.fields[name]
+
+
+class AttributeDictionary(dict):
+    def __init__(self, **fields):
+        super().__init__(fields)
+        self.__dict__ = self
+
+
+class SizedBatch(namedtuple("SizedBatch", ["inputs", "labels", "sample_count"])):
+    def __new__(cls, inputs, labels):
+        return super().__new__(cls, inputs, labels, len(labels))
 
 
 def start_member(create_federation, directory, loader, **options):
@@ -139,3 +160,17 @@ def test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one(batch_t
         actual = fedmerge.torch.create_update(model, loader, loss_function=compute_loss)
         expected = fedmerge.torch.create_update(model, BATCHES, loss_function=compute_loss)
     assert actual.digest == expected.digest
+
+
+@pytest.mark.parametrize("batch_type", [DelegatingBatch, AttributeDictionary, SizedBatch])
+def test_batch_with_custom_construction_or_attribute_access_is_copied(batch_type):
+    def unpack_batch(batch):
+        (batch["inputs"] if isinstance(batch, dict) else batch.inputs).div_(2)
+        return batch.inputs, batch.labels
+
+    model, loader = (
+        create_model(),
+        [batch_type(inputs=2 * inputs, labels=labels) for inputs, labels in BATCHES],
+    )
+    actual = fedmerge.torch.create_update(model, loader, unpack_batch=unpack_batch)
+    assert actual.digest == fedmerge.torch.create_update(model, BATCHES).digest

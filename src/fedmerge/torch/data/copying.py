@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,19 @@ def copy_item(item: Any) -> Any:
 
     ``copy.deepcopy`` would copy the whole storage of a view, and fails on an open file.
     """
-    return tree_map(_copy_leaf, item)
+    return _map_leaves(_copy_leaf, item)
+
+
+def _map_leaves(function: Callable[[Any], Any], tree: Any) -> Any:
+    """``tree_map`` would call the constructor of a named tuple, whose parameters a subclass can change."""
+
+    def is_named_tuple(value: Any) -> bool:
+        return isinstance(value, tuple) and hasattr(value, "_make")
+
+    def map_leaf(value: Any) -> Any:
+        return value._make(_map_leaves(function, [*value])) if is_named_tuple(value) else function(value)
+
+    return tree_map(map_leaf, tree, is_leaf=is_named_tuple)
 
 
 def _copy_array(value: Any) -> Any:
@@ -33,9 +46,15 @@ def _copy_leaf(value: Any) -> Any:
     has_arrays = any(isinstance(leaf, Tensor | np.ndarray) for leaf in tree_leaves(attributes))
     if not (has_arrays or isinstance(value, dict)):
         return value
-    result = copy.copy(value)
-    for name, attribute in attributes.items():
-        object.__setattr__(result, name, tree_map(_copy_array, attribute))
+    try:
+        result = copy.copy(value)
+    except Exception:  # It calls __getattr__ and __setitem__ on an instance without attributes.
+        result = value.__class__.__new__(value.__class__)
+    if attributes is value:  # A dictionary that is its own __dict__.
+        object.__setattr__(result, "__dict__", result)
+    else:
+        for name, attribute in attributes.items():
+            object.__setattr__(result, name, _map_leaves(_copy_array, attribute))
     if isinstance(result, dict):  # pytree takes a subclass for a leaf.
         dict.update(result, copy_item(dict(value)))
     return result
