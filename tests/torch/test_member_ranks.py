@@ -260,7 +260,12 @@ def personalize_with_sorted_shards(rank, directory, config):
     shards = [list(Stream([[2 * index, 2 * index + 1]] * (1 + index), seed=index)) for index in range(2)]
     dataset = torch.utils.data.TensorDataset(*map(torch.cat, zip(*shards[rank], strict=True)))
     inputs, labels = create_batch([0, 1, 2, 3], seed=7)
-    for loader in (shards[rank], torch.utils.data.DataLoader(dataset, 125, shuffle=True)):
+    sampler = torch.utils.data.SubsetRandomSampler(range(len(dataset)))
+    for loader in (
+        shards[rank],
+        torch.utils.data.DataLoader(dataset, 125, shuffle=True),
+        torch.utils.data.DataLoader(dataset, 125, sampler=sampler),
+    ):
         torch.manual_seed(0)
         member = fedmerge.torch.Member(config, model := create_model(), loader, class_names=CLASS_NAMES)
         random_state = torch.get_rng_state()

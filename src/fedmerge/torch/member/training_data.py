@@ -295,10 +295,12 @@ class TrainingData:
         loader = self._source.loader
         if not self._has_own_shard:
             return ()
-        if len(self._shards) > 1 and can_rebuild_loader(loader) and (indices := list_sample_indices(loader)):
-            # The sampler may be endless, or omit samples.
-            order = np.random.default_rng(0).permutation(len(indices))
-            return rebuild_loader(loader, [indices[position] for position in order])
+        if len(self._shards) > 1:
+            with isolate_model(self._model, loader):  # Listing the indices can draw random numbers.
+                if can_rebuild_loader(loader) and (indices := list_sample_indices(loader)):
+                    # The sampler may be endless, or omit samples.
+                    order = np.random.default_rng(0).permutation(len(indices))
+                    return rebuild_loader(loader, [indices[position] for position in order])
         return loader
 
     def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
