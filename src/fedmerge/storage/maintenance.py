@@ -1,7 +1,7 @@
 """A node's background loops: deletion, the decision which objects to repair, displaced chunks, and the scrub.
 
-No node leads. Each object's repair falls to one live node by rendezvous hashing, and a node that misses
-one of its own recorded replicas repairs that object itself.
+No node leads. Each object's repair falls to one live node by rendezvous hashing, and after a timeout
+to the next in rank. A node that misses one of its own recorded replicas repairs that object itself.
 """
 
 import asyncio
@@ -67,6 +67,7 @@ class Maintenance:
         self._settings = settings
         self._last_live_times: dict[str, float] = {}
         self._retry_times: dict[tuple[str, int], float] = {}
+        self._damage_times: dict[tuple[str, int], float] = {}
         self._tasks: list[asyncio.Task[None]] = []
 
     def start(self) -> None:
@@ -107,18 +108,27 @@ class Maintenance:
         for name in nodes:
             if name in readable_names or name not in self._last_live_times:
                 self._last_live_times[name] = now
-        damaged = []
+        damaged, overdue, damage_times = [], [], {}
         for entry in entries:
             record = entry.stored_object
-            lacks_replica = record.object_id in missing_replicas
-            if lacks_replica or (self._needs_repair(record, nodes, now) and self._is_responsible(record)):
+            if record.object_id in missing_replicas:
                 damaged.append(entry)
+            elif self._needs_repair(record, nodes, now) and (rank := self._get_rank(record)) is not None:
+                key = (record.object_id, entry.revision)
+                damage_times[key] = self._damage_times.get(key, now)
+                if rank == 0:
+                    damaged.append(entry)
+                elif now - damage_times[key] >= rank * self._settings.repair_takeover_seconds:
+                    overdue.append(entry)
             await asyncio.sleep(0)
+        self._damage_times = damage_times
         scan_seconds = time.monotonic() - now
         self._retry_times = {
             key: retry_time for key, retry_time in self._retry_times.items() if retry_time > now
         }
         await run_for_each(self._repair_entry, damaged, _REPAIR_CONCURRENCY)
+        random.shuffle(overdue)  # Nodes that help a busy one then rarely copy the same object.
+        await run_for_each(self._take_over_repair, overdue, _REPAIR_CONCURRENCY)
         if scan_seconds > self._settings.maintenance_interval_seconds * _MAX_SCAN_TIME_FRACTION:
             await asyncio.sleep(
                 min(scan_seconds / _MAX_SCAN_TIME_FRACTION, self._settings.repair_delay_seconds)
@@ -139,12 +149,21 @@ class Maintenance:
         }
         return any(count_hosts(names, recently_live) < MIN_REPLICA_COUNT for names in set(record.replicas))
 
-    def _is_responsible(self, record: StoredObject) -> bool:
+    def _get_rank(self, record: StoredObject) -> int | None:
+        """Return this node's index in the object's order of repairers, or None if it is not readable."""
+
         def compute_rank(node: NodeRecord) -> bytes:
             return hashlib.sha256(f"{record.object_id}/{node.name}".encode()).digest()
 
-        node = min(self._membership.list_readable_nodes(), key=compute_rank, default=None)
-        return node is not None and self._access.is_local(node)
+        nodes = sorted(self._membership.list_readable_nodes(), key=compute_rank)
+        return next((index for index, node in enumerate(nodes) if self._access.is_local(node)), None)
+
+    async def _take_over_repair(self, entry: CatalogEntry) -> None:
+        """Repair ``entry`` unless its record has changed. The next attempt needs another full timeout."""
+        current = self._mirror.entries.get(entry.stored_object.object_id)
+        if current is not None and current.revision == entry.revision:
+            await self._repair_entry(entry)
+            del self._damage_times[entry.stored_object.object_id, entry.revision]
 
     async def _repair_entry(self, entry: CatalogEntry) -> None:
         key = (entry.stored_object.object_id, entry.revision)
@@ -186,7 +205,7 @@ class Maintenance:
                 {holders[name].host for name in names if name in holders} for names in record.replicas
             ]
             incomplete = [hosts for hosts in host_sets if len(hosts) < _FULL_REPLICA_COUNT]
-            if incomplete and self._is_responsible(record):
+            if incomplete and self._get_rank(record) == 0:
                 target_hosts = {node.host for node in self._writer.list_low_priority_targets(0.0)}
                 if any(target_hosts - hosts for hosts in incomplete):
                     await self._repairer.repair_object(entry, _FULL_REPLICA_COUNT)

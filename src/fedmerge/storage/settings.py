@@ -27,6 +27,8 @@ class StorageSettings:
     maintenance_interval_seconds: float = 2.0
     # A restart takes less, and so causes no copying.
     repair_delay_seconds: float = 30.0
+    # The node of rank r repairs an object whose record has needed that for r times this duration.
+    repair_takeover_seconds: float = 30.0
     min_scrub_interval_seconds: float = 10.0
     scrub_time_fraction: float = 0.02
     third_replica_idle_seconds: float = 60.0
