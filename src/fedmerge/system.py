@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
 _PROCESS_DIRECTORY = Path("/proc/self")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 

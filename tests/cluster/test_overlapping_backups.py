@@ -1,6 +1,8 @@
 """``finish_backup`` succeeds only if no node could delete a chunk that the backup names."""
 
 import math
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,8 +11,9 @@ from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Put
+from fedmerge.storage import holds
 from fedmerge.storage.catalog import build_deletion
-from fedmerge.storage.holds import find_oldest_hold
+from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 
 pytestmark = pytest.mark.anyio
 
@@ -37,6 +40,7 @@ async def test_backups_with_one_path_keep_the_oldest_hold_until_all_have_finishe
 async def test_hold_of_a_later_backup_does_not_confirm_an_expired_one(store, tmp_path):
     await back_up_metadata(store, tmp_path / "backup", hold_seconds=-1)
     await store.commit(*build_deletion("upload"))
+    await HoldExpirer(store).remove_expired_holds()
     assert await find_oldest_hold(store) == math.inf
     await back_up_metadata(store, tmp_path / "backup")
     for remedy in (
@@ -71,3 +75,22 @@ async def test_failed_backup_cancels_only_its_own_hold(store, tmp_path):
     assert await find_oldest_hold(store) == hold_revision
     await finish_backup(store, path)
     assert await find_oldest_hold(store) == math.inf
+
+
+@pytest.mark.parametrize(
+    ("wall_seconds", "monotonic_seconds", "is_held"),
+    [(3000, 10, True), (3000, 1801, False), (20000, 10, False)],
+)
+async def test_hold_outlasts_a_clock_that_is_ahead_by_a_supported_skew(
+    store, tmp_path, monkeypatch, wall_seconds, monotonic_seconds, is_held
+):
+    await back_up_metadata(store, tmp_path / "backup", hold_seconds=1800)
+    clock, expirer = (
+        SimpleNamespace(time=lambda: time.time() + wall_seconds, monotonic=lambda: 0),
+        HoldExpirer(store),
+    )
+    monkeypatch.setattr(holds, "time", clock)
+    await expirer.remove_expired_holds()
+    clock.monotonic = lambda: monotonic_seconds
+    await expirer.remove_expired_holds()
+    assert (await find_oldest_hold(store) < math.inf) == is_held

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterable
 from statistics import median_high, median_low
 
-from fedmerge.rounds.lifecycle import MAX_CLOCK_SKEW_SECONDS
+from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 _AGREEMENT_SECONDS = 1.5  # A reported time is up to one renewal and one poll old.
 _SLEW_RATE = 0.01

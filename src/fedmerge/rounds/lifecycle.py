@@ -16,8 +16,7 @@ from fedmerge.formats.manifest import Manifest, ManifestRejection
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedmerge.rounds.records import Federation, NameReuse, Participation, Round, VersionSummary
-
-MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
+from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 # Two events can be timed by different clocks. The margin keeps them 7 real days apart in the worst case.
 LIMIT_WINDOW_SECONDS = 7 * 86400 + MAX_CLOCK_SKEW_SECONDS

@@ -14,7 +14,7 @@ from fedmerge.storage.catalog import (
     build_deletion,
 )
 from fedmerge.storage.chunk_store import ChunkStore
-from fedmerge.storage.holds import find_oldest_hold
+from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 
 ListUploadIds = Callable[[], Awaitable[set[str]]]
 """Returns at least the pending uploads. Each has a record from before its first chunk is written."""
@@ -46,8 +46,10 @@ class GarbageCollector:
         self._uncommitted_lifetime_seconds = uncommitted_lifetime_seconds
         self._uncommitted_since: dict[str, float] = {}
         self._orphan_deletion_revision = 0
+        self._hold_expirer = HoldExpirer(store)
 
     async def collect_garbage(self) -> None:
+        await self._hold_expirer.remove_expired_holds()
         await self._mirror.refresh()
         # Copied first, so each hold and each orphan deletion that precedes this revision is seen.
         mirror_revision, tombstone_revisions = self._mirror.revision, self._mirror.tombstone_revisions.copy()

@@ -16,12 +16,14 @@ import uuid
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, PrefixUnchanged, Put
 from fedmerge.storage.catalog import CatalogMirror
+from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 logger = logging.getLogger(__name__)
 
 HOLD_PREFIX = "deletion-holds/"
 START_PREFIX = "backup-starts/"
 _ENFORCED = b"enforced"
+_DURATION_SEPARATOR = "+"
 
 
 async def create_hold(
@@ -31,7 +33,7 @@ async def create_hold(
 
     ``is_enforced`` is false if the nodes run a release that ignores holds.
     """
-    suffix = f"{_hash_name(name)}/{uuid.uuid4().hex}"
+    suffix = f"{_hash_name(name)}/{uuid.uuid4().hex}{_DURATION_SEPARATOR}{duration_seconds:f}"
     writes = [
         Put(HOLD_PREFIX + suffix, b"%f" % (time.time() + duration_seconds)),
         Put(START_PREFIX + suffix, _ENFORCED if is_enforced else b"ignored"),
@@ -79,15 +81,31 @@ async def _has_tombstone(store: MetadataStore, start_revision: int, stop_revisio
 
 
 async def find_oldest_hold(store: MetadataStore) -> float:
-    """Remove the expired holds. Return the revision of the oldest other one, or infinity."""
-    revisions = [math.inf]
-    for entry in (await store.list_prefix(HOLD_PREFIX)).entries:
-        is_expired = float(entry.value) <= time.time()
-        if is_expired and await store.commit([KeyUnchanged(entry.key, entry.revision)], [Delete(entry.key)]):
-            logger.warning("The hold of a backup expired before `fedmerge cluster finish-backup`")
-        else:
-            revisions.append(entry.revision)
-    return min(revisions)
+    """Return the revision of the oldest hold, or infinity."""
+    return min((entry.revision for entry in (await store.list_prefix(HOLD_PREFIX)).entries), default=math.inf)
+
+
+class HoldExpirer:
+    """Wall clocks can disagree, so a hold's duration must also pass on this node's monotonic clock.
+
+    A restart resets that measurement, so it ends ``MAX_CLOCK_SKEW_SECONDS`` after the hold's expiry time.
+    """
+
+    def __init__(self, store: MetadataStore) -> None:
+        self._store = store
+        self._first_seen_times: dict[str, float] = {}
+
+    async def remove_expired_holds(self) -> None:
+        holds, now = (await self._store.list_prefix(HOLD_PREFIX)).entries, time.monotonic()
+        self._first_seen_times = {hold.key: self._first_seen_times.get(hold.key, now) for hold in holds}
+        for hold in holds:
+            # The key of an earlier release has no duration.
+            duration_seconds = float(hold.key.partition(_DURATION_SEPARATOR)[2] or 0)
+            has_elapsed = now - self._first_seen_times[hold.key] >= duration_seconds
+            is_expired = time.time() >= float(hold.value) + (0 if has_elapsed else MAX_CLOCK_SKEW_SECONDS)
+            guard = KeyUnchanged(hold.key, hold.revision)
+            if is_expired and await self._store.commit([guard], [Delete(hold.key)]):
+                logger.warning("The hold of a backup expired before `fedmerge cluster finish-backup`")
 
 
 def _hash_name(name: str) -> str:
