@@ -61,7 +61,7 @@ groups:
         expr: max by (job, subject, severity) (fedmerge_alert{alert="data_unavailable"})
         for: 1m
         annotations:
-          summary: "Chunks have no reachable replica."
+          summary: "Chunks have no reachable replica, or the metadata store has lost a federation."
           runbook: data_unavailable
       - alert: FedmergeNodeUnreachable
         expr: max by (job, subject, severity) (fedmerge_alert{alert="node_unreachable"})

@@ -9,6 +9,7 @@ import pytest
 
 from fedmerge import Client
 from fedmerge.cluster import backup
+from fedmerge.cluster.etcd import forced_start
 from fedmerge.errors import ConflictError
 from fedmerge.node.revocations import load_record
 from fedmerge.rounds import deletion
@@ -261,3 +262,40 @@ def test_restore_without_a_record_refuses_a_clock_that_precedes_the_backup(start
     run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.restart(*cluster.nodes)
     assert federation.operator.get_status().latest_version > seen_number
+
+
+def test_record_that_is_older_than_the_backup_withdraws_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
+    operator, record_path = federation.operator, cluster.nodes["node-1"].config.revocation_file
+    for _ in range(2):
+        federation.run_round()
+    operator.roll_back(1, round_number=3)
+    wait_until(lambda: any(item.withdrawn_origins for item in load_record(record_path).federations.values()))
+    outdated_record = record_path.read_bytes()
+    operator.roll_back(2, round_number=operator.get_status().round)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    delete_metadata(cluster)
+    record_path.write_bytes(outdated_record)
+    (loss,) = run_cluster_command(cluster, "restore", tmp_path / "backup")["federations"]
+    assert loss["restored_version"] == 2
+
+
+def test_repeated_force_quorum_rolls_back_once_and_a_later_one_again(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
+    federation.run_round()
+    record_path = cluster.nodes["node-1"].config.revocation_file
+    wait_until(
+        lambda: any(s.federation.latest_version for s in load_record(record_path).federations.values())
+    )
+    cluster.kill(*cluster.nodes)
+    arguments = ("cluster", "force-quorum", "--config", cluster.nodes["node-1"].config_path)
+    with mock.patch.object(
+        forced_start, "mark_finished", side_effect=ConflictError("interrupted", "Stopped.")
+    ):
+        assert_command_fails("interrupted", "Stopped", *arguments)
+    (loss,) = run_cluster_command(cluster, "force-quorum")["federations"]
+    assert (loss["last_kept_version"], loss["first_lost_round"]) == (1, 2)
+    (loss,) = run_cluster_command(cluster, "force-quorum")["federations"]
+    assert loss["first_lost_round"] == 3

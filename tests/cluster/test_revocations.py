@@ -168,6 +168,7 @@ def test_restore_that_is_interrupted_after_each_commit_keeps_the_valid_tokens(st
         report = asyncio.run(try_restore(100))
         assert (report.federations_without_tokens, report.federations[0].restored_version) == ([], 1)
         assert report.federations[0].best_version is not None
+        assert (report.federations[0].last_kept_version, report.federations[0].first_lost_round) == (1, 2)
     cluster.restart(*cluster.nodes)
     assert_revoked(trained.clients[3])
     assert trained.run_round(range(3)).manifest.missing_members == ()

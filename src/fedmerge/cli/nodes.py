@@ -163,10 +163,15 @@ def back_up_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Write all metadata to a file, and keep the chunks that it names on the disks while you copy them."""
-    from fedmerge.cluster.backup import back_up_metadata
+    from fedmerge.cluster.backup import back_up_metadata, check_store_is_complete
+    from fedmerge.node.config import NodeConfig
+
+    async def back_up(store: "MetadataStore", path: Path) -> int:
+        await check_store_is_complete(store, path, NodeConfig.load(config_path))
+        return await back_up_metadata(store, path, hold_seconds)
 
     _check_backup_path(config_path, output_path)
-    back_up = partial(back_up_metadata, hold_seconds=parse_duration(hold, "--hold"))
+    hold_seconds = parse_duration(hold, "--hold")
     record_count = _run_on_store(back_up, config_path, output_path)
     print_result({"backup": str(output_path), "record_count": record_count}, as_json)
 

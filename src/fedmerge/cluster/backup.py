@@ -32,7 +32,10 @@ from fedmerge.metadata.store import (
 )
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.monitoring.webhooks import reset_position
-from fedmerge.rounds.recovery import recover_federations
+from fedmerge.node.revocations import RevocationRecord, load_record
+from fedmerge.rounds.keys import FEDERATION_PREFIX
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.recovery import begin_recovery, list_missing_federations, recover_federations
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.revocations import revoke_tokens_and_approvals
 from fedmerge.storage.holds import HOLD_PREFIX, START_PREFIX, create_hold, release_hold
@@ -48,6 +51,41 @@ class _Backup(Schema):
 
     format_version: Literal[1]
     records: tuple[tuple[str, bytes], ...]
+
+
+def _parse_backup(content: bytes, path: Path) -> _Backup:
+    try:
+        return _Backup.parse_document(gzip.decompress(content), "invalid_backup", f"The backup {path}")
+    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+        raise InvalidInputError("invalid_backup", f"The backup {path} is damaged: {error}") from None
+
+
+def _read_backup_federations(path: Path) -> list[Federation]:
+    """Return the federations of the backup at ``path``, or none if it is absent or damaged."""
+    try:
+        records = _parse_backup(path.read_bytes(), path).records if path.is_file() else ()
+    except InvalidInputError:
+        return []
+    stored = (Federation.decode_stored(value) for key, value in records if key.startswith(FEDERATION_PREFIX))
+    return [federation for federation in stored if not federation.is_deleted]
+
+
+async def check_store_is_complete(store: MetadataStore, path: Path, config: NodeConfig) -> None:
+    """Raise if ``store`` is partly restored, or has lost federations of the node's record or of ``path``."""
+    record = load_record(config.revocation_file) or RevocationRecord()
+    sources = (
+        (config.revocation_file, record.list_federations(), "stop all nodes and delete that file on each"),
+        (path, _read_backup_federations(path), "choose another --output"),
+    )
+    if await store.get_confirmed(RESTORE_MARKER_KEY):  # It also makes the following reads current.
+        raise ConflictError("metadata_incomplete", "`fedmerge cluster restore` did not finish. Run it again.")
+    for source_path, federations, remedy in sources:
+        if names := await list_missing_federations(Repository(store, time.time), federations):
+            raise ConflictError(
+                "metadata_incomplete",
+                f"The metadata store lacks federations that {source_path} lists: {', '.join(names)}. "
+                f"Restore the last backup. To continue without them, {remedy}.",
+            )
 
 
 async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float = 86400) -> int:
@@ -82,11 +120,7 @@ async def restore_metadata(
     Return the number of records, and what is known about the revocations after the backup.
     """
     content = path.read_bytes()
-    try:
-        backup = _Backup.parse_document(gzip.decompress(content), "invalid_backup", f"The backup {path}")
-    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
-        raise InvalidInputError("invalid_backup", f"The backup {path} is damaged: {error}") from None
-    digest = hashlib.sha256(content).hexdigest()
+    backup, digest = _parse_backup(content, path), hashlib.sha256(content).hexdigest()
     marker = Put(RESTORE_MARKER_KEY, digest.encode())
     if not await _list_records(store):
         await store.commit([KeyUnchanged(marker.key, 0)], [marker])
@@ -117,6 +151,7 @@ async def restore_metadata(
         details["undo_ids"] = [*undo_ids]
     if undo_revocations:
         records, details["undo_revocations"] = [], True
+    await begin_recovery(repository, digest)
     if stored_value != revoked_marker.value:
         for name in [] if undo_revocations else await recovery.repeat_revocations(repository, records):
             await repository.run_transaction(partial(revoke_tokens_and_approvals, name=name))

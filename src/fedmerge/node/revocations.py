@@ -30,7 +30,7 @@ from fedmerge.protocol.monitoring_messages import Webhook
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
-from fedmerge.rounds.recovery import select_recoveries
+from fedmerge.rounds.recovery import list_missing_federations, select_recoveries
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.snapshots import FederationSnapshot, read_snapshot
 
@@ -60,6 +60,9 @@ class RevocationRecord(Schema):
     undo_time: float = 0.0
     checked_at: datetime | None = None
     last_seen_times: dict[str, datetime] = {}  # noqa: RUF012
+
+    def list_federations(self) -> list[Federation]:
+        return [snapshot.federation for snapshot in self.federations.values()]
 
     def get_check_time(self, federation_id: str) -> datetime | None:
         """Return the time until which the record has the federation's changes, if it has any."""
@@ -94,6 +97,7 @@ class RevocationRecorder:
         self._record = load_record(path) or RevocationRecord()
         self._checked_time = self._record.checked_at.timestamp() if self._record.checked_at else 0.0
         self._is_saved = False
+        self._is_store_recovered = False
         self._webhooks: dict[str, Webhook] | None = None
         self._lock = asyncio.Lock()
         self._tasks: list[asyncio.Task[None]] = []
@@ -108,6 +112,11 @@ class RevocationRecorder:
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
+
+    async def list_missing_federations(self) -> list[str]:
+        if self._is_store_recovered or not self._record.last_seen_times:
+            return []
+        return await list_missing_federations(self._repository, self._record.list_federations())
 
     async def refresh_all_nodes(self) -> None:
         """Return once each live node has stored every earlier commit, or has failed to within the timeout."""
@@ -154,6 +163,7 @@ class RevocationRecorder:
             entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
             undo_ids |= select_undo_ids(entries)
             recoveries = select_recoveries(entries.values())
+            self._is_store_recovered = bool(recoveries)
             recovery_time = max([recovery_time, *(entry.time.timestamp() for entry in recoveries)])
             removals = {key: name for key, name in removals.items() if name not in webhooks} | {
                 key: str(entry.details["name"])
@@ -165,13 +175,22 @@ class RevocationRecorder:
         return RevocationRecord(
             federations={key: value for key, value in snapshots.items() if key not in deletion_ids},
             deletion_ids=deletion_ids,
-            nodes={**previous.nodes, **self._membership.get_nodes_by_name()},
+            nodes=self._merge_nodes(previous.nodes),
             removed_webhooks=removals,
             undo_ids=undo_ids,
             recovery_time=recovery_time,
             undo_time=previous.undo_time if undo_ids == previous.undo_ids else recovery_time,
             last_seen_times={key: previous.last_seen_times.get(key, checked_at) for key in missing_ids},
         )
+
+    def _merge_nodes(self, recorded: Mapping[str, NodeRecord]) -> dict[str, NodeRecord]:
+        """Only a recovery can undo a retirement. In an empty store, each node registers as generation 0."""
+        nodes = dict(recorded)
+        for name, node in self._membership.get_nodes_by_name().items():
+            recorded_count = recorded.get(name, node).membership_change_count
+            if self._is_store_recovered or node.membership_change_count >= recorded_count:
+                nodes[name] = node
+        return nodes
 
     def _save_record(self, record: RevocationRecord) -> None:
         is_changed = record != self._record

@@ -35,6 +35,7 @@ class FederationKeys:
         # Every commit overwrites this key without reading it, and the seal guards on it.
         self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.Acceptance)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
+        self.recovery_progress = Key(self.data_prefix + "recovery-progress", records.RecoveryProgress)
         self.upload_prefix = self.data_prefix + "uploads/"
         self.outcome_prefix = self.data_prefix + "outcomes/"
         self.version_prefix = self.data_prefix + "versions/"

@@ -338,6 +338,14 @@ class Deletion(StoredRecord):
     state: Literal["purging", "collecting", "complete"] = "purging"
 
 
+class RecoveryProgress(StoredRecord):
+    """A federation's last recovery. ``initial_position`` is ``snapshots.get_position`` before its writes."""
+
+    recovery_id: str
+    initial_position: tuple[int, int, int]
+    has_ended_round: bool = False
+
+
 class LostDeletions(StoredRecord):
     """The deletions whose records a recovery lacked, and which it repeats by deleting all orphans."""
 

@@ -17,10 +17,11 @@ from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import Delete
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
 from fedmerge.rounds import administration, lifecycle, version_status
-from fedmerge.rounds.records import Federation, get_public_name
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, FederationKeys
+from fedmerge.rounds.records import Deletion, Federation, RecoveryProgress, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.revocations import RECOVERED_STATUS_REASON
-from fedmerge.rounds.snapshots import FederationSnapshot
+from fedmerge.rounds.snapshots import FederationSnapshot, get_position
 from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
 
 RecoveryAction = Literal["metadata_restored", "quorum_forced"]
@@ -37,6 +38,30 @@ async def has_lost_metadata(repository: Repository) -> bool:
     return bool(select_recoveries(entries.values()))
 
 
+async def list_missing_federations(repository: Repository, expected: Iterable[Federation]) -> list[str]:
+    """Return the public names of those of ``expected`` that the store has lost without a recovery.
+
+    The store's reads must be at least as recent as ``expected``.
+    """
+    stored = (await repository.list_records(FEDERATION_PREFIX, Federation)).values()
+    known_ids = {item.id for item in stored}.union(await repository.list_records(DELETION_PREFIX, Deletion))
+    names = sorted({federation.public_name for federation in expected if federation.id not in known_ids})
+    return [] if not names or await has_lost_metadata(repository) else names
+
+
+async def begin_recovery(repository: Repository, recovery_id: str) -> None:
+    """Call this before any change of a federation. A repeated ``recovery_id`` keeps the stored progress."""
+
+    async def reset_progress(transaction: Transaction, name: str) -> None:
+        key = FederationKeys(name).recovery_progress
+        if (progress := await transaction.read_record(key)) is None or progress.recovery_id != recovery_id:
+            position = get_position(await transaction.read_federation(name))
+            transaction.put_record(key, RecoveryProgress(recovery_id=recovery_id, initial_position=position))
+
+    for name in await repository.list_federation_names():
+        await repository.run_transaction(partial(reset_progress, name=name))
+
+
 async def recover_federations(
     repository: Repository,
     snapshots: Mapping[str, FederationSnapshot],
@@ -46,7 +71,8 @@ async def recover_federations(
 ) -> None:
     """``snapshots`` and ``min_numbers``, the lower bounds of the next versions, are by federation id.
 
-    ``action`` and ``details`` describe the cause in the audit log. An interrupted call can be repeated.
+    ``action`` and ``details`` describe the cause in the audit log. ``begin_recovery`` must precede the call.
+    A repeated call ends no round a second time.
     """
 
     async def add_audit_entry(transaction: Transaction) -> None:
@@ -61,19 +87,25 @@ async def recover_federations(
         creation = ("federation_created", get_public_name(name))
         creation_time = max(entry.time for entry in entries if (entry.action, entry.federation) == creation)
         federation = await repository.read_federation(name)
-        snapshot = snapshots.get(federation.id)
-        withdrawn_origins = snapshot.withdrawn_origins if snapshot else frozenset()
         # Only the clock is certain to survive. The weekly limit keeps the count of merges below this
         # number, and a later recovery gets a higher one, even from the same backup.
         age_seconds = math.ceil(repository.get_time() - creation_time.timestamp())
         next_number = max(federation.max_rounds_per_week + age_seconds + 1, min_numbers.get(federation.id, 0))
-        await _recover_federation(repository, federation, next_number, withdrawn_origins)
+        await _recover_federation(repository, federation, next_number, snapshots.get(federation.id))
 
 
 async def _recover_federation(
-    repository: Repository, federation: Federation, next_number: int, withdrawn_origins: frozenset[int]
+    repository: Repository, federation: Federation, next_number: int, snapshot: FederationSnapshot | None
 ) -> None:
     name, round_number = federation.name, federation.round.number
+    progress_key, numbers = FederationKeys(name).recovery_progress, federation.list_version_numbers()
+    progress = await repository.read_record(progress_key)
+    assert progress is not None
+    origins: frozenset[int] = frozenset()
+    if snapshot and get_position(snapshot.federation) >= progress.initial_position:
+        origins = snapshot.withdrawn_origins.intersection(numbers)
+    get_status = version_status.assign_status(federation, origins, "withdrawn").get_version_status
+    usable_numbers = [number for number in numbers if get_status(number) != "withdrawn"]
 
     async def skip_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)
@@ -83,28 +115,28 @@ async def _recover_federation(
             transaction.put_federation(current, changed)
             transaction.add_audit_entry("versions_skipped", name, first_version=first, last_version=stop - 1)
 
-    await repository.run_transaction(skip_versions)
-    numbers = federation.list_version_numbers()
-    if not numbers:
-        await repository.run_transaction(
-            partial(administration.cancel_round, name=name, number=round_number, comment=_REASON)
-        )
-        return
-    origins = withdrawn_origins.intersection(numbers)
-    get_status = version_status.assign_status(federation, origins, "withdrawn").get_version_status
-    # Members need a model to train from, also if every one that survives was withdrawn.
-    restored_number = max((n for n in numbers if get_status(n) != "withdrawn"), default=numbers[-1])
-    request = Rollback(version=restored_number, round=round_number, reason=_REASON)
-    await repository.run_transaction(
-        partial(administration.roll_back, name=name, request=request, approves=False)
-    )
+    async def end_round(transaction: Transaction) -> None:
+        transaction.put_record(progress_key, progress.model_copy(update={"has_ended_round": True}))
+        if not numbers:
+            await administration.cancel_round(transaction, name, round_number, _REASON)
+            return
+        # Members need a model to train from, also if every one that survives was withdrawn.
+        restored_number = max(usable_numbers or numbers)
+        request = Rollback(version=restored_number, round=round_number, reason=_REASON)
+        await administration.roll_back(transaction, name, request, approves=False)
 
     async def withdraw_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)
-        changed = version_status.assign_status(
-            current, origins - {current.get_origin(restored_number)}, "withdrawn"
-        )
+        restored_origin = current.get_origin(current.list_version_numbers()[-1])
+        changed = version_status.assign_status(current, origins - {restored_origin}, "withdrawn")
         version_status.add_status_events(transaction, current, changed, RECOVERED_STATUS_REASON)
         transaction.put_federation(current, changed)
 
-    await repository.run_transaction(withdraw_versions)
+    # A repeated call can have more snapshots, which show a later recovery or withdraw the restored model.
+    has_later_epoch = snapshot is not None and snapshot.federation.get_epoch() >= federation.get_epoch()
+    is_latest_withdrawn = bool(usable_numbers) and usable_numbers[-1] != numbers[-1]
+    if not progress.has_ended_round or has_later_epoch or is_latest_withdrawn:
+        await repository.run_transaction(skip_versions)
+        await repository.run_transaction(end_round)
+    if numbers:
+        await repository.run_transaction(withdraw_versions)

@@ -1,10 +1,11 @@
-"""The marker that ``force-quorum`` leaves on the survivor: empty until it has finished, then a fingerprint.
+"""The marker that ``force-quorum`` leaves on the survivor: an id until it has finished, then a fingerprint.
 
 The survivor starts without the reports of the former voters, whose machines may be gone. A copy of its disk
 must not, because they may have rejoined and acknowledged writes since. The fingerprint no longer matches
 after a reboot, in a copy of the files, and once another voter has joined.
 """
 
+import uuid
 from pathlib import Path
 
 from fedmerge.errors import ConflictError
@@ -12,11 +13,16 @@ from fedmerge.formats.files import write_file_durably
 from fedmerge.node.config import NodeConfig
 
 _MARKER_NAME = "etcd-forced"
+_UNFINISHED_PREFIX = b"unfinished-"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
-def mark_unfinished(config: NodeConfig) -> None:
-    write_file_durably(config.data_directory / _MARKER_NAME, b"")
+def mark_unfinished(config: NodeConfig) -> str:
+    """Return the id of the recovery, which stays the same until ``mark_finished``."""
+    path = config.data_directory / _MARKER_NAME
+    if not (path.exists() and path.read_bytes().startswith(_UNFINISHED_PREFIX)):
+        write_file_durably(path, _UNFINISHED_PREFIX + uuid.uuid4().hex.encode())
+    return path.read_text()
 
 
 def mark_finished(config: NodeConfig) -> None:
@@ -26,7 +32,8 @@ def mark_finished(config: NodeConfig) -> None:
 def check_finished(config: NodeConfig) -> None:
     """Before the federations are recovered, the survivor would publish lost version numbers again."""
     path = config.data_directory / _MARKER_NAME
-    if path.exists() and not path.read_bytes():
+    # The unfinished marker of an earlier release is empty.
+    if path.exists() and (not (content := path.read_bytes()) or content.startswith(_UNFINISHED_PREFIX)):
         raise ConflictError(
             "force_quorum_unfinished",
             f"`fedmerge cluster force-quorum` did not finish on node {config.name}. Run it again.",

@@ -15,7 +15,7 @@ from fedmerge.errors import ConflictError
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.node.config import NodeConfig
-from fedmerge.rounds.recovery import recover_federations
+from fedmerge.rounds.recovery import begin_recovery, recover_federations
 from fedmerge.rounds.repository import Repository
 
 
@@ -41,22 +41,25 @@ async def force_single_voter(config: NodeConfig) -> recovery.RecoveryReport:
                 raise ConflictError(
                     "quorum_exists", f"The voter {quorum_url} has a quorum; nothing to force."
                 )
-            forced_start.mark_unfinished(config)
+            recovery_id = forced_start.mark_unfinished(config)
             # etcd drops the entries above the stored commit index, which it does not sync. Its database can
             # already hold their writes, and voters that later replay the log would then differ from it.
             write_commit_index(directory, log.position[1])
             async with run_member([*command, "--force-new-cluster"]) as process:
                 await client.wait_for_quorum(url, process)
                 await updater.refresh(url)
-                report = await _recover_metadata(config, Repository(store, time.time))
+                report = await _recover_metadata(config, Repository(store, time.time), recovery_id)
         forced_start.mark_finished(config)
         return report
 
 
-async def _recover_metadata(config: NodeConfig, repository: Repository) -> recovery.RecoveryReport:
+async def _recover_metadata(
+    config: NodeConfig, repository: Repository, recovery_id: str
+) -> recovery.RecoveryReport:
     """The survivor's log is as recent as a revocation record, so its tokens stay valid without one."""
     await ensure_formats(repository.store, config)
     records = await recovery.collect_records(config, repository)
+    await begin_recovery(repository, recovery_id)
     await recovery.repeat_revocations(repository, records)
     min_numbers = recovery.compute_min_numbers(records, repository.get_time())
     await recover_federations(

@@ -30,9 +30,12 @@ _CERTIFICATE_THRESHOLDS: tuple[tuple[Severity, timedelta], ...] = (
 )
 
 
-def evaluate_alerts(report: MonitoringReport) -> tuple[Alert, ...]:
+def evaluate_alerts(report: MonitoringReport, missing_federations: Sequence[str] = ()) -> tuple[Alert, ...]:
     """Return the alerts that fire, the critical ones first."""
     alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
+    for name in missing_federations:
+        message = "The metadata store has lost this federation. Restore a backup."
+        alerts.append(Alert(name="data_unavailable", severity="critical", subject=name, message=message))
     for node in report.cluster.nodes:
         alerts += _check_liveness(node)
         alerts += _check_disk(node, report.round_bytes_per_node)

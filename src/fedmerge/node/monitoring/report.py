@@ -29,7 +29,8 @@ async def read_report(node: NodeContext) -> MonitoringReport:
         webhooks=webhooks,
         metadata_usage=metadata_usage,
     )
-    return report.model_copy(update={"alerts": evaluate_alerts(report)})
+    alerts = evaluate_alerts(report, await node.revocations.list_missing_federations())
+    return report.model_copy(update={"alerts": alerts})
 
 
 async def _read_metadata_usage(node: NodeContext) -> MetadataUsage | None:
