@@ -27,6 +27,7 @@ from fedmerge.cluster.etcd.admission import (
 )
 from fedmerge.cluster.etcd.joining import Joiner
 from fedmerge.cluster.etcd.known_voters import select_member_urls
+from fedmerge.cluster.etcd.leader_watchdog import CHECK_INTERVAL_SECONDS, LeaderWatchdog
 from fedmerge.cluster.etcd.log_membership import LogReader
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import (
@@ -38,6 +39,7 @@ from fedmerge.cluster.etcd.process import (
 )
 from fedmerge.cluster.etcd.voter_api import create_session
 from fedmerge.cluster.etcd.voter_list import VoterListUpdater
+from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.errors import ConflictError, FedmergeError, IntegrityError
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
@@ -305,6 +307,8 @@ class Voter:
         self._last_wait_reason = ""
         async with run_member(command) as process:
             startup_task = asyncio.create_task(self._wait_until_current())
+            watchdog = LeaderWatchdog(self._client, self._url, process.send_signal)
+            watchdog_task = asyncio.create_task(repeat_step(watchdog.check_progress, CHECK_INTERVAL_SECONDS))
             try:
                 exit_code = await process.wait()
                 self._has_start_failed = not self._was_current and exit_code >= 0
@@ -313,6 +317,7 @@ class Voter:
             finally:
                 self._is_reporting = self._was_current = False
                 startup_task.cancel()
+                await cancel_tasks([watchdog_task])  # Resumes a paused member before its termination.
 
     async def _wait_until_current(self) -> None:
         while True:
