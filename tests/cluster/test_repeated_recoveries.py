@@ -18,6 +18,7 @@ from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.cluster.test_revocations import list_stored_ids, start_metadata_only
 from tests.support.commands import assert_command_fails, run_json_command
+from tests.support.etcd import wait_for_log
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
@@ -285,10 +286,7 @@ def test_repeated_force_quorum_rolls_back_once_and_a_later_one_again(start_clust
     cluster = start_cluster(metadata="etcd")
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
     federation.run_round()
-    record_path = cluster.nodes["node-1"].config.revocation_file
-    wait_until(
-        lambda: any(s.federation.latest_version for s in load_record(record_path).federations.values())
-    )
+    asyncio.run(wait_for_log(cluster, "node-1"))
     cluster.kill(*cluster.nodes)
     arguments = ("cluster", "force-quorum", "--config", cluster.nodes["node-1"].config_path)
     with mock.patch.object(

@@ -1,5 +1,6 @@
 """After a loss of metadata, no version number recurs and no update from a lost version is merged."""
 
+import asyncio
 import hashlib
 import shutil
 
@@ -10,6 +11,7 @@ from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.errors import IntegrityError, NotFoundError, UploadRejectedError
 from fedmerge.metadata.sqlite import create_database
 from tests.support.commands import run_json_command
+from tests.support.etcd import wait_for_log
 from tests.support.federations import start_federation
 
 
@@ -96,6 +98,7 @@ def test_forced_quorum_skips_the_numbers_that_the_survivor_may_lack(start_cluste
     federation = start_federation(cluster, tmp_path, 3)
     kept = federation.run_round()
     survivor, *others = cluster.nodes
+    asyncio.run(wait_for_log(cluster, survivor))
     cluster.kill(survivor)
     lost = federation.run_round()
     cluster.kill(*others)

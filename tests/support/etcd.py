@@ -2,6 +2,8 @@
 
 from contextlib import contextmanager
 
+from fedmerge.cluster.etcd.process import get_member_directory
+from fedmerge.cluster.etcd.wal import read_log_position
 from fedmerge.errors import FedmergeError
 from fedmerge.node.config import NodeConfig
 from tests.support.cluster import FaultCluster
@@ -39,6 +41,16 @@ async def wait_for_voters(cluster, *names):
             return await gateway.find_current_members(urls) == urls
 
         await wait_until_async(are_current, f"the voters {urls}")
+
+
+async def wait_for_log(cluster, name):
+    """Wait until the log on the disk of voter ``name`` has every commit. A quorum need not include it."""
+    await wait_for_voters(cluster, name)
+    config = cluster.nodes[name].config
+    async with connect_gateway(cluster) as gateway:
+        status = await gateway.call_member(config.etcd_url, "/v3/maintenance/status", {})
+    directory, commit_index = get_member_directory(config), int(status["raftIndex"])
+    await wait_until_async(lambda: read_log_position(directory)[1] >= commit_index, f"the log of {name}")
 
 
 async def find_leader(cluster):
