@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 import torch
 
@@ -50,6 +51,12 @@ def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
 
 def test_members_whose_backbones_improve_the_merge_are_not_rejected_as_diverged():
     assert check_seed(5116)[1]["rejection"] == []
+
+
+def test_a_base_with_nearly_constant_features_gives_a_finite_classifier():
+    federation = Federation(draw_plan(31142))
+    tensors = federation.merge_updates(federation.train_members()).result.tensors
+    assert np.isfinite(tensors["classifier.weight"]).all()
 
 
 @pytest.fixture

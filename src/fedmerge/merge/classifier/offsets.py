@@ -77,9 +77,11 @@ def remove_member_offsets(
 def _compute_basis(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
     """Return float32 Nyström features φ (C, R) of the kernel 1 / (1 + d² / mean d²), for the distance d."""
     landmarks = sample_evenly(np.flatnonzero(pooled.counts), parameters.small_sample_size)
-    means, points = pooled.means, pooled.means[landmarks]
+    # Without a nearby origin, the distances of nearly equal means are lost to cancellation in float32.
+    means, origin = pooled.means, pooled.means[landmarks[0]]
+    points = means[landmarks] - origin
     distances = np.concatenate(
-        map_row_blocks(lambda rows: compute_squared_distances(means[rows], points), means.shape)
+        map_row_blocks(lambda rows: compute_squared_distances(means[rows] - origin, points), means.shape)
     )
     kernel = 1 / (1 + distances / np.float32(sum_floats(distances[landmarks]) / landmarks.size**2 or 1.0))
     return Whitening.from_covariance(kernel[landmarks], parameters.covariance_damping).whiten_features(kernel)
