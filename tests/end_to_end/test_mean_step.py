@@ -59,7 +59,7 @@ def test_round_publishes_although_a_layer_has_no_mean_step(shared_cluster, tmp_p
     for name, base in BASE.items():
         key = f"weight/{name}"
         if cause == "rejected_input":
-            arrays[-1][key] = base + 40 * (arrays[-1][key] - base)
+            arrays[-1][key] = base + 10_000 * (arrays[-1][key] - base)
         elif name.startswith("layers.0."):
             for update_arrays in arrays:
                 update_arrays[key] = base
