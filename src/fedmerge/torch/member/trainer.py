@@ -244,12 +244,18 @@ class RoundTrainer:
         )
 
     def finish_round(
-        self, newer: NewerVersion | None = None, loader: Iterable[Any] | None = None, /, **update_options: Any
+        self,
+        newer: NewerVersion | None = None,
+        loader: Iterable[Any] | None = None,
+        scales_logits: bool | None = None,
+        /,
+        **update_options: Any,
     ) -> Update:
         """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options.
 
         With ``newer``, the update holds the member's change moved onto that version. The model is unchanged.
-        ``loader`` replaces the training loader as the source of the update's samples.
+        ``loader`` replaces the training loader as the source of the update's samples. ``scales_logits`` tells
+        whether the training used ``compute_loss``; by default, whether this object's was called.
         """
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
@@ -285,7 +291,7 @@ class RoundTrainer:
         state = DriftState()
         if start.model is not None and schedule.rate_sums:
             arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
-            if current.log_prior is not None:
+            if current.class_counts is not None if scales_logits is None else scales_logits:
                 arrays[SCALES_LOGITS_KEY] = np.array(True)
             if schedule.step_count:
                 arrays[STEP_COUNT_KEY] = np.array(schedule.step_count, np.float32)

@@ -426,9 +426,12 @@ class LocalTraining:
             self._check_checkpoint(current)
         loader, options = self._data.select_samples(update_options)
         options["importance"] = current.settings.importance
+        # The counts include other ranks and the steps before a checkpoint.
+        scales_logits = self.source.has_labels and bool(self.get_trained_counts())
 
         def finish_round(newer: NewerVersion | None, **default_options: Any) -> Update:
-            update = self.trainer.finish_round(newer, loader, **default_options | options | update_options)
+            all_options = default_options | options | update_options
+            update = self.trainer.finish_round(newer, loader, scales_logits, **all_options)
             if current.is_progress_lost:
                 self.trainer.state = DriftState()
             return update
