@@ -164,12 +164,28 @@ def test_store_keeps_a_repeated_sample_once_and_skips_a_damaged_file(tmp_path):
     assert [label for label, _ in fill_store(tmp_path, []).read_class_samples()] == [0, 0]
 
 
-def test_store_uses_a_quarter_of_the_free_disk_for_the_classes(tmp_path, monkeypatch, caplog):
+def test_store_uses_a_quarter_of_the_free_disk(tmp_path, monkeypatch, caplog):
     batches = list(Stream([[0, 1], [2, 3]]))
     assert fill_store(tmp_path / "a", batches).class_counts.tolist() == [CLASS_SAMPLE_COUNT] * 4
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=50 * 4096))
-    assert fill_store(tmp_path / "b", batches).class_counts.tolist() == [3] * 4
-    assert "has room for 12 samples" in caplog.text
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=96 * (4096 + 24)))
+    for _ in range(2):  # The second store counts the files of the first as available space.
+        assert fill_store(tmp_path / "b", batches).class_counts.tolist() == [3] * 4
+        assert len(list(tmp_path.glob("b/*/*"))) == 24
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=72 * (4096 + 24)))
+    assert "has room for 24 samples" in caplog.text
+    all_names, kept_names = (
+        sorted(path.name for path in tmp_path.glob(f"{name}/uniform/*")) for name in "ab"
+    )
+    assert kept_names == all_names[:12]
+
+
+def test_one_sample_of_each_of_many_classes_does_not_fill_the_disk(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=96 * (4096 + 24)))
+    store = SampleStore(tmp_path, 200, b"")
+    for labels in np.arange(200).reshape(-1, 4):
+        store.add_samples([torch.randn(4, 6)], labels)
+    assert len(list(tmp_path.glob("*/*"))) == 12 + 48
+    assert "No more training samples are saved" in caplog.text
 
 
 def test_one_mixed_batch_keeps_the_other_samples(paths):

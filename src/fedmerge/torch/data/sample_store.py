@@ -38,8 +38,8 @@ class SampleStore:
     Attributes:
         class_counts: int64 [label count], the samples that are kept for each label.
         class_sample_names: Their sorted file names, for each label.
-        class_limit: The most samples of one label. It is lowered if ``rank_count`` such stores would
-            exceed their part of the disk.
+        class_limit: The most samples of one label. It is lowered, like the size of the uniform sample, if
+            ``rank_count`` such stores would exceed their part of the disk.
     """
 
     def __init__(self, directory: Path, label_count: int, salt: bytes, rank_count: int = 1) -> None:
@@ -57,7 +57,7 @@ class SampleStore:
         self._free_bytes = shutil.disk_usage(directory).free / rank_count
         self._capacity: int | None = None
         self.class_counts = np.array([len(names) for names in self.class_sample_names])
-        self.class_limit = CLASS_SAMPLE_COUNT
+        self._uniform_limit, self.class_limit = IMPORTANCE_SAMPLE_COUNT, CLASS_SAMPLE_COUNT
 
     @property
     def uniform_count(self) -> int:
@@ -75,9 +75,7 @@ class SampleStore:
             for row in np.flatnonzero(labels >= 0).tolist():
                 label, sample = labels[row], (f"{keys[row]}-{labels[row]}", tensors, row)
                 if is_uniform:
-                    _offer_sample(
-                        self._uniform_directory, self._uniform_names, IMPORTANCE_SAMPLE_COUNT, *sample
-                    )
+                    _offer_sample(self._uniform_directory, self._uniform_names, self._uniform_limit, *sample)
                 if is_stratified:
                     names = self.class_sample_names[label]
                     _offer_sample(self._class_directory, names, self.class_limit, *sample)
@@ -87,27 +85,38 @@ class SampleStore:
             self._is_writable = False
 
     def _limit_disk_use(self, sample_bytes: int, labels: Array) -> None:
-        """Divide the capacity among the stored labels and ``labels``. A rank may see few of all labels."""
+        """Divide the capacity between the uniform sample and the labels that are stored or in ``labels``.
+
+        A rank may see few of all labels. Each keeps one sample, until those alone take twice the capacity.
+        """
         if self._capacity is None:
-            self._capacity = int(_DISK_FRACTION * (self.class_counts.sum() + self._free_bytes / sample_bytes))
+            stored_count = self.uniform_count + self.class_counts.sum()
+            self._capacity = int(_DISK_FRACTION * (stored_count + self._free_bytes / sample_bytes))
         is_present = self.class_counts > 0
+        if is_present.sum() >= max(2 * self._capacity, 1):
+            raise OSError(f"{self._class_directory} takes half of the free disk with one sample per class.")
         is_present[labels[labels >= 0]] = True
-        limit = max(self._capacity // max(int(is_present.sum()), 1), 1)
-        if limit >= self.class_limit:
+        label_count = max(int(is_present.sum()), 1)
+        uniform_share = max(self._capacity - label_count * CLASS_SAMPLE_COUNT, self._capacity // 2, 1)
+        uniform_limit = min(self._uniform_limit, uniform_share)
+        class_limit = min(self.class_limit, max((self._capacity - uniform_limit) // label_count, 1))
+        if (uniform_limit, class_limit) == (self._uniform_limit, self.class_limit):
             return
-        if self.class_limit == CLASS_SAMPLE_COUNT:
+        if (self._uniform_limit, self.class_limit) == (IMPORTANCE_SAMPLE_COUNT, CLASS_SAMPLE_COUNT):
             logger.warning(
-                "The disk of %s has room for %d samples of %d bytes, which is fewer than %d of each class. "
-                "The update's class statistics may be less accurate.",
+                "The disk of %s has room for %d samples of %d bytes, which is fewer than %d uniform ones and "
+                "%d of each class. The update's importance and class statistics may be less accurate.",
                 self._class_directory,
                 self._capacity,
                 sample_bytes,
+                IMPORTANCE_SAMPLE_COUNT,
                 CLASS_SAMPLE_COUNT,
             )
-        self.class_limit, self.class_counts = limit, np.minimum(self.class_counts, limit)
-        for names in self.class_sample_names:
-            while len(names) > limit:
-                (self._class_directory / names.pop()).unlink(missing_ok=True)
+        self._uniform_limit, self.class_limit = uniform_limit, class_limit
+        _remove_excess_samples(self._uniform_directory, self._uniform_names, uniform_limit)
+        for label in np.flatnonzero(self.class_counts > class_limit):
+            _remove_excess_samples(self._class_directory, self.class_sample_names[label], class_limit)
+            self.class_counts[label] = class_limit
 
     def read_uniform_samples(self) -> Iterator[Sample]:
         return _read_samples(self._uniform_directory, list(self._uniform_names))
@@ -125,6 +134,11 @@ def _parse_label(name: str) -> int:
     return int(name.rpartition("-")[2])
 
 
+def _remove_excess_samples(directory: Path, names: list[str], limit: int) -> None:
+    while len(names) > limit:
+        (directory / names.pop()).unlink(missing_ok=True)
+
+
 def _offer_sample(
     directory: Path, names: list[str], limit: int, name: str, tensors: Sequence[Tensor], row: int
 ) -> None:
@@ -138,8 +152,7 @@ def _offer_sample(
     sample = {str(index): tensor[[row]].contiguous().cpu() for index, tensor in enumerate(tensors)}
     temporary_path = directory / "partial"
     temporary_path.write_bytes(safetensors.torch.save(sample))
-    if len(names) >= limit:
-        (directory / names.pop()).unlink(missing_ok=True)
+    _remove_excess_samples(directory, names, limit - 1)
     temporary_path.replace(directory / name)
     names.insert(position, name)
 

@@ -107,9 +107,10 @@ class SampleRecorder:
         If a label has no recorded sample, each rank first offers ``loader_batches``.
         """
         self.flush_batch()
-        store = self._open_store()  # The directory may have been deleted.
+        store = self._open_store(ranks.size)  # The directory may have been deleted.
         if ((ranks.compute_sum(store.class_counts) == 0) & (label_counts > 0)).any():
             ranks.run_on_all_ranks(partial(_add_batches, store, loader_batches))
+        store = self._open_store()  # Only rank 0 adds samples from here on, so it gets the whole capacity.
         for label, tensors in ranks.send_to_first_rank(store.read_uniform_samples(), _TRANSFER_SAMPLE_COUNT):
             store.add_samples(tensors, np.array([label]), is_stratified=False)
         class_samples = store.read_class_samples(ranks.run_on_all_ranks(lambda: store.class_sample_names))
