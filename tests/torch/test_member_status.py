@@ -8,7 +8,8 @@ import pytest
 import torch
 
 from fedmerge import UnavailableError, UploadRejectedError
-from fedmerge.torch import Member
+from fedmerge.rounds.score_comparison import Comparison, is_refit_preferred
+from fedmerge.torch import Member, load_model
 from fedmerge.torch.member import base_monitor
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.torch.test_member import Alliance, create_batches, create_model, train_model
@@ -54,7 +55,20 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
     assert [upload_update(index)[0] for index in range(3)] == [starts[3]] * 3
     recovered = alliance.clients[3].wait_for_version(receipts[3], DEFAULT_TIMEOUT_SECONDS)
     loaded = [create_member(index, create_batches(index))[0].load_version() for index in range(4)]
-    assert loaded == [replace(starts[3], is_refitted=True)] * 3 + [recovered]
+    assert alliance.operator.get_version(recovered).status == "approved"
+
+    def measure_scores(version):
+        load_model(model, alliance.operator.download_model(version))
+        for index in range(4):
+            inputs, labels = map(torch.cat, zip(*create_batches(index + 100), strict=True))
+            is_correct = (model(inputs).argmax(dim=1) == labels).double()
+            yield float((labels.bincount(is_correct) / labels.bincount()).mean())
+
+    # The two candidates for the best version differ by single held-out samples.
+    refitted = replace(starts[3], is_refitted=True)
+    scores = [list(measure_scores(version)) for version in (refitted, recovered)]
+    comparisons = [Comparison(*pair, 96) for pair in zip(*scores, strict=True)]
+    assert loaded == [refitted] * 3 + [refitted if is_refit_preferred(comparisons) else recovered]
 
 
 def test_training_outlasts_an_outage_and_ends_when_its_base_is_withdrawn(
