@@ -45,8 +45,10 @@ def inherit_training_state(directory: Path, other_directories: Sequence[Path]) -
         if digests:
             record_paths = filter(Path.exists, (directory / _RECORD_NAME, *digests))
             if (source := max(record_paths, key=os.path.getmtime).parent) != directory:
-                for path in source.glob("samples-*"):
-                    shutil.copytree(path, directory / path.name, dirs_exist_ok=True)
+                for record_path, digest in digests.items():
+                    if digest == digests[source / _RECORD_NAME]:  # One round can span several directories.
+                        for path in record_path.parent.glob("samples-*"):
+                            shutil.copytree(path, directory / path.name, dirs_exist_ok=True)
                 for name in _TRAINING_NAMES:
                     _copy_file(source / name, directory / name)
             write_file_durably(seen_path, "\n".join([*seen_digests, *digests.values()]).encode())
