@@ -308,6 +308,23 @@ def test_loader_subclass_with_a_sampler_gives_statistics_of_every_class(paths, l
     assert update.arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize(
+    "is_accepted",
+    [lambda labels: len(labels) == 50, lambda labels: len(labels.unique()) > 1],
+    ids=["full_batches", "mixed_batches"],
+)
+def test_loader_subclass_that_filters_batches_gives_statistics_of_every_class(paths, is_accepted):
+    class FilteringLoader(data.DataLoader):
+        def __iter__(self):
+            return (batch for batch in super().__iter__() if is_accepted(batch[1]))
+
+    labels = torch.arange(330) // 100
+    dataset = data.TensorDataset(CENTERS[labels] + torch.randn(len(labels), 6), labels)
+    loader = FilteringLoader(dataset, 50, sampler=torch.randperm(len(labels)).tolist())
+    update = TrainingProcess(paths[0], loader).train_batches(loader).finish_round()
+    assert update.arrays[KEYS.classes].tolist() == [0, 1, 2, 3]
+
+
 def test_loader_subclass_that_ignores_its_batch_sampler_is_not_read_by_index():
     assert not can_rebuild_loader(SharedIteratorLoader(range(8), 2, sampler=[0, 0, 1, 2]))
     assert can_rebuild_loader(TruncatedLoader(range(8), 2, sampler=[0, 0, 1, 2]))

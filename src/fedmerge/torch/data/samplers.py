@@ -173,7 +173,10 @@ def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
 
     batches = list(islice(loader.batch_sampler or (), 1))
     try:
-        return bool(batches) and all(follows_sampler(_ProbeSampler(batches * count)) for count in (1, 2))
+        # Rebuilt batches can be short or hold one class, and __iter__ may skip such a batch.
+        single_sample_batches = [list(islice(batch, 1)) for batch in batches]
+        samplers = map(_ProbeSampler, (single_sample_batches, batches * 2))
+        return bool(batches) and all(map(follows_sampler, samplers))
     except Exception:  # __iter__ needs its own batch sampler, such as its set_epoch or its length.
         return False
 
