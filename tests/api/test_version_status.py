@@ -367,6 +367,41 @@ def test_members_without_a_score_of_the_reference_do_not_raise_the_required_coun
     assert publish_with_scores(federation, 0.1) == "withdrawn"
 
 
+@pytest.mark.parametrize("added_members", ["e", "efgh"])
+def test_members_that_were_in_no_merged_round_do_not_raise_the_required_count(
+    create_federation, added_members
+):
+    federation = create_federation(members="abcd", quorum=3)
+    assert publish_with_scores(federation, 0.9) == "approved"
+    version = federation.publish_round(10)
+    add_members(federation, added_members)
+    report_scores(federation, version, [0.1] * 4, "abcd")
+    assert federation.operator.get_version(version).status == "withdrawn"
+
+
+def test_new_member_with_the_name_of_a_merged_one_does_not_raise_the_required_count(federation):
+    version = federation.publish_round(10)
+    federation.operator.remove_member("e")
+    add_members(federation, "e")
+    report_scores(federation, version, [0.1] * 4, "abcd")
+    assert federation.operator.get_version(version).status == "withdrawn"
+
+
+@pytest.mark.parametrize(
+    ("scoring_members", "expected"), [("bcdefg", "withdrawn"), ("efg", "withdrawn"), ("g", "approved")]
+)
+@pytest.mark.parametrize("report_order", ["abcdefg", "gfedcba"])
+def test_comparison_with_the_initial_model_does_not_depend_on_the_report_order(
+    create_federation, tmp_path, scoring_members, expected, report_order
+):
+    save_file(create_tensors(0), tmp_path / "initial")
+    federation = create_federation(members="abcdefg", quorum=3, initial_model=tmp_path / "initial")
+    report_scores(federation, 0, [0.9] * 7, scoring_members)
+    version = federation.publish_round(10)
+    report_scores(federation, version, [0.1] * 7, report_order)
+    assert federation.operator.get_version(version).status == expected
+
+
 def test_new_members_download_a_reference_that_precedes_their_first_version(create_federation):
     federation = create_federation(members="abc", quorum=3)
     assert publish_with_scores(federation, 0.8) == "approved"

@@ -41,6 +41,11 @@ class ReportedScores:
         """Return the ids of the members that reported on ``origin``, but never scored ``model``."""
         return {key for key in self.reports[self.origin] if self._find_score(key, model) is None}
 
+    def list_members_with_score(self, model: Model) -> set[str]:
+        """Return the ids of the members that scored ``model``, in a report on it or on ``origin``."""
+        reporting_ids = {*self.reports[self.origin], *self.reports[model.origin]}
+        return reporting_ids - self.list_members_without_score(model)
+
     def select_best_origin(self, best: Model | None, refitted: Model | None, is_approved: bool) -> int | None:
         """Choose among the ``best`` model so far, the ``refitted`` base and the reviewed version."""
         candidate = Model(self.origin) if is_approved else None

@@ -18,6 +18,7 @@ from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.reported_scores import Model, ReportedScores
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.score_comparison import (
+    MIN_REPORT_COUNT,
     TOLERATED_DECREASE,
     compare_scores,
     get_required_report_count,
@@ -55,9 +56,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     assert federation.latest_version is not None
     is_latest = origin == federation.get_origin(federation.latest_version.number)
     is_round_over = not is_latest or federation.round.seal_id is not None
-    active_ids = set(
-        map(federation.get_member_id, set(federation.members) - set(federation.previously_missing_members))
-    )
+    active_ids = await _read_active_ids(repository, federation)
     reports = {origin: await _read_reports(repository, federation, origin)}
     if len(reports[origin]) < get_required_report_count(len(active_ids), is_round_over):
         return
@@ -93,7 +92,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
             standard_error=result.standard_error,
             is_withdrawal_suspended=is_suspended,
         )
-    elif best is None:
+    elif best is None and not _is_comparison_expected(scores, reference, active_ids, is_round_over):
         review = Review(time=transaction.now, verdict="approved", report_count=len(reports[origin]))
     else:
         return
@@ -103,6 +102,26 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     await _apply_review(
         transaction, federation, origin, review, is_latest, _select_best(scores, review, base)
     )
+
+
+async def _read_active_ids(repository: Repository, federation: Federation) -> set[str]:
+    """Return the ids of the current members that took part in the last merged round."""
+    number = max(map(federation.get_origin, federation.list_version_numbers()))
+    manifest = (await administration.read_version(repository, federation.name, number)).manifest
+    return {
+        federation.get_member_id(item.member)
+        for item in manifest.inputs
+        if item.member in federation.members and federation.is_own_round(item.member, manifest.round)
+    }
+
+
+def _is_comparison_expected(
+    scores: ReportedScores, reference: int | None, active_ids: set[str], is_round_over: bool
+) -> bool:
+    """Whether enough members have scored ``reference``, or some have and outstanding reports may suffice."""
+    if reference is None or not (member_ids := scores.list_members_with_score(Model(reference))):
+        return False
+    return len(member_ids if is_round_over else member_ids | active_ids) >= MIN_REPORT_COUNT
 
 
 def _get_reference_change(review: Review) -> float:

@@ -11,7 +11,7 @@ from statistics import fmean, median
 
 from fedmerge.protocol.messages import VersionStatus
 
-_MIN_REPORT_COUNT = 3
+MIN_REPORT_COUNT = 3
 _ROBUST_REPORT_COUNT = 5  # Three correct reports outvote two false ones.
 
 # Relative decreases from the best approved version. Between the two, a version can stay unreviewed.
@@ -76,8 +76,8 @@ def get_required_report_count(active_count: int, is_round_over: bool) -> int:
     is open, more reports arrive, so a third must have reported. Afterwards a majority always suffices.
     """
     if is_round_over:
-        return max(_MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, active_count // 2 + 1))
-    return max(_MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, active_count), math.ceil(active_count / 3))
+        return max(MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, active_count // 2 + 1))
+    return max(MIN_REPORT_COUNT, min(_ROBUST_REPORT_COUNT, active_count), math.ceil(active_count / 3))
 
 
 def compare_scores(comparisons: Sequence[Comparison], reference_change: float = 0.0) -> ComparisonResult:
