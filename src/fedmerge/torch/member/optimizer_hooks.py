@@ -13,8 +13,11 @@ from torch.utils.weak import WeakIdKeyDictionary
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.member.optimizers import WeightCopies, list_parameters, replace_hooks, unwrap_optimizer
-from fedmerge.torch.model.sharding import distribute_like
+from fedmerge.torch.model.sharding import distribute_like, get_local_tensor
 from fedmerge.torch.model.state import convert_to_tensor, get_parameters
+
+_HASHED_PARAMETER_COUNT = 8
+_HASHED_ELEMENT_COUNT = 64
 
 
 @torch.no_grad()
@@ -32,6 +35,40 @@ def clip_gradients(optimizer: Optimizer, max_norm: float) -> None:
     torch.nn.utils.clip_grads_with_norm_(parameters, max_norm, norm)
 
 
+class _StepHistory:
+    """The progress after each step, by a checksum of some elements of ``parameters``.
+
+    Of steps with equal checksums, the last counts. Parameters with equal progress share one entry.
+    """
+
+    def __init__(self, parameters: Iterable[Tensor]) -> None:
+        trained = [parameter for parameter in parameters if parameter.requires_grad]
+        # An odd stride selects both weights and biases.
+        self._parameters = trained[:: len(trained) // _HASHED_PARAMETER_COUNT | 1]
+        self._name_groups: dict[tuple[str, ...], tuple[str, ...]] = {}
+        self._entries: dict[int, list[tuple[tuple[str, ...], float, int]]] = {}
+
+    def _compute_checksum(self) -> int:
+        values: list[float] = []
+        for parameter in self._parameters:
+            elements = get_local_tensor(parameter.detach()).flatten()
+            values += elements[:: len(elements) // _HASHED_ELEMENT_COUNT | 1].tolist()
+        return hash(tuple(values))
+
+    def record_progress(self, rate_sums: Mapping[str, float], step_counts: Mapping[str, int]) -> None:
+        groups: dict[tuple[float, int], list[str]] = defaultdict(list)
+        for name, rate_sum in rate_sums.items():
+            groups[rate_sum, step_counts[name]].append(name)
+        self._entries[self._compute_checksum()] = [
+            (self._name_groups.setdefault(tuple(names), tuple(names)), *key) for key, names in groups.items()
+        ]
+
+    def find_progress(self) -> dict[str, tuple[float, int]]:
+        """Return each parameter's rate sum and step count at the current weights; empty if no step had them."""
+        entries = self._entries.get(self._compute_checksum(), [])
+        return {name: (rate_sum, step_count) for names, rate_sum, step_count in entries for name in names}
+
+
 class CorrectionSchedule:
     """Adds ``corrections`` to the parameters over one round, in proportion to each step's learning rate.
 
@@ -46,6 +83,7 @@ class CorrectionSchedule:
         self._rounding_errors = WeakIdKeyDictionary()
         self.rate_sums: dict[str, float] = {}
         self.step_counts: Counter[str] = Counter()
+        self._history: _StepHistory | None = None
 
     @property
     def step_count(self) -> int:
@@ -75,6 +113,16 @@ class CorrectionSchedule:
         copied_tensors = copies.find_tensors(optimizer) if names_by_fraction else {}
         for fraction, corrected_names in names_by_fraction.items():
             self._add_corrections(corrected_names, fraction, copied_tensors)
+
+    def record_step(self, optimizer: Optimizer) -> None:
+        self._history = self._history or _StepHistory(list_parameters(optimizer))
+        self._history.record_progress(self.rate_sums, self.step_counts)
+
+    def discard_undone_steps(self) -> None:
+        """If the weights of an earlier step were restored, as by early stopping, restore its progress too."""
+        if self._history and (progress := self._history.find_progress()):
+            self.rate_sums = {name: rate_sum for name, (rate_sum, _) in progress.items()}
+            self.step_counts = Counter({name: step_count for name, (_, step_count) in progress.items()})
 
     def _add_corrections(
         self, names: Mapping[Tensor, str], fraction: float, copies: Mapping[Tensor, Iterable[Tensor]]
@@ -123,6 +171,7 @@ class StepHooks:
         if self.schedule is not None:
             self._name_parameters(optimizer)
             self.schedule.apply_step(optimizer, self._names, copies)
+            torch.compiler.disable(self.schedule.record_step)(optimizer)
 
 
 def _clip_before_step(

@@ -259,6 +259,7 @@ class RoundTrainer:
         """
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
+        schedule.discard_undone_steps()
         loader = self.loader if loader is None else loader
         options = {
             "class_counts": current.class_counts,
