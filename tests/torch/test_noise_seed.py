@@ -9,10 +9,16 @@ import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from tests.torch.stream_training import CENTERS, CLASS_NAMES, CatalogFederation, create_batch, create_model
 
-expects_new_noise = pytest.mark.xfail(reason="Arrays identify no state directory.", strict=True)
+expects_new_noise = pytest.mark.xfail(reason="A plain dict identifies no state directory.", strict=True)
 
 
-@pytest.mark.parametrize("read_base", [str, pytest.param(fedmerge.read_model, marks=expects_new_noise)])
+def read_plain_arrays(path):
+    return dict(fedmerge.read_model(path))
+
+
+@pytest.mark.parametrize(
+    "read_base", [str, fedmerge.read_model, pytest.param(read_plain_arrays, marks=expects_new_noise)]
+)
 def test_default_noise_repeats_for_a_member_and_differs_between_members(
     create_federation, tmp_path, read_base
 ):

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Self
 
 import numpy as np
@@ -70,8 +71,10 @@ def read_class_names(metadata: Mapping[str, str], source: str) -> RowNames | Non
 class ModelArrays(ArraysWithMetadata):
     """A model's arrays by name. Row i of each of ``class_tensor_names`` belongs to ``class_names[i]``.
 
-    The model never predicts ``retired_class_names``.
+    The model never predicts ``retired_class_names``. ``path`` is the file that it was read from, if any.
     """
+
+    path: Path | None = None
 
     def __init__(
         self,
@@ -97,7 +100,9 @@ class ModelArrays(ArraysWithMetadata):
                 raise
             code, problem = error.code, "a pickle or zip file"
         else:
-            return cls.from_metadata(arrays, metadata, source)
+            model = cls.from_metadata(arrays, metadata, source)
+            model.path = Path(path).absolute()
+            return model
         raise InvalidInputError(code, f"{source} is {problem}, not a safetensors file. {SAVE_MODEL_HINT}")
 
     @classmethod
@@ -182,4 +187,7 @@ def read_model(
     With ``class_names``, the classifier has exactly those rows, in that order. ``spec`` is the federation's
     current one: it supplies the classes that were added after the model's publication.
     """
-    return ModelArrays.load(path).arrange_classes(class_names, spec)
+    loaded = ModelArrays.load(path)
+    model = loaded.arrange_classes(class_names, spec)
+    model.path = loaded.path
+    return model

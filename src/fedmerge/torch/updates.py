@@ -5,7 +5,6 @@ import os
 from collections.abc import Iterable, Mapping
 from functools import partial
 from itertools import chain
-from pathlib import Path
 from typing import Any, Protocol, get_args
 
 import numpy as np
@@ -124,7 +123,7 @@ def create_update(
         sample_labels: The label of each index of ``loader.dataset``, if it has no ``targets`` or ``labels``.
             Without them, finding samples of every class may read the whole data set.
         noise_seed: A secret integer that stays the same in every round; see ``ClassStatistics``. By default
-            it comes from the client's state directory, if ``base_model`` is a path in it.
+            it comes from the client's state directory, if ``base_model`` is a file in it or was read from one.
         loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
             the mean training loss of one item of ``loader``, which may then have any format.
     """
@@ -156,8 +155,8 @@ def create_update(
     if spec is not None and class_names is None:
         require_class_names(spec, ())
     published = None if base_model is None else read_model_source(base_model)
-    if noise_seed is None and importance == "kronecker" and isinstance(base_model, str | os.PathLike):
-        noise_seed = read_noise_seed(Path(base_model))
+    if noise_seed is None and importance == "kronecker" and published and published.path:
+        noise_seed = read_noise_seed(published.path)
 
     generator = np.random.default_rng(version_number or 0)  # Each round draws other samples.
     with isolate_model(model, loader) as root:
