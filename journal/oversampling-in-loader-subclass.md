@@ -7,10 +7,11 @@
 **Cause.** Such a loader was never read by index, because a plain `DataLoader` would skip its transformations.
 
 **Fix.** If its sampler may repeat indices, a shallow copy of the loader gets another `batch_sampler`, and keeps its
-`__iter__`. A probe with one and with two batches checks that `__iter__` follows that sampler and ends.
+`__iter__`. A probe with one and with two batches checks that `__iter__` yields one item per batch
+of that sampler. An endless `__iter__` is read for one pass.
 
 **Cost.** Each probe loads three batches.
 
-**Open.** An `__iter__` that fails the probe, such as an endless one, needs `class_counts`, as a stream does.
+**Open.** An `__iter__` that fails the probe, such as an endless one that prefetches, needs `class_counts`, as a stream does.
 
 **Test.** `test_augmented_copies_from_a_balancing_sampler_count_as_one_image` in tests/torch/test_member_streams.py.

@@ -222,6 +222,11 @@ class EndlessLoader(data.DataLoader):
             yield from super().__iter__()
 
 
+class PrefetchingLoader(EndlessLoader):
+    def __iter__(self):
+        return (item for item, _ in itertools.pairwise(super().__iter__()))
+
+
 @pytest.mark.parametrize(
     ("loader_type", "draw_count", "epoch_count"),
     [
@@ -229,12 +234,13 @@ class EndlessLoader(data.DataLoader):
         (data.DataLoader, 2, 100),
         (CustomLoader, 5001, 1),
         (CustomLoader, 2, 100),
+        (EndlessLoader, 5001, 1),
         pytest.param(
-            EndlessLoader,
+            PrefetchingLoader,
             5001,
             1,
             marks=pytest.mark.xfail(
-                reason="An endless __iter__ hides the index of each sample.", strict=True
+                reason="An endless __iter__ that prefetches hides the indices.", strict=True
             ),
         ),
     ],

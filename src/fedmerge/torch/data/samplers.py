@@ -16,6 +16,7 @@ from torch.utils import data
 _MAX_PASS_COUNT = 32
 _STABLE_PASS_COUNT = 4
 _MIN_PASS_LIMIT = 100_000
+_PROBE_ITEM_COUNT = 3
 
 
 def is_indexed_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
@@ -155,21 +156,27 @@ def _may_oversample(loader: data.DataLoader[Any]) -> bool:
 
 
 class _ProbeSampler(list[Any]):
-    is_read = False
+    drawn_count = 0
 
     def __iter__(self) -> Iterator[Any]:
-        self.is_read = True
-        return super().__iter__()
+        for batch in super().__iter__():
+            self.drawn_count += 1
+            yield batch
 
 
 def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
-    """Return whether ``__iter__`` yields one item per batch of a replaced ``batch_sampler``, and ends."""
+    """Return whether ``__iter__`` yields one item per batch of a replaced ``batch_sampler``."""
     if hasattr(loader, "__del__"):  # The finalizer of a copy would release the resources of loader.
         return False
 
     def follows_sampler(sampler: _ProbeSampler) -> bool:
         probe = _copy_loader(loader, batch_sampler=sampler, num_workers=0)
-        return sum(1 for _ in islice(probe, 3)) == len(sampler) and sampler.is_read
+        item_count = sum(1 for _ in islice(probe, _PROBE_ITEM_COUNT))
+        if item_count == len(sampler):
+            return sampler.drawn_count > 0
+        # __iter__ may repeat the sampler. If it stores its iterator, a later copy would read that of loader.
+        has_iterator = any(isinstance(value, Iterator) for value in vars(probe).values())
+        return item_count == sampler.drawn_count == _PROBE_ITEM_COUNT and not has_iterator
 
     batches = list(islice(loader.batch_sampler or (), 1))
     try:
@@ -182,7 +189,7 @@ def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
 
 
 class _SubclassLoader(data.DataLoader[Any]):
-    """Reads ``batch_sampler`` through the ``__iter__`` of ``loader``, which may limit the steps of a pass."""
+    """Reads ``batch_sampler`` through the ``__iter__`` of ``loader``, which may end early or never."""
 
     def __init__(self, loader: data.DataLoader[Any], **options: Any) -> None:
         super().__init__(loader.dataset, **options)
@@ -192,7 +199,7 @@ class _SubclassLoader(data.DataLoader[Any]):
         batches = list(self.batch_sampler or ())
         while batches:
             item_count = 0
-            for item in _copy_loader(self._loader, batch_sampler=batches):
+            for item in islice(_copy_loader(self._loader, batch_sampler=batches), len(batches)):
                 item_count += 1
                 yield item
             batches = batches[item_count:] if item_count else []
