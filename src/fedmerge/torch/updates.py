@@ -123,7 +123,7 @@ def create_update(
         sample_labels: The label of each index of ``loader.dataset``, if it has no ``targets`` or ``labels``.
             Without them, finding samples of every class may read the whole data set.
         noise_seed: A secret integer that stays the same in every round; see ``ClassStatistics``. By default
-            it comes from the client's state directory, if ``base_model`` is a file in it or was read from one.
+            it comes from the state directory that holds the file of ``base_model``, if any.
         loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
             the mean training loss of one item of ``loader``, which may then have any format.
     """

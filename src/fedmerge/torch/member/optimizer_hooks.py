@@ -64,7 +64,7 @@ class _StepHistory:
         ]
 
     def find_progress(self) -> dict[str, tuple[float, int]]:
-        """Return each parameter's rate sum and step count at the current weights; empty if no step had them."""
+        """Return each parameter's rate sum and step count at the current weights, if a step had them."""
         entries = self._entries.get(self._compute_checksum(), [])
         return {name: (rate_sum, step_count) for names, rate_sum, step_count in entries for name in names}
 
