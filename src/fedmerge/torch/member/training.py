@@ -431,7 +431,9 @@ class LocalTraining:
 
         def finish_round(newer: NewerVersion | None, **default_options: Any) -> Update:
             all_options = default_options | options | update_options
+            schedule = self.trainer.hooks.schedule
             update = self.trainer.finish_round(newer, loader, scales_logits, **all_options)
+            self.trainer.hooks.schedule = schedule  # Checkpoints need it until complete_round.
             if current.is_progress_lost:
                 self.trainer.state = DriftState()
             return update
