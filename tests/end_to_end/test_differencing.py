@@ -93,7 +93,7 @@ def test_round_of_four_that_is_repeated_twice_hides_its_absent_members(shared_cl
             history.operator.prune_inputs(history.ancestry[-1])
         history.absent_members = absent_members
         history.run_round()
-        assert (history.get_noise_variance() > 0) == bool(absent_members)
+        assert (history.get_noise_variance() > 0) == (is_pruned or bool(absent_members))
     assert history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
 
     export = history.operator.export_version(history.ancestry[-1], tmp_path / "export")

@@ -59,6 +59,28 @@ def test_new_parts_of_the_changes_replace_the_noise():
     assert choose_variance(0.01) > choose_variance(0.25) > choose_variance(0.5) == 0
 
 
+@pytest.mark.parametrize("unknown_index", [0, 1])
+@pytest.mark.parametrize("unknown_members", ["0", "012345"])
+def test_unknown_changes_of_the_same_members_need_noise(unknown_index, unknown_members):
+    merges = [sample_merge(create_changes(range(6))) for _ in range(2)]
+    merges[unknown_index].inputs.update(dict.fromkeys(unknown_members, SampledInput()))
+    assert choose_noise_variance(merges) >= 1.5
+
+
+@pytest.mark.parametrize("sample_scale", [0, 1])
+def test_difference_outside_the_samples_needs_noise(sample_scale):
+    first = sample_merge({member: sample_scale * create_change(member) for member in range(6)})
+    second = SampledMerge(first.inputs | {"0": first.inputs["0"]._replace(block_digests=("other",))})
+    assert choose_noise_variance([first, first]) == 0
+    assert choose_noise_variance([first, second]) >= 1.5
+
+
+def test_default_size_weights_of_pruned_inputs_do_not_replace_the_noise():
+    pruned = SampledMerge({str(member): SampledInput() for member in range(17)})
+    second = SampledMerge({str(m): SampledInput(4.0 ** (m % 2), create_change(m).ravel()) for m in range(16)})
+    assert choose_noise_variance([pruned, second]) > 0
+
+
 def test_unknown_changes_count_as_repeated_exactly():
     first, second = (sample_merge(create_changes(range(count))) for count in (8, 7))
     unknown_first, unknown_second = (

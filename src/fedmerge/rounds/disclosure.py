@@ -25,10 +25,14 @@ _MAX_CHANGE_MAGNITUDE = 1e60
 
 
 class SampledInput(NamedTuple):
-    """``change`` holds the same elements for every input, or is None if the update is no longer stored."""
+    """``change`` holds the same elements for every input, or is None if the update is no longer stored.
+
+    ``block_digests`` are those of all of the update's weights, sampled or not.
+    """
 
     size_weight: float = 2.0
     change: Array | None = None
+    block_digests: tuple[str, ...] = ()
 
 
 class SampledMerge(NamedTuple):
@@ -48,6 +52,33 @@ def choose_noise_variance(merges: Sequence[SampledMerge]) -> float:
     """Return the least variance for the last of ``merges`` that keeps every residual above its bound."""
     if len(merges[-1].inputs) < MIN_CONTRIBUTOR_COUNT:
         return 0.0
+    variances = [_search_noise_variance(merges)]
+    for index, merge in enumerate(merges[:-1]):
+        weights = [
+            item.size_weight
+            for member, item in merges[-1].inputs.items()
+            if member in merge.inputs and not _is_difference_sampled(merge.inputs[member], item)
+        ]
+        if weights:  # In the worst case, the unsampled differences amount to exactly one input's change.
+            extended = merge._replace(inputs={**merge.inputs, "": SampledInput(max(weights))})
+            variances.append(_search_noise_variance([*merges[:index], extended, *merges[index + 1 :]]))
+    return max(variances)
+
+
+def _get_known_change(item: SampledInput) -> Array | None:
+    is_known = item.change is not None and float(np.abs(item.change).max(initial=0)) < _MAX_CHANGE_MAGNITUDE
+    return item.change if is_known else None
+
+
+def _is_difference_sampled(earlier: SampledInput, later: SampledInput) -> bool:
+    """Return whether the samples of two inputs of one member show how its changes differ."""
+    first, second = _get_known_change(earlier), _get_known_change(later)
+    if first is None or second is None:
+        return False
+    return earlier.block_digests == later.block_digests or not np.array_equal(first, second)
+
+
+def _search_noise_variance(merges: Sequence[SampledMerge]) -> float:
     fit, variance_index = _MemberFit(merges), 0
     bound_ratios = np.concatenate(list(map(_compute_bound_ratios, merges)))
     earlier_variances = {index: merge.noise_variance for index, merge in enumerate(merges[:-1])}
@@ -84,9 +115,9 @@ class _MemberFit:
     def __init__(self, merges: Sequence[SampledMerge]) -> None:
         self.members = np.array([member for merge in merges for member in merge.inputs])
         self.merge_indices = np.repeat(range(len(merges)), [len(merge.inputs) for merge in merges])
-        self.gram_matrix = _compute_gram_matrix(merges)
+        self.gram_matrix, sources = _compute_gram_matrix(merges)
         weights = [item.size_weight for merge in merges for item in merge.inputs.values()]
-        self._weights = (self.merge_indices == np.arange(len(merges))[:, None]) * np.array(weights)
+        self._weights = (self.merge_indices == np.arange(len(merges))[:, None]) * np.array(weights)[sources]
         self._sum_products = self._weights @ self.gram_matrix
         other_counts = np.maximum(np.bincount(self.merge_indices) - 1, 1)[:, None]
         self._unit_noise_norms = np.square(self._weights) * np.diag(self.gram_matrix) / other_counts
@@ -103,18 +134,15 @@ class _MemberFit:
         return residuals
 
 
-def _compute_gram_matrix(merges: Sequence[SampledMerge]) -> Array:
-    """Assume the worst of an unknown change: that it equals its member's next known one, or else the last.
+def _compute_gram_matrix(merges: Sequence[SampledMerge]) -> tuple[Array, Array]:
+    """Return the matrix, and for each input the index of the one that supplies its change and size weight.
 
+    An unknown change hides no other if it equals its member's next known one, or else the last.
     If the member has none, its changes equal each other and are orthogonal to all others. Samples that are
     all 0 count as unknown, since the members changed only other elements.
     """
-    items = [(member, item.change) for merge in merges for member, item in merge.inputs.items()]
-    known = {
-        row: change
-        for row, (_, change) in enumerate(items)
-        if change is not None and float(np.abs(change).max(initial=0)) < _MAX_CHANGE_MAGNITUDE
-    }
+    items = [(member, _get_known_change(item)) for merge in merges for member, item in merge.inputs.items()]
+    known = {row: change for row, (_, change) in enumerate(items) if change is not None}
     gram_matrix = np.eye(len(items))
     if any(change.any() for change in known.values()):
         changes = np.array(list(known.values()), np.float64)
@@ -128,6 +156,6 @@ def _compute_gram_matrix(merges: Sequence[SampledMerge]) -> Array:
         rows_by_member[member].append(row)
     sources = np.arange(len(items))
     for rows in rows_by_member.values():
-        candidates = np.array([row for row in rows if row in known] or rows[:1])
+        candidates = np.array([row for row in rows if row in known] or rows[-1:])
         sources[rows] = candidates.take(np.searchsorted(candidates, rows), mode="clip")
-    return gram_matrix[np.ix_(sources, sources)]
+    return gram_matrix[np.ix_(sources, sources)], sources

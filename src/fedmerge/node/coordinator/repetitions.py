@@ -5,6 +5,7 @@ An update that cannot be read counts as the worst case, so a round never waits f
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -70,14 +71,27 @@ async def _read_descriptors(
 
 
 def _select_tensors(spec: ModelSpec, descriptors: Mapping[str, UpdateDescriptor]) -> list[TensorSpec]:
-    """Return evenly spaced uploaded parameters, if possible matrices. Named rows have no common order."""
+    """Return evenly spaced uploaded parameters, if possible matrices that differ between the inputs.
+
+    Named rows have no common order.
+    """
     keys = {key for descriptor in descriptors.values() for key in descriptor.tensors_by_key}
     keys -= {WEIGHT_PREFIX + name for name in spec.class_tensor_names if spec.class_names}
     tensors = [
         t for t in spec.tensors if t.has_importance and t.element_count and WEIGHT_PREFIX + t.name in keys
     ]
+    first_digests = defaultdict(set)
+    for descriptor in descriptors.values():
+        for entry in descriptor.tensors:
+            first_digests[entry.key].add(entry.block_digests[0])
+    tensors = [tensor for tensor in tensors if len(first_digests[WEIGHT_PREFIX + tensor.name]) > 1] or tensors
     tensors = [tensor for tensor in tensors if len(tensor.shape) > 1] or tensors
     return tensors[:: max(math.ceil(len(tensors) / _MAX_TENSOR_COUNT), 1)]
+
+
+def _list_weight_digests(descriptor: UpdateDescriptor) -> tuple[str, ...]:
+    keys = sorted(key for key in descriptor.tensors_by_key if key.startswith(WEIGHT_PREFIX))
+    return tuple(digest for key in keys for digest in descriptor.tensors_by_key[key].block_digests)
 
 
 class _ChangeSampler:
@@ -103,7 +117,8 @@ class _ChangeSampler:
                 change *= weight_factors.get(item.member, 1.0)
             except (NotFoundError, UnavailableError):
                 return item.member, SampledInput(weights[item.member])
-            return item.member, SampledInput(weights[item.member], change)
+            block_digests = _list_weight_digests(descriptors[item.member])
+            return item.member, SampledInput(weights[item.member], change, block_digests)
 
         inputs = await asyncio.gather(*map(sample_input, request.inputs))
         return SampledMerge(dict(inputs), request.noise_variance)
