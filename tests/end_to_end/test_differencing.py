@@ -7,10 +7,11 @@ from fedmerge import merge_updates, read_model
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
+from tests.end_to_end.test_absent_members import list_replicas
 from tests.support import recovery
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 LATE_PROBABILITY = 0.1
 
@@ -25,6 +26,7 @@ class History:
         self.operator, self.clients = self.federation.operator, list(self.federation.clients.values())
         self.generator, self.seed = np.random.default_rng(seed), seed
         self.ancestry, self.changes, self.absent_members = [0], {}, set()
+        self.upload_ids = []
 
     def run_random_round(self):
         """Exactly one member leaves or returns, which is the worst case for a difference of two rounds."""
@@ -44,6 +46,7 @@ class History:
             base_version = self.ancestry[-2 if is_late else -1]
             base = read_model(self.operator.download_model(base_version))
             receipt = self.clients[member].upload(recovery.create_update(base, change, base_version))
+            self.upload_ids.append(receipt.upload_id)
         if self.absent_members:
             self.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
         self.ancestry.append(self.clients[0].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number)
@@ -91,6 +94,10 @@ def test_round_of_four_that_is_repeated_twice_hides_its_absent_members(shared_cl
         history.undo_merges(1)
         if is_pruned:
             history.operator.prune_inputs(history.ancestry[-1])
+            wait_until(
+                lambda: not any(list_replicas(shared_cluster, upload_id) for upload_id in history.upload_ids),
+                "the pruned inputs to be deleted",
+            )
         history.absent_members = absent_members
         history.run_round()
         assert (history.get_noise_variance() > 0) == (is_pruned or bool(absent_members))
