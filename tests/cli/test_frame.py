@@ -94,3 +94,18 @@ def test_version_option_prints_the_installed_release(tmp_path, monkeypatch):
     (tmp_path / "fedmerge-7.8.9.dist-info" / "METADATA").write_text("Name: fedmerge\nVersion: 7.8.9\n")
     monkeypatch.syspath_prepend(tmp_path)
     assert run_command("--version") == (0, "fedmerge 7.8.9\n", "")
+
+
+@pytest.mark.parametrize("is_buffered", [False, True])
+@pytest.mark.parametrize(
+    ("command", "exit_code"),
+    [("--version", 1), ("status --json --config=absent.toml", 1), ("status --json --unknown", 2)],
+)
+def test_unwritable_standard_output_gives_no_traceback(command, exit_code, is_buffered, monkeypatch):
+    monkeypatch.setenv("PYTHONUNBUFFERED", "" if is_buffered else "1")
+    arguments = [sys.executable, "-m", "fedmerge", *command.split()]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(arguments, stdout=output, stderr=subprocess.PIPE, text=True, check=False)
+    assert result.returncode == exit_code
+    assert "Error" in result.stderr
+    assert "OSError" not in result.stderr

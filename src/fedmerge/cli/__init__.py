@@ -14,7 +14,7 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from fedmerge.cli.output import print_error, print_json
+from fedmerge.cli.output import discard_unwritable_output, print_error, print_error_document
 from fedmerge.errors import FedmergeError
 
 _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
@@ -38,7 +38,7 @@ def _print_version(is_requested: bool) -> None:
     if is_requested:
         from importlib import metadata
 
-        print(f"fedmerge {metadata.version('fedmerge')}")
+        print(f"fedmerge {metadata.version('fedmerge')}", flush=True)
         raise typer.Exit
 
 
@@ -62,15 +62,18 @@ def _create_application(arguments: Sequence[str]) -> typer.Typer:
 
 def _exit_with_error(code: str, message: str, arguments: Sequence[str]) -> NoReturn:
     print_error(code, message, as_json="--json" in arguments)
+    discard_unwritable_output()
     sys.exit(1)
 
 
 def _print_exit_document(exit_code: object, cause: BaseException | None, arguments: Sequence[str]) -> None:
     """Print the ``--json`` document of an exit that Typer reports only on standard error."""
     if "--json" in arguments and exit_code == _INTERRUPTED_EXIT_CODE:
-        print_json({"error": {"code": "interrupted", "message": "The command was interrupted."}})
+        print_error_document("interrupted", "The command was interrupted.")
     elif "--json" in arguments and exit_code == _USAGE_EXIT_CODE:
-        print_json({"error": {"code": "invalid_arguments", "message": str(cause)}})
+        print_error_document("invalid_arguments", str(cause))
+    if exit_code:
+        discard_unwritable_output()
 
 
 def main(arguments: Sequence[str] | None = None) -> None:

@@ -7,7 +7,7 @@ text, so a name that looks like Rich markup or holds a terminal escape sequence 
 import json
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -68,7 +68,21 @@ def print_table(columns: Sequence[str], rows: Iterable[Sequence[Any]], title: st
 def print_error(code: str, message: str, as_json: bool = False) -> None:
     print(f"Error: {escape_control_characters(message)} [{code}]", file=sys.stderr)
     if as_json:
+        print_error_document(code, message)
+
+
+def print_error_document(code: str, message: str) -> None:
+    with suppress(OSError):  # Standard output may be unwritable; the exit status still reports the failure.
         print_json({"error": {"code": code, "message": message}})
+
+
+def discard_unwritable_output() -> None:
+    """Close standard output if flushing fails, or the interpreter would retry and exit with status 120."""
+    try:
+        print(end="", flush=True)
+    except OSError:
+        with suppress(OSError):
+            sys.stdout.close()
 
 
 @contextmanager
