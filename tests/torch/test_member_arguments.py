@@ -80,6 +80,11 @@ class SizedBatch(namedtuple("SizedBatch", ["inputs", "labels", "sample_count"]))
         return super().__new__(cls, inputs, labels, len(labels))
 
 
+class InitializedBatch(namedtuple("InitializedBatch", ["inputs", "labels"])):
+    def __init__(self, inputs, labels):
+        self.divisor = 2
+
+
 def start_member(create_federation, directory, loader, **options):
     model = OffsetModel()
     federation = CatalogFederation(create_federation, directory, model)
@@ -173,4 +178,12 @@ def test_batch_with_custom_construction_or_attribute_access_is_copied(batch_type
         [batch_type(inputs=2 * inputs, labels=labels) for inputs, labels in BATCHES],
     )
     actual = fedmerge.torch.create_update(model, loader, unpack_batch=unpack_batch)
+    assert actual.digest == fedmerge.torch.create_update(model, BATCHES).digest
+
+
+def test_copy_of_a_named_tuple_has_its_instance_attributes():
+    model, loader = create_model(), [InitializedBatch(2 * inputs, labels) for inputs, labels in BATCHES]
+    actual = fedmerge.torch.create_update(
+        model, loader, unpack_batch=lambda batch: (batch.inputs.div_(batch.divisor), batch.labels)
+    )
     assert actual.digest == fedmerge.torch.create_update(model, BATCHES).digest

@@ -25,7 +25,12 @@ def _map_leaves(function: Callable[[Any], Any], tree: Any) -> Any:
         return isinstance(value, tuple) and hasattr(value, "_make")
 
     def map_leaf(value: Any) -> Any:
-        return value._make(_map_leaves(function, [*value])) if is_named_tuple(value) else function(value)
+        if not is_named_tuple(value):
+            return function(value)
+        result = value._make(_map_leaves(function, [*value]))
+        if attributes := getattr(value, "__dict__", None):  # _make does not call __init__.
+            vars(result).update(_map_leaves(_copy_array, attributes))
+        return result
 
     return tree_map(map_leaf, tree, is_leaf=is_named_tuple)
 
