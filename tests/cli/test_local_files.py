@@ -11,6 +11,7 @@ from fedmerge import Client, FedmergeError, verify_evidence
 from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME
 from fedmerge.formats.credentials import Credentials
+from fedmerge.formats.tensor_file import write_tensor_file
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import SMALL_SPEC
 
@@ -251,3 +252,17 @@ def test_repeated_prometheus_config_needs_no_permission_to_chown(shared_cluster,
         run_json_command(*command)
         assert path.read_text() == token
         assert (path.stat().st_ino, stat.S_IMODE(path.stat().st_mode)) == (inode, expected_mode)
+
+
+def test_only_an_update_replaces_an_update(create_federation, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    federation = create_federation(1)
+    federation.run_round()
+    federation.create_update(0).save("update")
+    content, options = Path("update").read_bytes(), list_operator_options(federation)
+    for command in (["download"], ["evidence", "export"], ["spec", "show"]):
+        assert_command_fails("output_exists", "holds an update", *command, *options, "--output=update")
+    assert Path("update").read_bytes() == content
+    federation.create_update(0).save("update")
+    write_tensor_file("model", {}, {"class_names": '["sample_count"]'})
+    run_json_command("download", *options, "--output=model")

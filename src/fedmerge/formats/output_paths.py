@@ -14,13 +14,17 @@ _SECRET_LINE = re.compile(
     ( -----BEGIN[ A-Z]*PRIVATE[ ]KEY----- | ["']?(token|operator_token_hash)["']? [ \t]* = )"""
 )
 _TOKEN_FILE = re.compile(rb"[0-9a-f]{64}\s*")
+# A safetensors header whose metadata has sample_count. Importing the tensor reader would load NumPy.
+_UPDATE_HEADER = re.compile(rb'(?s).{8}\{\s*"__metadata__"\s*:\s*\{[^{}]*(?<!\\)"sample_count"\s*:')
 _INSPECTED_BYTES = 2**16
 
 
-def check_output_path(path: str | os.PathLike[str], *, replaces_token: bool = False) -> None:
+def check_output_path(
+    path: str | os.PathLike[str], *, replaces_token: bool = False, replaces_update: bool = False
+) -> None:
     """Raise if ``path`` is a special file, a credentials file, a private key or a node's configuration.
 
-    A file that holds only a token passes with ``replaces_token``.
+    A file that holds only a token passes with ``replaces_token``, and an update with ``replaces_update``.
     """
     if os.path.isfile(path):
         with open(path, "rb") as file:
@@ -29,6 +33,8 @@ def check_output_path(path: str | os.PathLike[str], *, replaces_token: bool = Fa
                 raise ConflictError(
                     "output_exists", f"{path} holds credentials or a private key; choose another output path."
                 )
+            if _UPDATE_HEADER.match(content) and not replaces_update:
+                raise ConflictError("output_exists", f"{path} holds an update; choose another output path.")
     elif os.path.exists(path) and not os.path.isdir(path):
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
 
@@ -39,7 +45,8 @@ def prepare_output_path(
     """Check ``path`` before the work that produces its content, and create its parent directory."""
     if path.is_dir():
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
-    check_output_path(path, replaces_token=replaces_token)
-    if path.exists() and any(map(path.samefile, filter(os.path.exists, input_paths))):
+    is_input = path.exists() and any(map(path.samefile, filter(os.path.exists, input_paths)))
+    check_output_path(path, replaces_token=replaces_token, replaces_update=is_input)
+    if is_input:  # An input update gets this more specific error.
         raise InvalidInputError("invalid_output", f"--output {path} is also an input of the command.")
     create_directory(path.parent)
