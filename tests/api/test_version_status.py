@@ -402,6 +402,28 @@ def test_comparison_with_the_initial_model_does_not_depend_on_the_report_order(
     assert federation.operator.get_version(version).status == expected
 
 
+@pytest.mark.parametrize(
+    ("scoring_members", "expected"), [("ijk", "approved"), ("abk", "approved"), ("abc", "withdrawn")]
+)
+def test_members_that_do_not_report_delay_the_first_review_only_until_the_seal(
+    create_federation, tmp_path, scoring_members, expected
+):
+    save_file(create_tensors(0), tmp_path / "initial")
+    federation = create_federation(members="abcdefghijk", quorum=3, initial_model=tmp_path / "initial")
+    report_scores(federation, 0, [0.9] * 3, scoring_members)
+    receipt = federation.upload("abcdefgh", 10, 0)["a"]
+    federation.operator.change_round(deadline_seconds=1)
+    version = federation.members["a"].wait_for_version(receipt, timeout=300)
+    report_scores(federation, version, [0.1] * 5, "abcde")
+    assert federation.operator.get_version(version).status == "unreviewed"
+    federation.upload("abcde", 30, version.number)
+    federation.operator.change_round(deadline_seconds=1)
+    wait_until(lambda: federation.operator.get_status().latest_version > version.number)
+    assert federation.operator.get_version(version).status == expected
+    restored_number = federation.operator.get_version(version.number + 1).manifest.restores_version
+    assert restored_number == (0 if expected == "withdrawn" else None)
+
+
 def test_new_members_download_a_reference_that_precedes_their_first_version(create_federation):
     federation = create_federation(members="abc", quorum=3)
     assert publish_with_scores(federation, 0.8) == "approved"

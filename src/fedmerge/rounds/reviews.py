@@ -71,6 +71,8 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     scores = ReportedScores(federation, origin, reports, 0)
     if reference is not None:  # A member that joined after the reference can never compare with it.
         active_ids -= scores.list_members_without_score(Model(reference))
+        if best is None and is_round_over:  # Few members may have scored the initial model.
+            active_ids &= scores.list_members_with_score(Model(reference))
     required_count = get_required_report_count(len(active_ids), is_round_over)
     scores = replace(scores, min_pair_count=get_required_report_count(len(active_ids), True))
     comparisons = [] if reference is None else scores.pair_scores(Model(origin), Model(reference))
@@ -118,10 +120,12 @@ async def _read_active_ids(repository: Repository, federation: Federation) -> se
 def _is_comparison_expected(
     scores: ReportedScores, reference: int | None, active_ids: set[str], is_round_over: bool
 ) -> bool:
-    """Whether enough members have scored ``reference``, or some have and outstanding reports may suffice."""
+    """Whether a member has scored ``reference``, and outstanding reports may complete a comparison."""
     if reference is None or not (member_ids := scores.list_members_with_score(Model(reference))):
         return False
-    return len(member_ids if is_round_over else member_ids | active_ids) >= MIN_REPORT_COUNT
+    if is_round_over:  # A member outside ``active_ids`` may never report again.
+        member_ids &= scores.reports[scores.origin].keys()
+    return len(member_ids | active_ids) >= MIN_REPORT_COUNT
 
 
 def _get_reference_change(review: Review) -> float:
