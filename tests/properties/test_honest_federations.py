@@ -128,7 +128,20 @@ def test_a_member_with_inverted_inputs_is_not_rejected(federation):
     assert federation.merge_updates(federation.train_members()).reports[0].rejection_code is None
 
 
-@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
+def test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned(federation):
+    first, *others = federation.plan.members
+    members = (replace(first, classes=(*first.classes, 12, 13, 14)), *others)
+    federation = Federation(replace(federation.plan, class_count=15, members=members))
+    is_exclusive = federation.test_labels >= 12
+    federation.members[0].inputs.neg_()
+    federation.test_inputs[is_exclusive] *= -1
+    for _ in range(2):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    is_correct = federation.predict_labels(federation.models[2]) == federation.test_labels
+    assert is_correct[is_exclusive].float().mean() > 0.25
+
+
+@pytest.mark.xfail(reason="It may have wrong labels, so only its exclusive classes are used.", strict=False)
 def test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight(federation):
     federation.members[0].inputs.neg_()
     assert federation.merge_updates(federation.train_members()).reports[0].weight_factor >= 1 / 4
