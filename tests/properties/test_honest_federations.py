@@ -75,15 +75,30 @@ def federation():
     return federation
 
 
-def test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points():
-    federation = Federation(draw_plan(24))
-    federation.publish_round(federation.merge_updates(federation.train_members()))
-    arguments = (federation.spec, federation.train_members(), 1, federation.models, {})
+def measure_noise_cost(plan, base_version):
+    """Return the accuracy that the successor of ``base_version`` loses at a ``noise_variance`` of 3."""
+    federation = Federation(plan)
+    for _ in range(base_version):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    arguments = (federation.spec, federation.train_members(), base_version, federation.models, {})
     accuracy, expected = (
         federation.compute_accuracy(merge_round(*arguments, noise_variance=variance).result.tensors)
         for variance in (3, 0)
     )
-    assert accuracy >= expected - 0.1
+    return expected - accuracy
+
+
+def test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points():
+    assert measure_noise_cost(draw_plan(24), 1) <= 0.1
+
+
+@pytest.mark.parametrize(
+    "base_version",
+    [0, pytest.param(1, marks=pytest.mark.xfail(reason="They differ by less than 2.5 times.", strict=False))],
+)
+def test_a_repeated_merge_replaces_outdated_running_statistics(base_version):
+    plan = replace(draw_plan(32041), normalization="batch", importance="kronecker")
+    assert measure_noise_cost(plan, base_version) <= 0.1
 
 
 @pytest.mark.xfail(reason="The backbone changes for classes that no feature map covers.", strict=False)
