@@ -30,6 +30,21 @@ async def test_orphans_are_deleted_only_on_request_and_objects_in_use_stay(start
     assert not quarantined_path.exists()
 
 
+async def test_orphan_whose_tombstone_a_peer_writes_meanwhile_is_deleted_in_the_same_pass(start_cluster):
+    cluster = await start_cluster(2, maintenance_interval_seconds=3600)
+    storage, orphan = cluster.get_storage("node0"), Upload(create_update())
+    await orphan.send_chunk(storage, 0)
+
+    async def list_ids_after_tombstone():
+        await cluster.apply(build_deletion(orphan.object_id))
+        return set()
+
+    storage._collector._list_upload_ids = list_ids_after_tombstone
+    await cluster.apply(TransactionPart([], [Put(ORPHAN_DELETION_KEY, b"1")]))
+    await storage._collector.collect_garbage()
+    assert "node0" not in cluster.list_holders(orphan.object_id, 0)
+
+
 async def test_restarted_node_stores_no_late_replica_of_a_deleted_object(start_cluster):
     cluster = await start_cluster(2)
     upload = await cluster.store_upload()

@@ -52,19 +52,26 @@ class GarbageCollector:
         await self._hold_expirer.remove_expired_holds()
         await self._mirror.refresh()
         # Copied first, so each hold and each orphan deletion that precedes this revision is seen.
-        mirror_revision, tombstone_revisions = self._mirror.revision, self._mirror.tombstone_revisions.copy()
-        hold_revision = await find_oldest_hold(self._store)
-        deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
-        await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
+        mirror_revision = self._mirror.revision
+        hold_revision = await self._apply_tombstones()
         request = await self._store.get(ORPHAN_DELETION_KEY)
         if request is not None and request.revision > self._orphan_deletion_revision:
             orphan_ids = await self._find_orphans()
             for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
                 await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
             await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
+            await self._apply_tombstones()  # An object is no orphan once a peer has written its tombstone.
             self._orphan_deletion_revision = request.revision
         self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
         await self._delete_expired_objects()
+
+    async def _apply_tombstones(self) -> float:
+        """Delete the objects whose tombstones precede the oldest hold, and return that hold's revision."""
+        tombstone_revisions = self._mirror.tombstone_revisions.copy()
+        hold_revision = await find_oldest_hold(self._store)
+        deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
+        await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
+        return hold_revision
 
     async def _find_orphans(self) -> set[str]:
         """Return the objects on the disk that no record names.
