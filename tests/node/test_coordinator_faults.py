@@ -218,6 +218,14 @@ def test_input_without_an_intact_replica_is_rejected_if_the_others_make_a_quorum
         federation.members["d"].wait_for_version(lost_receipt)
 
 
+def test_input_that_a_task_finds_corrupt_is_the_delay_reason(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    corrupt_replicas(list_replicas(cluster, federation.upload("c", seed=3)["c"].upload_id))
+    federation.upload("ab")
+    assert wait_until(lambda: federation.members["a"].get_status().delay_reason).code == "chunk_unavailable"
+
+
 @pytest.mark.parametrize("fault", ["stall", "error", "empty_disk"])
 def test_intact_input_outlasts_a_fault_of_all_its_disks(start_cluster, tmp_path, fault):
     cluster = start_cluster(node_count=2)

@@ -74,6 +74,7 @@ class NodeContext:
             config.name, self.membership, peers, self.storage, config.thread_count, self.spool_directory
         )
         self.verification_permits = asyncio.Semaphore(_MAX_CONCURRENT_VERIFICATION_COUNT)
+        self.merge_retry_lock = asyncio.Lock()
         self.spool_budget = MemoryBudget(_SPOOL_BYTES, _SPOOL_TIMEOUT_SECONDS)
         # A caller's concurrent commands all write its request log. Without a queue, some would starve.
         self.request_log_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()

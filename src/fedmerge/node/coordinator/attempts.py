@@ -7,7 +7,7 @@ recorded a graceful stop, so a pause or a partition stops counting when it ends.
 
 import asyncio
 from collections.abc import AsyncIterator, Set
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from datetime import UTC, datetime
 
 from fedmerge.errors import ConflictError, FedmergeError
@@ -17,12 +17,15 @@ from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.keys import Key
 from fedmerge.node import capacity
 from fedmerge.node.context import NodeContext
+from fedmerge.node.executor.coordinated_run import TaskInputError
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import GracefulStops, Interruption, MergeAttempts
 from fedmerge.rounds.repository import Transaction
 
 # After the first, second, ... failure. One lost node is an ordinary failover, and costs no delay.
 RETRY_DELAYS_SECONDS = (0, 20, 120, 600, 3600)
+# A crash counts for every running merge. Later attempts run one at a time, so that only its cause backs off.
+_MAX_CONCURRENT_ATTEMPT_COUNT = 2
 _MAX_GRACEFUL_STOP_COUNT = 16
 
 
@@ -109,14 +112,18 @@ async def record_attempt(
         if await transaction.read_record(key) not in (None, earlier):
             transaction.put_record(key, earlier)
 
-    earlier, backoff_error = await node.repository.run_transaction(start_attempt)
-    if backoff_error is not None:
-        raise backoff_error
-    try:
-        yield
-    except (MemoryError, FedmergeError) as error:
-        if isinstance(error, MemoryError) or error.code in ("insufficient_memory", "merge_crashed"):
-            await node.repository.run_transaction(fail_attempt)
-        elif error.code == "chunk_unavailable":  # No task ran, so a node that ends now has another cause.
-            await node.repository.run_transaction(withdraw_attempt)
-        raise
+    previous = await node.repository.read_record(key) or MergeAttempts()
+    attempt_count = previous.failure_count + len(previous.interruptions) + bool(previous.process_ids)
+    async with node.merge_retry_lock if attempt_count >= _MAX_CONCURRENT_ATTEMPT_COUNT else nullcontext():
+        earlier, backoff_error = await node.repository.run_transaction(start_attempt)
+        if backoff_error is not None:
+            raise backoff_error
+        try:
+            yield
+        except (MemoryError, FedmergeError) as error:
+            if isinstance(error, MemoryError) or error.code in ("insufficient_memory", "merge_crashed"):
+                await node.repository.run_transaction(fail_attempt)
+            elif error.code == "chunk_unavailable" and not isinstance(error, TaskInputError):
+                # No task ran, so a node that ends now has another cause.
+                await node.repository.run_transaction(withdraw_attempt)
+            raise

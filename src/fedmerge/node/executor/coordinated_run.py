@@ -39,6 +39,10 @@ _CLOSE_TIMEOUT_SECONDS = 0.1
 _MAX_CONNECTION_COUNT = 4  # Per worker and run.
 
 
+class TaskInputError(UnavailableError):
+    """A running merge could not read an input, possibly because it exhausted the holders' memory."""
+
+
 @dataclass(frozen=True)
 class _ChannelClosed:
     reason: str
@@ -297,8 +301,10 @@ class CoordinatedRun:
                 self._scheduler.add_chunks(self._arrivals.accept_remaining_chunks())
             case messages.TaskFailed(key, has_crashed=True) if name == self._node_name:
                 raise ProcessCrashError(key)
-            case messages.TaskFailed(key, holder, reason):
+            case messages.TaskFailed(key, holder, reason, code=code):
                 if self._scheduler.fail_task(name, key):
+                    if name == self._node_name and code == "chunk_unavailable":
+                        raise TaskInputError(code, f"The merge failed on node {name}: {reason}")
                     # A fetch failure removes the holder, unless that is the coordinator's own worker.
                     self._remove_worker(
                         name if holder is None or holder == self._node_name else holder, reason

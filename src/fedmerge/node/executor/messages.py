@@ -94,6 +94,7 @@ class TaskFailed:
     holder: str | None
     message: str
     has_crashed: bool = False
+    code: str | None = None
     type: Literal["failed"] = "failed"
 
 

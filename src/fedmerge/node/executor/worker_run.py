@@ -185,7 +185,11 @@ class WorkerRun:
                 logger.exception("Task %s failed", task.key)
             holder = error.holder if isinstance(error, ResultUnavailableError) else None
             report = messages.TaskFailed(
-                task.key, holder, f"{type(error).__name__}: {error}", isinstance(error, ProcessCrashError)
+                task.key,
+                holder,
+                f"{type(error).__name__}: {error}",
+                isinstance(error, ProcessCrashError),
+                error.code if isinstance(error, FedmergeError) else None,
             )
             if isinstance(error, FedmergeError) and error.code in ("merge_overflow", ALL_REJECTED_CODE):
                 # Tasks are deterministic, so every other node would fail in the same way.

@@ -1,0 +1,65 @@
+"""A crash counts for every running merge, so repeated attempts must not stay simultaneous."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from fedmerge.node import capacity
+from fedmerge.node.coordinator.attempts import record_attempt
+from fedmerge.rounds.repository import Repository
+from tests.support.federations import start_federation
+from tests.support.waiting import wait_until_async
+
+pytestmark = pytest.mark.anyio
+
+
+class CountingLock(asyncio.Lock):
+    request_count = 0
+
+    async def acquire(self):
+        self.request_count += 1
+        return await super().acquire()
+
+
+@pytest.mark.parametrize(("failure_count", "expected_running_count"), [(1, 2), (2, 1)])
+async def test_merges_that_failed_twice_run_one_at_a_time(
+    start_cluster, tmp_path, monkeypatch, failure_count, expected_running_count
+):
+    cluster = start_cluster(node_count=2)
+    names = [start_federation(cluster, tmp_path, 3).name for _ in range(2)]
+    cluster.kill(*cluster.nodes)
+    memory_sizes = iter(range(1, 100))  # Added memory ends each backoff.
+    monkeypatch.setattr(capacity, "find_smallest_memory", lambda _: (next(memory_sizes), "node-1"))
+    peer = SimpleNamespace(process_id="process", algorithm_version=NEWEST_ALGORITHM_VERSION)
+    running_names, may_finish = [], asyncio.Event()
+
+    async def run_attempt(name):
+        async with record_attempt(node, name, "seal", None, None):
+            running_names.append(name)
+            await may_finish.wait()
+
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        node = SimpleNamespace(
+            repository=Repository(store, time.time),
+            membership=SimpleNamespace(
+                get_nodes_by_name=lambda: {"node-1": peer}, get_heartbeat=lambda _: peer
+            ),
+            merge_retry_lock=CountingLock(),
+        )
+        for name in names * failure_count:
+            with pytest.raises(MemoryError):
+                async with record_attempt(node, name, "seal", None, None):
+                    raise MemoryError
+        attempts = asyncio.gather(*map(run_attempt, names))
+        await wait_until_async(
+            lambda: (
+                len(running_names) == 2 or bool(running_names and node.merge_retry_lock.request_count == 2)
+            )
+        )
+        running_count = len(running_names)
+        may_finish.set()
+        await attempts
+    assert (running_count, sorted(running_names)) == (expected_running_count, sorted(names))
