@@ -3,6 +3,7 @@
 import copy
 
 import pytest
+from torch.distributed.checkpoint import state_dict as checkpoint
 
 from fedmerge.formats.update_schema import STEP_COUNT_KEY
 from fedmerge.torch.member.drift import DriftState
@@ -28,3 +29,13 @@ def test_steps_after_the_restored_weights_do_not_count(create_federation, tmp_pa
         for item in (process, reference)
     )
     assert actual.rate_sums == expected.rate_sums
+
+
+def test_step_that_initializes_the_optimizer_does_not_reset_the_progress(create_federation, tmp_path):
+    path, batches = CatalogFederation(create_federation, tmp_path).paths[0], list(Stream([[0, 1, 2, 3]] * 5))
+    process = TrainingProcess(path, batches).train_batches(batches)
+    model_state, optimizer_state = checkpoint.get_state_dict(process.model, process.optimizer)
+    restarted = TrainingProcess(path, batches)
+    checkpoint.set_model_state_dict(restarted.model, model_state)
+    checkpoint.set_optimizer_state_dict(restarted.model, restarted.optimizer, optimizer_state)
+    assert restarted.finish_round().arrays[STEP_COUNT_KEY] == 5

@@ -12,7 +12,13 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
-from fedmerge.torch.member.optimizers import WeightCopies, list_parameters, replace_hooks, unwrap_optimizer
+from fedmerge.torch.member.optimizers import (
+    WeightCopies,
+    has_zero_rates,
+    list_parameters,
+    replace_hooks,
+    unwrap_optimizer,
+)
 from fedmerge.torch.model.sharding import distribute_like, get_local_tensor
 from fedmerge.torch.model.state import convert_to_tensor, get_parameters
 
@@ -115,6 +121,8 @@ class CorrectionSchedule:
             self._add_corrections(corrected_names, fraction, copied_tensors)
 
     def record_step(self, optimizer: Optimizer) -> None:
+        if has_zero_rates(optimizer):  # The weights may be those of a checkpoint whose progress loads next.
+            return
         self._history = self._history or _StepHistory(list_parameters(optimizer))
         self._history.record_progress(self.rate_sums, self.step_counts)
 

@@ -18,6 +18,11 @@ def list_parameters(optimizer: Any) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
+def has_zero_rates(optimizer: Optimizer) -> bool:
+    """``torch.distributed.checkpoint`` takes a step at a rate of 0 before it loads, to create the state."""
+    return all(group.get("lr") == 0 for group in optimizer.param_groups)
+
+
 def supports_hooks(optimizer: Any) -> bool:
     """A wrapper often derives from ``Optimizer`` without calling its constructor."""
     return isinstance(optimizer, Optimizer) and "_optimizer_step_pre_hooks" in vars(optimizer)

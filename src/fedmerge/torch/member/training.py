@@ -27,7 +27,7 @@ from fedmerge.torch.data.samplers import is_dispatched_loader, unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt, attach_progress
 from fedmerge.torch.member.drift import DriftState
-from fedmerge.torch.member.optimizers import replace_hooks, unwrap_optimizer
+from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
@@ -287,8 +287,7 @@ class LocalTraining:
             raise
 
     def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        # torch.distributed.checkpoint takes a step at a rate of 0 before it loads, to create the state.
-        if self._round is None or all(group.get("lr") == 0 for group in optimizer.param_groups):
+        if self._round is None or has_zero_rates(optimizer):
             return
         self._check_loop_inputs()  # The loop may not call compute_loss.
         if not self._round.is_checked:
