@@ -336,6 +336,18 @@ def test_loader_subclass_that_ignores_its_batch_sampler_is_not_read_by_index():
     assert can_rebuild_loader(TruncatedLoader(range(8), 2, sampler=[0, 0, 1, 2]))
 
 
+def test_probe_of_an_endless_loader_that_skips_single_samples_terminates():
+    class FilteringLoader(EndlessLoader):
+        def __iter__(self):
+            for index, batch in enumerate(super().__iter__()):
+                if index == 100:
+                    pytest.fail("The probe did not terminate within 100 batches.")
+                if len(batch) > 1:
+                    yield batch
+
+    assert not can_rebuild_loader(FilteringLoader(range(8), 2, sampler=[0, 0, 1, 2]))
+
+
 def test_restart_with_fewer_ranks_uses_and_deletes_the_samples_of_the_others(paths):
     stream = Stream([[0, 1]] * 20 + [[2]])
     process = TrainingProcess(paths[0], stream).train_batches(stream)

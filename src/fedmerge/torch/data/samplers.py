@@ -17,6 +17,7 @@ _MAX_PASS_COUNT = 32
 _STABLE_PASS_COUNT = 4
 _MIN_PASS_LIMIT = 100_000
 _PROBE_ITEM_COUNT = 3
+_MAX_PROBE_BATCH_COUNT = 16
 
 
 def is_indexed_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
@@ -161,6 +162,8 @@ class _ProbeSampler(list[Any]):
     def __iter__(self) -> Iterator[Any]:
         for batch in super().__iter__():
             self.drawn_count += 1
+            if self.drawn_count > _MAX_PROBE_BATCH_COUNT:  # An endless __iter__ skips every batch.
+                raise RuntimeError(f"__iter__ drew more than {_MAX_PROBE_BATCH_COUNT} batches in a probe.")
             yield batch
 
 
