@@ -75,6 +75,14 @@ def test_difference_outside_the_samples_needs_noise(sample_scale):
     assert choose_noise_variance([first, second]) >= 1.5
 
 
+@pytest.mark.parametrize("replaced_count", [2, 3])
+def test_several_pruned_merges_without_noise_need_as_much_noise_as_one(replaced_count):
+    merge = sample_merge(create_changes(range(6)))
+    pruned = SampledMerge(dict.fromkeys(merge.inputs, SampledInput()))
+    expected_variance = choose_noise_variance([pruned, merge])
+    assert choose_noise_variance([pruned] * replaced_count + [merge]) == expected_variance > 0
+
+
 def test_default_size_weights_of_pruned_inputs_do_not_replace_the_noise():
     pruned = SampledMerge({str(member): SampledInput() for member in range(17)})
     second = SampledMerge({str(m): SampledInput(4.0 ** (m % 2), create_change(m).ravel()) for m in range(16)})

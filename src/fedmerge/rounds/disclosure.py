@@ -52,7 +52,7 @@ def choose_noise_variance(merges: Sequence[SampledMerge]) -> float:
     """Return the least variance for the last of ``merges`` that keeps every residual above its bound."""
     if len(merges[-1].inputs) < MIN_CONTRIBUTOR_COUNT:
         return 0.0
-    variances = [_search_noise_variance(merges)]
+    variances, extended_merges = [_search_noise_variance(merges)], {}
     for index, merge in enumerate(merges[:-1]):
         weights = [
             item.size_weight
@@ -62,6 +62,9 @@ def choose_noise_variance(merges: Sequence[SampledMerge]) -> float:
         if weights:  # In the worst case, the unsampled differences amount to exactly one input's change.
             extended = merge._replace(inputs={**merge.inputs, "": SampledInput(max(weights))})
             variances.append(_search_noise_variance([*merges[:index], extended, *merges[index + 1 :]]))
+            extended_merges[index] = extended
+    if len(extended_merges) > 1:  # The replaced merges may equal each other, and differ only from the last.
+        variances.append(_search_noise_variance([extended_merges.get(*item) for item in enumerate(merges)]))
     return max(variances)
 
 
