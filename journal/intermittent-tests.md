@@ -15,6 +15,7 @@ nodes' threads, timers and syncs.
 | `test_connections_are_limited_by_address_and_in_total` | On a loaded machine the first address's connections reached their idle timeout, and one address cannot reach the total limit. | The test replaces the connections of both addresses. |
 | `test_transactions_at_the_limits_commit` | A commit of 4 MiB takes 0.8 s of a voter's CPU time, and exceeded the call timeout of 6 s on an overloaded machine. | The 6 s now bound each voter's CPU time. The test sends no hedges. |
 | `test_forced_quorum_takes_a_revocation_that_the_survivor_missed_from_another_node` | On an overloaded machine, the rotation returned after its 3 s of waiting for the nodes' records, and the test killed the nodes. | The test waits for the record. The tests of restores still rely on the call's own wait. |
+| `test_damaged_record_is_read_from_another_voter` | An idle etcd 3.5 kept answering with the intact value, presumably from its read cache, in 26 of 123 runs. One write ended that each time. | Each poll writes another key: 33 of 33 runs passed. |
 | `TrainedFederation.run_round` | After the merge had rejected an input, it could change the deadline of a sealed round. | It leaves a sealed round alone. |
 | Tests of in-process nodes | A full garbage collection took 0.7 s, which exceeds the hedge delays. | `gc.freeze()` after the collection of the tests. |
 

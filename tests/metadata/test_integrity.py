@@ -73,6 +73,7 @@ async def test_damaged_record_is_read_from_another_voter(voters, caplog):
     async def is_damage_logged():
         async with EtcdStore(connect_gateway(voters)) as store:
             assert (await store.get("key")).value == VALUE
+            await store.commit([], [Put("other", b"1")])  # An idle etcd 3.5 can keep serving a cached copy.
         return "is damaged" in caplog.text
 
     await wait_until_async(is_damage_logged, "a read from the damaged voter")
