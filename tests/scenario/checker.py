@@ -159,21 +159,37 @@ def _bound_cluster_time(history, event):
     return next((e.result for e in history.list_answers("read_clock") if e.start > event.end), math.inf)
 
 
-def _list_acceptance_bounds(history, part):
-    """For each round of ``part``, bound its first acceptance from above and its last one from below."""
-    readings = sorted(history.list_answers("read_clock", "lost.read_clock"), key=lambda event: event.start)
+def _list_acceptance_bounds(history):
+    """For each round, bound its first acceptance from above and its last one from below.
+
+    A round number can recur after a restore, but not after a backup: the round that was open during the
+    backup is one round, although the restore loses only its later receipts.
+    """
+    parts = (history, *list_lost_histories(history))
+    readings = history.list_answers("read_clock", "lost.read_clock")
     start_times = {
-        e.result["upload_id"]: e.start for e in part.list_answers("start_upload") if not e.result["receipt"]
+        e.result["upload_id"]: e.start
+        for e in history.list_answers("start_upload", "lost.start_upload")
+        if not e.result["receipt"]
     }
-    bounds = {}
-    for event, receipt in list_receipts(part):
+    restores, bounds = history.list_answers("restore_backup"), {}
+    for event, receipt in (pair for part in parts for pair in list_receipts(part)):
         start_time = start_times.get(receipt["upload_id"], -math.inf)
-        first_time, last_time = bounds.get(receipt["round"], (math.inf, -math.inf))
-        bounds[receipt["round"]] = (
+        restore_count = sum(e.start < start_times.get(receipt["upload_id"], event.start) for e in restores)
+        first_time, last_time = bounds.get(key := (restore_count, receipt["round"]), (math.inf, -math.inf))
+        bounds[key] = (
             min([first_time, *(e.result for e in readings if e.start > event.end)]),
             max([last_time, *(e.result for e in readings if e.end < start_time)]),
         )
     return [(first_time, last_time) for first_time, last_time in bounds.values() if last_time > -math.inf]
+
+
+def check_accepting_rounds(history):
+    bounds = _list_acceptance_bounds(history)
+    for _, start_time in bounds:
+        count = sum(first < start_time + _WEEK_SECONDS and last >= start_time for first, last in bounds)
+        if count > history.settings["max_rounds_per_week"]:
+            yield f"{count} rounds accepted uploads within 7 days"
 
 
 def _check_weekly_limit(history):
@@ -195,12 +211,7 @@ def _check_weekly_limit(history):
         for first_time, last_time in zip(times, times[limit:], strict=False):
             if last_time - first_time < _WEEK_SECONDS:
                 yield f"{limit + 1} rounds {subject} within {(last_time - first_time) / 86400:.2f} days"
-    parts = (history, *list_lost_histories(history))
-    bounds = [item for part in parts for item in _list_acceptance_bounds(history, part)]
-    for _, start_time in bounds:
-        count = sum(first < start_time + _WEEK_SECONDS and last >= start_time for first, last in bounds)
-        if count > limit:
-            yield f"{count} rounds accepted uploads within 7 days"
+    yield from check_accepting_rounds(history)
     # A restored cluster cannot know whether a round that was open had accepted uploads.
     for event in history.list_answers("lost.get_status"):
         if event.result["opened_at"]:
