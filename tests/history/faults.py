@@ -1,8 +1,10 @@
 """The faults on one machine. Each is a context manager that injects on entry and undoes on exit."""
 
 import asyncio
+import hashlib
 import os
 import shutil
+from collections import defaultdict
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -25,7 +27,7 @@ class Injector:
         self.cluster = cluster
         self.generator = generator
         self.loads = []
-        self.corrupt_inodes = {}
+        self.corrupt_digests = defaultdict(set)  # By replica path.
         self.operator = OperatorClient(
             cluster.operator_config_path, retry_timeout_seconds=DEFAULT_TIMEOUT_SECONDS
         )
@@ -55,8 +57,7 @@ class Injector:
 
         def is_repaired():
             health = self.operator.transport.fetch_document("list_nodes", NodeList)
-            corrupt_paths = {p for p, inode in self.corrupt_inodes.items() if read_inode(p) == inode}
-            counts = self.cluster.count_replicas(corrupt_paths)
+            counts = self.cluster.count_replicas(self.list_corrupt_paths())
             return (
                 all(node.is_voting for node in health.nodes if node.etcd_url)
                 and health.under_replicated_chunk_count == 0
@@ -64,6 +65,10 @@ class Injector:
             )
 
         wait_until(is_repaired, "all voters, and two intact replicas of every committed chunk")
+
+    def list_corrupt_paths(self):
+        """Compare content: a repaired replica can reuse the inode, and a copied corrupt one cannot."""
+        return {path for path, digests in self.corrupt_digests.items() if read_digest(path) in digests}
 
     def _list_committed_objects(self):
         async def read_catalog():
@@ -75,9 +80,9 @@ class Injector:
         return asyncio.run(read_catalog())
 
 
-def read_inode(path):
+def read_digest(path):
     with suppress(FileNotFoundError):
-        return path.stat().st_ino
+        return hashlib.sha256(path.read_bytes()).digest()
     return None
 
 
@@ -150,11 +155,12 @@ def restore_disk(injector):
 
 
 def flip_bit(path, generator):
-    """Flip one bit in place. A file that was deleted meanwhile is skipped."""
-    with suppress(FileNotFoundError), open(path, "r+b") as file:
+    """Flip one bit in place, and return the digest of the corrupt content."""
+    with open(path, "r+b") as file:
         offset = generator.randrange(os.fstat(file.fileno()).st_size)
         (value,) = os.pread(file.fileno(), 1, offset)
         os.pwrite(file.fileno(), bytes([value ^ 1 << generator.randrange(8)]), offset)
+        return hashlib.sha256(file.read()).digest()
 
 
 @contextmanager
@@ -162,8 +168,8 @@ def flip_bits(injector):
     """Corrupt every replica on one node."""
     name = injector.choose_node()
     for path in injector.cluster.list_chunk_paths(name):
-        injector.corrupt_inodes[path] = read_inode(path)
-        flip_bit(path, injector.generator)
+        with suppress(FileNotFoundError):  # The running node can delete a listed chunk.
+            injector.corrupt_digests[path].add(flip_bit(path, injector.generator))
     injector.cluster.mark_disk_synced(name)
     yield
 
