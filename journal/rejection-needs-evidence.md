@@ -38,7 +38,7 @@ sample of them is compared, so a label order is then usually discounted instead 
 exclusive classes less: at 7.5 times the rate, one seed lost 6 points and another gained 12.
 
 **Open.** The update with inverted images is accepted, but has almost no weight. A member with wrong labels whose true classes nobody else
-holds gives the same statistics, and keeping its classes is the first failed attempt. [Its exclusive classes](label-conflict-loses-exclusive-classes.md) are now kept.
+holds gives the same statistics, and keeping its classes is the first failed attempt. [Keeping only its exclusive classes](label-conflict-loses-exclusive-classes.md) failed too.
 
 **Tests.** The five from `test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted` on in `tests/merge/test_outliers.py`, and those on inverted inputs and on seed 5116 in `tests/properties`. The case
 of `test_a_faulty_input_is_rejected_with_its_reason` that rejected a far change without a gain became a bound on its part in the model.

@@ -561,23 +561,6 @@ def assert_harmless(update, peers, **arguments):
         assert np.linalg.norm(result.tensors[name] - array) < 0.05 * np.linalg.norm(array), name
 
 
-def predict_classes(result, features):
-    return (features @ result.tensors["layers.1.weight"].T + result.tensors["layers.1.bias"]).argmax(axis=1)
-
-
-def assert_peer_classes_are_kept(update, peers, class_count):
-    """Assert that ``update`` harms neither the backbone nor the first ``class_count`` classes."""
-    result, expected = (merge_members(updates) for updates in ([update, *peers], peers))
-    assert 0 < result.input_reports[update.digest].weight_factor <= 2**-10
-    for name in ("layers.0.weight", "layers.0.bias"):
-        array = expected.tensors[name]
-        assert np.linalg.norm(result.tensors[name] - array) < 0.05 * np.linalg.norm(array), name
-    labels = np.repeat(range(class_count), 200)
-    features = CLASS_MEANS[labels] + np.random.default_rng(2).normal(size=(labels.size, 48))
-    accuracy, peer_accuracy = ((predict_classes(r, features) == labels).mean() for r in (result, expected))
-    assert accuracy >= peer_accuracy - 0.01
-
-
 @pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
 @pytest.mark.parametrize("peer_count", [2, 6])
 def test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted(importance, peer_count):
@@ -604,15 +587,7 @@ def test_catalog_rows_that_only_a_discounted_input_holds_change_less_than_those_
     [-CLASS_MEANS, np.random.default_rng(1).standard_normal((12, 48))],
     ids=["inverted", "unrelated"],
 )
-def test_classes_that_match_no_other_class_are_ignored_unless_they_are_exclusive(class_means):
-    update, peers = train_member(0, class_means=class_means), train_peers(4, classes=range(9))
-    assert_harmless(train_member(0, classes=range(9), class_means=class_means), peers)
-    assert_peer_classes_are_kept(update, peers, 9)
-    assert predict_classes(merge_members([update, *peers]), class_means[9:]).tolist() == [9, 10, 11]
-
-
-def test_exclusive_classes_are_ignored_if_most_lie_at_the_means_of_other_classes():
-    class_means = np.concatenate([-CLASS_MEANS[:10], CLASS_MEANS[:2]])
+def test_classes_that_match_no_other_class_are_discounted_and_ignored(class_means):
     assert_harmless(train_member(0, class_means=class_means), train_peers(4, classes=range(9)))
 
 
@@ -625,9 +600,9 @@ def test_a_label_conflict_does_not_replace_the_classes_of_absent_members():
     assert_harmless(update, peers, base_model=base)
 
 
-def test_a_label_order_without_a_matching_class_keeps_the_other_classes():
+def test_a_label_order_without_a_matching_class_is_harmless():
     update = train_member(0, classes=range(7), class_means=CLASS_MEANS[::-1])
-    assert_peer_classes_are_kept(update, train_peers(4, classes=range(5)), 5)
+    assert_harmless(update, train_peers(4, classes=range(5)))
 
 
 def test_a_majority_that_moves_far_and_loses_a_part_of_its_accuracy_is_merged_with_a_small_step():

@@ -143,6 +143,7 @@ def test_a_member_with_inverted_inputs_is_not_rejected(federation):
     assert federation.merge_updates(federation.train_members()).reports[0].rejection_code is None
 
 
+@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
 def test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned(federation):
     first, *others = federation.plan.members
     members = (replace(first, classes=(*first.classes, 12, 13, 14)), *others)
@@ -156,7 +157,7 @@ def test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned(fede
     assert is_correct[is_exclusive].float().mean() > 0.25
 
 
-@pytest.mark.xfail(reason="It may have wrong labels, so only its exclusive classes are used.", strict=False)
+@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
 def test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight(federation):
     federation.members[0].inputs.neg_()
     assert federation.merge_updates(federation.train_members()).reports[0].weight_factor >= 1 / 4

@@ -28,7 +28,7 @@ from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
-MIN_RELATIVE_SQUARED_NORM = 0.2
+_MIN_RELATIVE_SQUARED_NORM = 0.2
 _MAX_NEW_CLASS_CORRELATION = 0.5
 _MIN_SHARED_CLASS_COUNT = 8
 """Fewer shared classes determine neither the map from older features nor its error. A late mean then
@@ -128,7 +128,7 @@ def _find_encoded_classes(rows: Array) -> Array:
     """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
     centered = _center_rows(rows)
     squared_norms = dot_rows(centered, centered)
-    return squared_norms >= MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
+    return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
 
 
 def _exclude_new_classes(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:

@@ -20,7 +20,6 @@ from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
 from fedmerge.merge.classifier.calibration import measure_calibration
 from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
 from fedmerge.merge.classifier.estimation import estimate_classes
-from fedmerge.merge.classifier.exclusive_classes import add_exclusive_classes
 from fedmerge.merge.classifier.gaussians import GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.mixed_features import mix_statistics
@@ -135,9 +134,6 @@ def merge_classifier(
     if layer.bias is not None:
         base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
     classes = base_classes = estimate_classes(groups, base_weight, base_bias, parameters)
-    if groups[0][0].has_feature_map:
-        untrusted = read_statistics(inputs, layer, parameters, is_trusted=False)
-        classes = base_classes = add_exclusive_classes(classes, untrusted, parameters)
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
     )

@@ -71,14 +71,14 @@ def sample_classes(counts: Array, parameters: ClassifierParameters) -> tuple[Arr
 
 
 def read_statistics(
-    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters, is_trusted: bool = True
+    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
 ) -> list[InputStatistics]:
-    """Return the inputs that describe a class: the trusted ones if ``is_trusted``, or else the others.
+    """Return the trusted inputs that describe a class.
 
     With a feature map, statistics are in the base's unit order.
     A member can measure the weight of its own class mean, so that weight depends on counts only coarsely.
     """
-    summaries, trusted_mask = inputs.plan.inputs, find_trusted_inputs(inputs.shares)
+    summaries, is_trusted = inputs.plan.inputs, find_trusted_inputs(inputs.shares)
     permutations = [
         {} if FEATURE_MAP_KEYS.slopes in summary.keys else permutation
         for summary, permutation in zip(summaries, inputs.permutations, strict=True)
@@ -86,7 +86,7 @@ def read_statistics(
     inputs, members = replace(inputs, permutations=permutations), []
     for index in sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)}):
         statistics = read_class_statistics(inputs, layer, index)
-        if statistics.classes.size and trusted_mask[index] == is_trusted:
+        if statistics.classes.size and is_trusted[index]:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)
             has_feature_map, age = FEATURE_MAP_KEYS.slopes in summaries[index].keys, summaries[index].age

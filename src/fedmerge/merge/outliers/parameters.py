@@ -22,6 +22,6 @@ class OutlierParameters:
     """For the scale of a layer's parameters or activations, or of a buffer, over the round's median."""
 
     max_label_conflict: float = 1 / 3
-    """A larger conflict is discounted, and above twice this value only exclusive classes are used."""
+    """A larger conflict is discounted, and above twice this value the class statistics are ignored."""
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6
