@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from fedmerge.formats.dtypes import Array
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.averaging.batch_norm import compute_pooled_norm_ratios
 from fedmerge.merge.averaging.components import Component, ComponentPart, needs_equal_shares
@@ -99,15 +99,21 @@ class Algorithm3Rules(MergeRules):
         """The classifier's term of J is its squared distance from the candidate's discriminant: 0."""
         layers, parameters = component.layers, self.classifier_parameters
         if not supports_discriminant(inputs.plan, component):
-            return super().merge_component(inputs, component)
+            return self._average_component(inputs, component)
         if not (groups := group_statistics(inputs, layers[0], parameters)):
             blinded = blind_changes(inputs, component, self.blinding_parameters)
-            return super().merge_component(blinded, component)
+            return self._average_component(blinded, component)
         if not inputs.plan.has_base:
             merged, _ = super().merge_component(inputs, component)
             return correct_classifier(inputs, layers[0], groups, merged, parameters), 0.0
         tensors, refitted = merge_classifier(inputs, layers[0], groups, parameters)
         return tensors | {REFIT_PREFIX + name: array for name, array in refitted.items()}, 0.0
+
+    def _average_component(self, inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
+        """A tensor that is equal in all inputs is copied from a view, which can have widened it to float32."""
+        tensors, objective = super().merge_component(inputs, component)
+        dtypes = {name: NUMPY_DTYPES[inputs.get_tensor_spec(name).dtype] for name in tensors}
+        return {name: array.astype(dtypes[name], copy=False) for name, array in tensors.items()}, objective
 
     def compute_norm_ratios(self, inputs: AlignedInputs, merged_norms: Array, norms: Array) -> Array:
         return compute_pooled_norm_ratios(inputs, merged_norms, norms)

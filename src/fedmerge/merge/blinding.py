@@ -20,7 +20,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.factors import take_columns
-from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_dtype
+from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
 from fedmerge.merge.graph import (
     BASE_INDEX,
     MergePlan,
@@ -224,7 +224,8 @@ class _BlindedContext(ContextView):
         row_indices = select_rows(noise.row_indices, rows)
         if not (has_noise := row_indices >= 0).any():
             return array
-        matrix = array.reshape(row_indices.size, -1).copy()
+        # Rounding to 16 bits would remove noise below half a unit in the last place.
+        matrix = array.reshape(row_indices.size, -1).astype(np.promote_types(array.dtype, np.float32), "C")
         values = matrix[has_noise] + multiply_matrices(noise.left[row_indices[has_noise]], noise.right)
-        matrix[has_noise] = round_to_dtype(values, self.plan.spec.tensors_by_name[name])
+        matrix[has_noise] = clip_to_dtype(values, self.plan.spec.tensors_by_name[name])
         return matrix.reshape(array.shape)

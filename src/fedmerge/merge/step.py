@@ -49,6 +49,8 @@ class _ScaledChangeContext(RebasedContext):
     row_factors: Sequence[float]
     kept_names: Collection[str]
 
+    rounds_to_dtype = False
+
     def _get_origin(self, input_index: int, name: str) -> tuple[int, float] | None:
         step = self.step * (self.row_factors[input_index] if is_class_tensor(self.plan, name) else 1)
         return None if step == 1 or name in self.kept_names else (BASE_INDEX, step)

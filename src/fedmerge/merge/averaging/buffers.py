@@ -52,7 +52,9 @@ def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:
 
     That tensor is then the base's, which every member knows, so a mean would show the others' total share.
     """
-    prefixes = [inputs.read_prefix(index, name).tobytes() for index in inputs.indices]
+    arrays = [inputs.read_prefix(index, name) for index in inputs.indices]
+    dtype = np.result_type(*{array.dtype for array in arrays})  # A rebased input can have a wider one.
+    prefixes = [array.astype(dtype, copy=False).tobytes() for array in arrays]
     prefix, count = Counter(prefixes).most_common(1)[0]
     if 2 * count <= len(prefixes):
         return False

@@ -45,9 +45,14 @@ def round_to_tensor(values: Array, tensor: TensorSpec) -> Array:
 
 
 def round_to_dtype(values: Array, tensor: TensorSpec) -> Array:
+    return clip_to_dtype(values, tensor).astype(NUMPY_DTYPES[tensor.dtype], copy=False)
+
+
+def clip_to_dtype(values: Array, tensor: TensorSpec) -> Array:
+    """Return ``values`` within the finite range of the dtype of ``tensor``, without rounding them."""
     dtype = NUMPY_DTYPES[tensor.dtype]
     limit = np.promote_types(dtype, np.float32).type(ml_dtypes.finfo(dtype).max)  # type: ignore[no-untyped-call]
-    return np.asarray(np.clip(values, -limit, limit)).astype(dtype, copy=False)
+    return np.asarray(np.clip(values, -limit, limit))
 
 
 @dataclass(frozen=True)
@@ -91,7 +96,7 @@ class AlignedInputs:
         return self.plan.spec.tensors_by_name[name]
 
     def read_aligned(self, index: int, name: str) -> Array:
-        """Return one input's aligned tensor, in its stored dtype."""
+        """Return one input's aligned tensor, in its stored dtype or, if a view changes it, in float32."""
         array = self.context.read_tensor(index, WEIGHT_PREFIX + name)
         return permute_tensor(array, self.get_tensor_spec(name), self.permutations[index])
 

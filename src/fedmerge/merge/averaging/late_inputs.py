@@ -22,6 +22,8 @@ from fedmerge.merge.views import OverridingContext
 class _LateInputContext(RebasedContext):
     kept_names: Collection[str]
 
+    rounds_to_dtype = False
+
     def _get_origin(self, input_index: int, name: str) -> tuple[int, float] | None:
         """Without its own base, an input is θ + s² (w - θ): that difference also undoes the newer rounds."""
         if name in self.kept_names:

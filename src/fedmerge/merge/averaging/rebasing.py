@@ -6,13 +6,14 @@ Merged as it is, such an input would pull every weight back toward its old base.
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import ClassVar
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.averaging.inputs import round_to_dtype
+from fedmerge.merge.averaging.inputs import clip_to_dtype, round_to_dtype
 from fedmerge.merge.graph import (
     BASE_INDEX,
     MergePlan,
@@ -60,6 +61,9 @@ class RebasedContext(ContextView):
     plan: MergePlan
     permutations: Sequence[Permutations]
 
+    rounds_to_dtype: ClassVar[bool] = True
+    """If false, a 16-bit weight is read as float32, which keeps a fraction of a unit in the last place."""
+
     @cached_property
     def _inverse_permutations(self) -> list[Permutations]:
         return [
@@ -101,4 +105,6 @@ class RebasedContext(ContextView):
             scale = np.maximum(np.maximum(old_base, values), np.finfo(dtype).tiny)
             values, old_base = (values - old_base) / scale * base, np.zeros_like(base)
         rebased = rebase_values(values, base, old_base, step)
-        return rebased if rebased.dtype == array.dtype else round_to_dtype(rebased, tensor)
+        if rebased.dtype == array.dtype:
+            return rebased
+        return round_to_dtype(rebased, tensor) if self.rounds_to_dtype else clip_to_dtype(rebased, tensor)
