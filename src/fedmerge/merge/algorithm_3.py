@@ -110,7 +110,7 @@ class Algorithm3Rules(MergeRules):
         return tensors | {REFIT_PREFIX + name: array for name, array in refitted.items()}, 0.0
 
     def _average_component(self, inputs: AlignedInputs, component: Component) -> tuple[Arrays, float]:
-        """A tensor that is equal in all inputs is copied from a view, which can have widened it to float32."""
+        """A tensor that is equal in all inputs is copied from a view, which may widen it to float32."""
         tensors, objective = super().merge_component(inputs, component)
         dtypes = {name: NUMPY_DTYPES[inputs.get_tensor_spec(name).dtype] for name in tensors}
         return {name: array.astype(dtypes[name], copy=False) for name, array in tensors.items()}, objective
