@@ -3,14 +3,15 @@
 import numpy as np
 import pytest
 
-from fedmerge import merge_updates, read_model
+from fedmerge import Update, create_mlp_spec, merge_updates, read_model
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.end_to_end.test_absent_members import list_replicas
 from tests.support import recovery
+from tests.support.catalogs import create_class_names
 from tests.support.commands import run_json_command
-from tests.support.federations import start_federation
+from tests.support.federations import create_random_update, start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 LATE_PROBABILITY = 0.1
@@ -140,3 +141,49 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     )
     known = [*lost_downloads, model_change, history.changes[0, 1]]
     assert recovery.compute_explained_shares(known, [history.changes[3, 1]]) < recovery.MAX_EXPLAINED_SHARE
+
+
+@pytest.mark.parametrize("is_classifier_repeated", [True, False])
+@pytest.mark.parametrize("widths", [(8, 128, 64), (70_000, 64)], ids=["one_block", "two_blocks"])
+def test_named_classifier_rows_decide_the_noise_in_any_row_order(
+    shared_cluster, tmp_path, widths, is_classifier_repeated
+):
+    """A hidden layer has a small new change in each round, and the classifier a large one."""
+    class_count, names = widths[-1], create_class_names(widths[-1] + 4)
+    spec = create_mlp_spec(widths, class_names=names[:class_count])
+    base, classifier = create_random_update(spec).tensors, spec.class_tensor_names[0]
+    write_model_file(tmp_path / "initial", base)
+    options = {"quorum": 3, "initial_model": tmp_path / "initial", "max_rounds_per_week": 100}
+    federation = start_federation(shared_cluster, tmp_path, 4, spec=spec, **options)
+    operator, clients = federation.operator, list(federation.clients.values())
+
+    def draw_change(name, *seed):
+        return 0.01 * np.random.default_rng(seed).standard_normal(base[name].shape, np.float32)
+
+    def run_round(base_version, member_count):
+        for member, client in enumerate(clients[:member_count]):
+            seed = 0 if is_classifier_repeated else base_version
+            changes = {recovery.WEIGHT: draw_change(recovery.WEIGHT, member, base_version) / 4}
+            changes[classifier] = draw_change(classifier, member, seed, 1)
+            tensors = base | {name: base[name] + change for name, change in changes.items()}
+            rows = np.random.default_rng([member, base_version]).permutation(np.arange(1, class_count))
+            tensors |= {name: tensors[name][rows] for name in spec.class_tensor_names}
+            fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+            update = Update.from_arrays(tensors, fisher, 100, class_names=[names[row] for row in rows])
+            receipt = client.upload(Update(update.arrays, 100, base_version))
+        if member_count < len(clients):
+            operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        return client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+
+    first = run_round(0, 4)
+    base_version = operator.roll_back(0).number
+    operator.add_classes(names[class_count:])
+    second = run_round(base_version, 3)
+    first_change, second_change = (
+        (read_model(operator.download_model(version))[classifier][:class_count] - base[classifier])[1:]
+        for version in (first, second)
+    )
+    known = [first_change, second_change, draw_change(classifier, 0, 0, 1)[1:]]
+    share = recovery.compute_explained_shares(known, [draw_change(classifier, 3, 0, 1)[1:]])
+    assert share < recovery.MAX_EXPLAINED_SHARE
+    assert (second.manifest.noise_variance > 0) == is_classifier_repeated

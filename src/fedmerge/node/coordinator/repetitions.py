@@ -11,16 +11,19 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from fedmerge.errors import NotFoundError, UnavailableError
+from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.digest import BLOCK_BYTES, UpdateDescriptor
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.merge_request import MergeRequest, RequestInput
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update import decode_row_names
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY, WEIGHT_PREFIX
 from fedmerge.merge.shares import weigh_sample_counts
 from fedmerge.node.context import NodeContext
 from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.rounds import merge_requests
+from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
@@ -36,7 +39,7 @@ async def measure_noise_variance(node: NodeContext, federation: Federation, requ
     numbers = merge_requests.list_replaced_merges(federation)
     spec = await node.get_spec(federation.name, request.spec_digest)
     tensors = _select_tensors(spec, await _read_descriptors(node, federation.name, request))
-    sampler = _ChangeSampler(node, federation.name, tensors)
+    sampler = _ChangeSampler(node, federation.name, spec, tensors)
     merges: list[SampledMerge | None] = []
     for number in numbers:
         if number is None:
@@ -71,12 +74,8 @@ async def _read_descriptors(
 
 
 def _select_tensors(spec: ModelSpec, descriptors: Mapping[str, UpdateDescriptor]) -> list[TensorSpec]:
-    """Return evenly spaced uploaded parameters, if possible matrices that differ between the inputs.
-
-    Named rows have no common order.
-    """
+    """Return evenly spaced uploaded parameters, if possible matrices that differ between the inputs."""
     keys = {key for descriptor in descriptors.values() for key in descriptor.tensors_by_key}
-    keys -= {WEIGHT_PREFIX + name for name in spec.class_tensor_names if spec.class_names}
     tensors = [
         t for t in spec.tensors if t.has_importance and t.element_count and WEIGHT_PREFIX + t.name in keys
     ]
@@ -94,11 +93,34 @@ def _list_weight_digests(descriptor: UpdateDescriptor) -> tuple[str, ...]:
     return tuple(digest for key in keys for digest in descriptor.tensors_by_key[key].block_digests)
 
 
+def _choose_indices(tensor: TensorSpec) -> Array:
+    """Return the flat indices of the sampled elements, which are in the first block of ``tensor``."""
+    size = min(tensor.element_count, BLOCK_BYTES // NUMPY_DTYPES[tensor.dtype].itemsize)
+    return np.random.default_rng(0).choice(size, min(size, _MAX_ELEMENTS_PER_TENSOR), replace=False)
+
+
+def _list_block_offsets(spec: ModelSpec, descriptor: UpdateDescriptor) -> dict[str, dict[int, int]]:
+    """Return the offsets in a stored update, by tensor key and block index."""
+    offsets: dict[str, dict[int, int]] = defaultdict(dict)
+    chunk_offset = 0
+    for chunk in plan_chunks(spec, descriptor.entries):
+        for block in chunk.blocks:
+            offsets[block.key][block.block_index] = chunk_offset + block.offset
+        chunk_offset += chunk.size
+    return dict(offsets)
+
+
 class _ChangeSampler:
-    def __init__(self, node: NodeContext, federation_name: str, tensors: Sequence[TensorSpec]) -> None:
+    """Samples the same elements of every input. A classifier's rows are in the order of ``spec``."""
+
+    def __init__(
+        self, node: NodeContext, federation_name: str, spec: ModelSpec, tensors: Sequence[TensorSpec]
+    ) -> None:
         self._node = node
         self._federation_name = federation_name
+        self._spec = spec
         self._tensors = tensors
+        self._indices = {tensor.name: _choose_indices(tensor) for tensor in tensors}
         self._base_samples: dict[int, dict[str, Array]] = {}
         self._base_lock = asyncio.Lock()
         self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READS)
@@ -124,37 +146,62 @@ class _ChangeSampler:
         return SampledMerge(dict(inputs), request.noise_variance)
 
     async def _sample_change(self, item: RequestInput, descriptor: UpdateDescriptor) -> Array:
+        """Each tensor's sample is scaled to that tensor's norm. An element that a file lacks is unchanged."""
         spec = await self._node.get_spec(self._federation_name, item.spec_digest)
-        offsets, chunk_offset = {}, 0
-        for chunk in plan_chunks(spec, descriptor.entries):
-            for block in chunk.blocks:
-                if block.key.startswith(WEIGHT_PREFIX) and block.block_index == 0:
-                    offsets[block.key.removeprefix(WEIGHT_PREFIX)] = chunk_offset + block.offset
-            chunk_offset += chunk.size
-        base = await self._sample_base(item.base_version)
+        offsets, base = _list_block_offsets(spec, descriptor), await self._sample_base(item.base_version)
         stored_object = await self._node.storage.get_object(str(item.upload_id))
-        values = base | await self._sample_object(stored_object, offsets)
-        return np.concatenate([np.empty(0), *(values[name] - base[name] for name in base)])
+        class_rows = None
+        if entry := descriptor.tensors_by_key.get(CLASS_NAMES_KEY):  # MAX_CATALOG_BYTES fit one block.
+            start = offsets[CLASS_NAMES_KEY][0]
+            encoded = await self._read_range(stored_object, start, start + entry.byte_count)
+            names = await asyncio.to_thread(decode_row_names, np.frombuffer(encoded, np.uint8))
+            class_rows = np.array(await asyncio.to_thread(find_rows, self._spec.class_names or (), names))
+        changes = [np.empty(0)]
+        for tensor in self._tensors:
+            indices, key = self._indices[tensor.name], WEIGHT_PREFIX + tensor.name
+            if class_rows is not None and tensor.name in self._spec.class_tensor_names:
+                row_size = math.prod(tensor.shape[1:])
+                indices = class_rows[indices // row_size] * row_size + indices % row_size
+            size = math.prod(descriptor.tensors_by_key[key].shape) if key in offsets else 0
+            values = await self._read_elements(stored_object, tensor, offsets.get(key, {}), size, indices)
+            change = np.ma.filled(values - base[tensor.name], 0)
+            changes.append(change * math.sqrt(tensor.element_count / indices.size))
+        return np.concatenate(changes)
 
     async def _sample_base(self, number: int) -> dict[str, Array]:
         async with self._base_lock:
             if number not in self._base_samples:
+                version = await read_version(self._node.repository, self._federation_name, number)
+                spec = await self._node.get_spec(self._federation_name, version.manifest.spec_digest)
                 model = await self._node.get_file_object(self._federation_name, number, "model")
-                offsets = await read_model_offsets(self._node.storage, model)
-                self._base_samples[number] = await self._sample_object(model, offsets)
+                offsets, samples = await read_model_offsets(self._node.storage, model), {}
+                for name, indices in self._indices.items():
+                    tensor = spec.tensors_by_name[name]  # It can have fewer classes than the round's.
+                    samples[name] = await self._read_elements(
+                        model, tensor, {0: offsets[name]}, tensor.element_count, indices
+                    )
+                self._base_samples[number] = samples
         return self._base_samples[number]
 
-    async def _sample_object(
-        self, stored_object: StoredObject, offsets: Mapping[str, int]
-    ) -> dict[str, Array]:
-        """Return elements of the first block of each tensor in ``offsets``, scaled to the tensor's norm."""
-        samples = {}
-        for tensor in (tensor for tensor in self._tensors if tensor.name in offsets):
-            dtype, start = NUMPY_DTYPES[tensor.dtype], offsets[tensor.name]
-            stop = start + min(tensor.element_count * dtype.itemsize, BLOCK_BYTES)
-            pieces = [piece async for piece in self._node.storage.iterate_range(stored_object, start, stop)]
-            values = np.frombuffer(b"".join(pieces), dtype)
-            count = min(values.size, _MAX_ELEMENTS_PER_TENSOR)
-            sample = values[np.random.default_rng(0).choice(values.size, count, replace=False)]
-            samples[tensor.name] = sample.astype(np.float64) * math.sqrt(tensor.element_count / count)
-        return samples
+    async def _read_elements(
+        self,
+        stored_object: StoredObject,
+        tensor: TensorSpec,
+        block_offsets: Mapping[int, int],
+        size: int,
+        indices: Array,
+    ) -> Array:
+        """Return the float64 elements at the flat ``indices``. Those outside ``range(size)`` are masked."""
+        dtype, is_stored = NUMPY_DTYPES[tensor.dtype], (indices >= 0) & (indices < size)
+        values = np.zeros(indices.size)
+        block_indices, positions = np.divmod(indices, BLOCK_BYTES // dtype.itemsize)
+        for block_index in np.unique(block_indices[is_stored]).tolist():
+            is_selected, start = is_stored & (block_indices == block_index), block_offsets[block_index]
+            stop = start + (int(positions[is_selected].max()) + 1) * dtype.itemsize
+            block = np.frombuffer(await self._read_range(stored_object, start, stop), dtype)
+            values[is_selected] = block[positions[is_selected]]
+        return np.ma.masked_array(values, ~is_stored)
+
+    async def _read_range(self, stored_object: StoredObject, start: int, stop: int) -> bytes:
+        pieces = self._node.storage.iterate_range(stored_object, start, stop)
+        return b"".join([piece async for piece in pieces])
