@@ -3,6 +3,7 @@
 import json
 import os
 import stat
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.tensor_file import write_tensor_file
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import SMALL_SPEC
+from tests.support.mean_steps import BASE
 
 
 def list_operator_options(federation):
@@ -266,3 +268,23 @@ def test_only_an_update_replaces_an_update(create_federation, tmp_path, monkeypa
     federation.create_update(0).save("update")
     write_tensor_file("model", {}, {"class_names": '["sample_count"]'})
     run_json_command("download", *options, "--output=model")
+
+
+@pytest.mark.parametrize("metadata", [{}, {"config": '{"rate": 0.1}'}, {"notes": "x" * 2**17}])
+def test_update_of_another_writer_is_not_replaced(tmp_path, metadata):
+    header = {
+        "weight/bias": {"dtype": "F32", "shape": [1], "data_offsets": [0, 4]},
+        "__metadata__": metadata | {"sample_count": "10"},
+    }
+    text, path = json.dumps(header).encode(), tmp_path / "update"
+    path.write_bytes(content := len(text).to_bytes(8, "little") + text + bytes(4))
+    for write_file in (SMALL_SPEC.save, partial(write_tensor_file, arrays={})):
+        with pytest.raises(FedmergeError, match="holds an update"):
+            write_file(path)
+    assert path.read_bytes() == content
+
+
+def test_model_with_a_sample_count_in_its_metadata_is_no_update(create_federation, tmp_path):
+    write_tensor_file(tmp_path / "initial", BASE, {"sample_count": "1000000"})
+    client = create_federation(1, initial_model=tmp_path / "initial").clients["member-00"]
+    assert client.download_model(0) == client.download_model(0)

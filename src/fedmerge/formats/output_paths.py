@@ -5,6 +5,8 @@ import re
 from collections.abc import Iterable
 from pathlib import Path
 
+import safetensors
+
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import create_directory
 
@@ -14,8 +16,6 @@ _SECRET_LINE = re.compile(
     ( -----BEGIN[ A-Z]*PRIVATE[ ]KEY----- | ["']?(token|operator_token_hash)["']? [ \t]* = )"""
 )
 _TOKEN_FILE = re.compile(rb"[0-9a-f]{64}\s*")
-# A safetensors header whose metadata has sample_count. Importing the tensor reader would load NumPy.
-_UPDATE_HEADER = re.compile(rb'(?s).{8}\{\s*"__metadata__"\s*:\s*\{[^{}]*(?<!\\)"sample_count"\s*:')
 _INSPECTED_BYTES = 2**16
 
 
@@ -33,10 +33,21 @@ def check_output_path(
                 raise ConflictError(
                     "output_exists", f"{path} holds credentials or a private key; choose another output path."
                 )
-            if _UPDATE_HEADER.match(content) and not replaces_update:
-                raise ConflictError("output_exists", f"{path} holds an update; choose another output path.")
+        if not replaces_update and _is_update_file(path):
+            raise ConflictError("output_exists", f"{path} holds an update; choose another output path.")
     elif os.path.exists(path) and not os.path.isdir(path):
         raise InvalidInputError("invalid_output", f"The output path {path} is not a regular file.")
+
+
+def _is_update_file(path: str | os.PathLike[str]) -> bool:
+    from fedmerge.formats.update_schema import WEIGHT_PREFIX  # It imports this module.
+
+    try:
+        with safetensors.safe_open(path, "numpy") as file:
+            keys, metadata = file.keys(), file.metadata() or {}
+    except safetensors.SafetensorError:
+        return False
+    return "sample_count" in metadata and any(key.startswith(WEIGHT_PREFIX) for key in keys)
 
 
 def prepare_output_path(

@@ -148,10 +148,14 @@ def serialize_tensors(
 
 
 def write_tensor_file(
-    path: str | os.PathLike[str], arrays: Mapping[str, Array], metadata: Mapping[str, str] | None = None
+    path: str | os.PathLike[str],
+    arrays: Mapping[str, Array],
+    metadata: Mapping[str, str] | None = None,
+    *,
+    replaces_update: bool = False,
 ) -> None:
     """Replace ``path`` atomically, so that a failure or a live memory map of the old file loses nothing."""
-    check_output_path(path, replaces_update=True)
+    check_output_path(path, replaces_update=replaces_update)
     with replace_file(path, 0o666) as file:
         file.writelines(serialize_tensors(arrays, metadata))
 

@@ -134,7 +134,7 @@ class Update:
         )
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        write_tensor_file(path, self.arrays, build_update_metadata(self))
+        write_tensor_file(path, self.arrays, build_update_metadata(self), replaces_update=True)
 
     @property
     def is_base_omitted(self) -> bool:
