@@ -4,6 +4,7 @@ import pytest
 
 from fedmerge.metadata.store import Put
 from fedmerge.storage.catalog import ORPHAN_DELETION_KEY, TransactionPart, build_deletion
+from fedmerge.storage.holds import create_hold, release_hold
 from tests.storage.storage_cluster import Upload, create_update
 from tests.support.waiting import wait_until_async
 
@@ -43,6 +44,28 @@ async def test_orphan_whose_tombstone_a_peer_writes_meanwhile_is_deleted_in_the_
     await cluster.apply(TransactionPart([], [Put(ORPHAN_DELETION_KEY, b"1")]))
     await storage._collector.collect_garbage()
     assert "node0" not in cluster.list_holders(orphan.object_id, 0)
+
+
+async def test_node_confirms_no_deletion_while_a_later_hold_keeps_an_orphan(start_cluster):
+    cluster = await start_cluster(2, maintenance_interval_seconds=3600)
+    collector, orphan = cluster.get_storage("node0")._collector, Upload(create_update())
+    await orphan.send_chunk(cluster.get_storage("node0"), 0)
+    store = collector._store
+    await collector.collect_garbage()
+    await store.commit([], [Put(ORPHAN_DELETION_KEY, b"1")])
+    deletion_revision = (await store.get(ORPHAN_DELETION_KEY)).revision
+    await create_hold(store, "backup", 3600, is_enforced=True)
+    await cluster.apply(build_deletion(orphan.object_id))
+
+    def get_state():
+        is_confirmed = collector._membership.collected_revision >= deletion_revision
+        return is_confirmed, "node0" in cluster.list_holders(orphan.object_id, 0)
+
+    await collector.collect_garbage()
+    assert get_state() != (True, True)
+    await release_hold(store, "backup")
+    await collector.collect_garbage()
+    assert get_state() == (True, False)
 
 
 async def test_restarted_node_stores_no_late_replica_of_a_deleted_object(start_cluster):

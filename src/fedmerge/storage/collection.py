@@ -55,15 +55,25 @@ class GarbageCollector:
         mirror_revision = self._mirror.revision
         hold_revision = await self._apply_tombstones()
         request = await self._store.get(ORPHAN_DELETION_KEY)
-        if request is not None and request.revision > self._orphan_deletion_revision:
-            orphan_ids = await self._find_orphans()
-            for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
-                await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
-            await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
-            await self._apply_tombstones()  # An object is no orphan once a peer has written its tombstone.
-            self._orphan_deletion_revision = request.revision
-        self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
+        request_revision = 0 if request is None else request.revision
+        if request_revision > self._orphan_deletion_revision and await self._delete_orphans():
+            self._orphan_deletion_revision = request_revision
+        if request_revision <= self._orphan_deletion_revision:
+            self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
         await self._delete_expired_objects()
+
+    async def _delete_orphans(self) -> bool:
+        """Return whether the disk has no orphan left.
+
+        A peer's tombstone makes an orphan look like any deleted object, which a hold can keep.
+        """
+        orphan_ids = await self._find_orphans()
+        for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
+            await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
+        await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
+        deleted_ids = set(self._mirror.tombstone_revisions)
+        await self._apply_tombstones()
+        return deleted_ids.isdisjoint(await asyncio.to_thread(self._chunk_store.list_object_ids))
 
     async def _apply_tombstones(self) -> float:
         """Delete the objects whose tombstones precede the oldest hold, and return that hold's revision."""
