@@ -13,3 +13,6 @@
 federation with the same one is deleted between the model's transfer and the creation.
 
 **Tests.** The last three in `tests/api/test_request_ids.py`.
+
+**The script** `lost_response_discards_credentials` drops the response before the commit, which the fix prevents. An independent
+test adapted a copy that drops it after the commit; that copy passes, and fails on e9feae8.

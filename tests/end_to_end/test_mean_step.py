@@ -51,11 +51,14 @@ def test_replay_checks_the_mean_step(shared_cluster, tmp_path):
     assert_command_fails("digest_mismatch", "The replay gave the mean step", *command)
 
 
+@pytest.mark.parametrize("member_count", [4, 5])
 @pytest.mark.parametrize("cause", ["frozen_layer", "rejected_input"])
-def test_round_publishes_although_a_layer_has_no_mean_step(shared_cluster, tmp_path, cause):
+def test_round_publishes_although_a_layer_has_no_mean_step(shared_cluster, tmp_path, cause, member_count):
     write_model_file(tmp_path / "initial", BASE)
-    federation = start_federation(shared_cluster, tmp_path, 5, quorum=3, initial_model=tmp_path / "initial")
-    arrays = [create_trained_update(seed).arrays for seed in range(5)]
+    federation = start_federation(
+        shared_cluster, tmp_path, member_count, quorum=3, initial_model=tmp_path / "initial"
+    )
+    arrays = [create_trained_update(seed).arrays for seed in range(member_count)]
     for name, base in BASE.items():
         key = f"weight/{name}"
         if cause == "rejected_input":
@@ -66,5 +69,6 @@ def test_round_publishes_although_a_layer_has_no_mean_step(shared_cluster, tmp_p
     updates = [Update(update_arrays, 100, 0) for update_arrays in arrays]
     expected = merge_updates(federation.spec, updates, base_model=BASE)
     manifest = federation.run_round(updates).manifest
-    assert len(manifest.inputs) == (4 if cause == "rejected_input" else 5)
+    assert len(manifest.inputs) == member_count - (cause == "rejected_input")
+    assert (manifest.mean_step_digest is None) == (len(manifest.inputs) == 3)
     assert expected.verify_replay(manifest) == manifest.model_digest
