@@ -424,6 +424,26 @@ def test_members_that_do_not_report_delay_the_first_review_only_until_the_seal(
     assert restored_number == (0 if expected == "withdrawn" else None)
 
 
+def test_member_that_uploads_without_reports_delays_the_first_approval_by_one_round(
+    create_federation, tmp_path
+):
+    save_file(create_tensors(0), tmp_path / "initial")
+    federation = create_federation(members="abcdefg", quorum=3, initial_model=tmp_path / "initial")
+    report_scores(federation, 0, [0.1] * 3, "abc")
+    for seed in (10, 20):
+        report_scores(federation, federation.publish_round(seed), [0.9] * 6, "bcdefg")
+    federation.publish_round(30)
+    wait_until(lambda: federation.operator.get_version(2).status == "approved")
+
+
+def test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version(create_federation):
+    federation = create_federation(members=MEMBERS, quorum=3)
+    assert [publish_with_scores(federation, score) for score in (0.8, 0.788, 0.788)] == ["approved"] * 3
+    assert federation.operator.get_best_version().number == 1
+    federation.operator.withdraw_version(2)
+    assert federation.operator.get_best_version().number == 1
+
+
 def test_new_members_download_a_reference_that_precedes_their_first_version(create_federation):
     federation = create_federation(members="abc", quorum=3)
     assert publish_with_scores(federation, 0.8) == "approved"

@@ -182,6 +182,78 @@ def test_best_version_outlasts_the_restore_of_an_earlier_and_then_a_later_backup
     assert federation.operator.get_best_version().manifest.restores_version == 2
 
 
+def review_latest_version(federation, scores, refitted_score, refitted_scores=()):
+    """``scores`` and ``refitted_scores`` are by version. Other refitted models get ``refitted_score``."""
+    operator = federation.operator
+    digest_scores = {operator.get_version(number).model_digest: score for number, score in enumerate(scores)}
+    for number, score in dict(refitted_scores).items():
+        digest_scores[compute_file_digest(operator.download_model(number, refitted=True))] = score
+    for client in federation.clients.values():
+        client.review_version(
+            client.get_version(),
+            lambda path: digest_scores.get(compute_file_digest(path), refitted_score),
+            sample_count=10_000,
+        )
+
+
+def get_deployment(operator):
+    best = operator.get_best_version()
+    return best and (best.model_digest, best.is_refitted)
+
+
+@pytest.mark.parametrize("cause", ["withdrawal", "restore"])
+def test_initial_model_is_approved_only_with_the_refitted_classifier_that_won(cluster, tmp_path, cause):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    review_latest_version(federation, [0.1], 0.96)
+    earlier_backup = back_up_metadata(cluster, tmp_path / "earlier")
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.9], 0.96)
+    expected = (operator.get_version(0).model_digest, True)
+    assert get_deployment(operator) == expected
+    later_backup = back_up_metadata(cluster, tmp_path / "later")
+    run_measured_round(federation)
+
+    if cause == "withdrawal":
+        operator.withdraw_version(1)
+    else:
+        restore_backup(cluster, earlier_backup)
+    assert (get_deployment(operator), operator.get_version(0).status) == (None, "unreviewed")
+    if cause == "withdrawal":
+        operator.approve_version(0)
+        assert get_deployment(operator) == (expected[0], False)
+    else:
+        restore_backup(cluster, later_backup)
+        assert get_deployment(operator) == expected
+
+
+def test_withdrawal_of_the_deployed_classifier_replaces_the_best_version(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.8], 0.1)
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.8, 0.8], 0.9)
+    latest = run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.8, 0.8, 0.8], 0.1, {1: 0.9})
+    assert get_deployment(operator) == (operator.get_version(1).model_digest, True)
+    operator.withdraw_version(2)
+    assert get_deployment(operator) == (latest.model_digest, False)
+
+
+def test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdict(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    expected = (run_measured_round(federation).model_digest, False)
+    review_latest_version(federation, [0.1, 0.8], 0.2)
+    run_measured_round(federation)
+    backup = back_up_metadata(cluster, tmp_path / "backup")
+    review_latest_version(federation, [0.1, 0.8, 0.765], 0.2)
+    assert (get_deployment(operator), operator.get_version(2).status) == (expected, "unreviewed")
+    restore_backup(cluster, backup)
+    assert get_deployment(operator) == expected
+
+
 def test_prune_outlasts_the_restore_of_an_earlier_and_then_a_later_backup(cluster, tmp_path):
     federation, backups = start_federation(cluster, tmp_path, max_rounds_per_week=20), []
     for name in ("earlier", "later"):

@@ -108,6 +108,8 @@ class Federation(StoredRecord):
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
     best_origin: int | None = None
     former_best_origins: tuple[int | None, ...] = ()  # For a recovery that loses best_origin.
+    # The version whose refitted classifier won the initial model its approval, which depends on that one's.
+    initial_refit_version: int | None = None
     has_labeled_credentials: bool = False
     change_count: int = 0  # Orders copies of this record, since a restore restarts the store's revisions.
 
@@ -116,7 +118,10 @@ class Federation(StoredRecord):
         return self.rollback_origins.get(number, number)
 
     def get_version_status(self, number: int) -> VersionStatus:
-        return self.version_statuses.get(self.get_origin(number), "unreviewed")
+        origin, source = self.get_origin(number), self.initial_refit_version
+        if origin == 0 and source is not None and self.version_statuses.get(source) != "approved":
+            return "unreviewed"
+        return self.version_statuses.get(origin, "unreviewed")
 
     def get_approved_number(self) -> int | None:
         numbers = (*self.version_statuses, *self.rollback_origins)

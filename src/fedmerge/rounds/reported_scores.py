@@ -46,7 +46,9 @@ class ReportedScores:
         reporting_ids = {*self.reports[self.origin], *self.reports[model.origin]}
         return reporting_ids - self.list_members_without_score(model)
 
-    def select_best_origin(self, best: Model | None, refitted: Model | None, is_approved: bool) -> int | None:
+    def select_best_model(
+        self, best: Model | None, refitted: Model | None, is_approved: bool
+    ) -> Model | None:
         """Choose among the ``best`` model so far, the ``refitted`` base and the reviewed version."""
         candidate = Model(self.origin) if is_approved else None
         comparisons = self.pair_scores(refitted, Model(self.origin)) if refitted else []
@@ -54,7 +56,7 @@ class ReportedScores:
             candidate = refitted
         if candidate is None or (best is not None and not can_replace(self.pair_scores(candidate, best))):
             candidate = best
-        return None if candidate is None else candidate.origin
+        return candidate
 
     def _find_score(self, member_id: str, model: Model) -> tuple[float, StoredEvaluation] | None:
         """Prefer a score on the data of the reviewed version to the member's earlier report on ``model``."""

@@ -73,6 +73,8 @@ async def _review_version(transaction: Transaction, repository: Repository, name
         active_ids -= scores.list_members_without_score(Model(reference))
         if best is None and is_round_over:  # Few members may have scored the initial model.
             active_ids &= scores.list_members_with_score(Model(reference))
+            if base is not None:  # A member that has omitted two reports in a row may never report again.
+                active_ids &= {*reports[origin], *reports[base]}
     required_count = get_required_report_count(len(active_ids), is_round_over)
     scores = replace(scores, min_pair_count=get_required_report_count(len(active_ids), True))
     comparisons = [] if reference is None else scores.pair_scores(Model(origin), Model(reference))
@@ -150,8 +152,8 @@ async def _count_withdrawals(
     )
 
 
-def _select_best(scores: ReportedScores, review: Review, base: int | None) -> int | None:
-    """Return the origin of the version to deploy. ``base`` is the one that the reviewed merge refitted."""
+def _select_best(scores: ReportedScores, review: Review, base: int | None) -> Model | None:
+    """Return the model to deploy. ``base`` is the one that the reviewed merge refitted."""
     federation, best, refitted = scores.federation, None, None
     number = federation.get_best_number()
     if (number := review.reference_version if number is None else number) is not None:
@@ -168,7 +170,7 @@ def _select_best(scores: ReportedScores, review: Review, base: int | None) -> in
         and (federation.get_version_status(base) == "approved" or (best is not None and best.origin == base))
     ):
         refitted = Model(base, is_refitted=True)
-    return scores.select_best_origin(best, refitted, review.verdict == "approved")
+    return scores.select_best_model(best, refitted, review.verdict == "approved")
 
 
 async def _apply_review(
@@ -177,12 +179,12 @@ async def _apply_review(
     origin: int,
     review: Review,
     is_latest: bool,
-    best_origin: int | None,
+    best: Model | None,
 ) -> None:
     """A version that was merged from a withdrawn one can have recovered, so it awaits its own review."""
     reference, changed = review.reference_version, federation
     # Members read this text, so it has no figure.
-    reason = f"The members' reports preferred version {best_origin} to version {origin}."
+    reason = f"The members' reports preferred version {best and best.origin} to version {origin}."
     if review.verdict in ("approved", "withdrawn"):
         action = "approved" if review.verdict == "approved" else "withdrew"
         reason = f"The members' reports {action} version {origin}."
@@ -193,11 +195,15 @@ async def _apply_review(
                 transaction, federation, reference, detail, reason, keeps_unused_round=True
             )
         changed = version_status.assign_status(changed, [origin], review.verdict)
-    if best_origin is not None:
-        changed = version_status.assign_best_version(changed, best_origin)
-    if changed != federation:
-        version_status.add_status_events(transaction, federation, changed, reason)
-        transaction.put_federation(federation, changed)
+    if best is not None:
+        if changed.get_version_status(best.origin) != "approved":  # Only the initial model competes so.
+            changed = version_status.assign_status(changed, [best.origin], "approved")
+            if best.is_refitted and review.verdict == "approved":
+                changed = changed.model_copy(update={"initial_refit_version": origin})
+        changed = changed.replace_best_origin(best.origin)
+    version_status.add_status_events(transaction, federation, changed, reason)
+    # Also without a change, so that the nodes' snapshots get the review.
+    transaction.put_federation(federation, changed)
 
 
 async def _read_reports(

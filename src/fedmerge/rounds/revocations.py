@@ -115,6 +115,7 @@ def _adopt_version_decisions(
     best_origins = tuple(n for n in snapshot.best_origins if n in kept_origins) or stored.list_best_origins()
     changes = {
         "version_statuses": statuses,
+        "initial_refit_version": snapshot.federation.initial_refit_version,
         "best_origin": best_origins[-1],
         "former_best_origins": best_origins[:-1],
         "pruned_through_version": pruned_number,

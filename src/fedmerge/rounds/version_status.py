@@ -15,8 +15,10 @@ from fedmerge.rounds.repository import Transaction
 
 
 def assign_status(federation: Federation, numbers: Collection[int], status: VersionStatus) -> Federation:
-    statuses = federation.version_statuses | dict.fromkeys(map(federation.get_origin, numbers), status)
-    return federation.model_copy(update={"version_statuses": statuses})
+    assigned = dict.fromkeys(map(federation.get_origin, numbers), status)
+    source = None if 0 in assigned else federation.initial_refit_version
+    changes = {"version_statuses": federation.version_statuses | assigned, "initial_refit_version": source}
+    return federation.model_copy(update=changes)
 
 
 def assign_best_version(federation: Federation, number: int) -> Federation:
@@ -44,8 +46,8 @@ def add_status_events(
     for status in ("withdrawn", "approved"):
         numbers = sorted(
             number
-            for number, new_status in changed.version_statuses.items()
-            if new_status == status != previous.get_version_status(number)
+            for number in changed.version_statuses
+            if changed.get_version_status(number) == status != previous.get_version_status(number)
         )
         if numbers:
             _add_status_event(transaction, changed.name, status, numbers, reason)
@@ -80,9 +82,17 @@ async def approve_restored_version(
     return assign_best_version(federation, number)
 
 
-def _is_merged_from_best(federation: Federation, origin: int) -> bool:
-    """The best version may have won with the classifier that this merge, its successor, refitted."""
-    return federation.get_origin(origin - 1) == federation.best_origin
+async def _is_refit_deployed(transaction: Transaction, federation: Federation, origin: int) -> bool:
+    """Whether the best version has the classifier that the merge ``origin``, its successor, refitted."""
+    keys = FederationKeys(federation.name)
+    version = await transaction.read_record(keys.get_version_key(origin))
+    review = await transaction.read_record(keys.get_review_key(origin))
+    return (
+        federation.get_origin(origin - 1) == federation.best_origin
+        and version is not None
+        and version.manifest.refitted_classifier_digest is not None
+        and not (review is not None and review.is_refit_rejected)
+    )
 
 
 async def change_status(
@@ -106,7 +116,7 @@ async def change_status(
     changed = assign_status(federation, [number], request.status)
     if becomes_best:
         changed = assign_best_version(changed, number)
-    elif request.status == "withdrawn" and _is_merged_from_best(federation, origin):
+    elif request.status == "withdrawn" and await _is_refit_deployed(transaction, federation, origin):
         changed = changed.replace_best_origin(None)
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()

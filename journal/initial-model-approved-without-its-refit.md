@@ -1,0 +1,13 @@
+# The untrained initial model was served as approved
+
+**Found by** an independent test of the core cluster.
+
+**Symptom.** The initial model scored 14%, and 96% with the classifier that version 1 refitted, which made it the best version.
+After `withdraw --version 1`, or a restore that lost version 1, members deployed it without that classifier.
+
+**Cause.** A status belongs to a version, and nothing recorded that only its refitted form had won.
+
+**Fix.** The federation records the refitting version, and the initial model is approved only while that one is. An operator's
+approval or rollback, or a win without the classifier, ends the dependence.
+
+**Test.** `test_initial_model_is_approved_only_with_the_refitted_classifier_that_won`.
