@@ -6,10 +6,11 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+import urllib3
 
 from fedmerge import UploadRejectedError
 from tests.api.federation import Federation
@@ -309,3 +310,29 @@ def test_coordinator_that_starts_with_a_wrong_clock_keeps_the_cluster_time(
     federation.upload("c", seed=2)
     manifest = wait_for_version(federation, receipts).manifest
     assert manifest.published_at.timestamp() == pytest.approx(time.time(), abs=600)
+
+
+@pytest.mark.parametrize("has_wrong_clock", [False, True])
+def test_node_that_reaches_no_peer_follows_the_time_of_the_lease(start_cluster, tmp_path, has_wrong_clock):
+    """Its last readings of the peers precede a step of all clocks, or it starts with only a wrong clock."""
+    cluster = start_cluster()
+    federation = Federation(cluster, tmp_path)
+    cluster.write_control("node-3.follower")
+    cluster.write_control("node-3.cut", "node-1 node-2")
+    if has_wrong_clock:
+        cluster.kill("node-3")
+        cluster.write_control("node-3.clock-offset", -8 * DAY_SECONDS)
+        cluster.start("node-3")
+
+    def fetch_document(route_name):
+        with suppress(urllib3.exceptions.HTTPError):
+            response = federation.send(route_name, node=2)
+            return response.json() if response.status == 200 else {}
+        return {}
+
+    def list_live_names():
+        return [item["name"] for item in fetch_document("list_nodes").get("nodes", []) if item["is_live"]]
+
+    wait_until(lambda: list_live_names() == ["node-3"], "the heartbeats of node-3 to fail")
+    cluster.write_control("all.clock-offset", 2 * DAY_SECONDS)
+    wait_until(lambda: fetch_document("get_status").get("state") == "delayed", "node-3 to pass the deadline")

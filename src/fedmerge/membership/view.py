@@ -164,6 +164,10 @@ class Membership:
         node_count = sum(node.is_member and node.memory_scope == scope for node in self._nodes.values())
         return self._memory_bytes // max(node_count, 1) if scope else self._memory_bytes
 
+    def is_isolated(self) -> bool:
+        """Whether no other node is live."""
+        return not any(self.is_live(name) for name in self._heartbeats if name != self._local_node.name)
+
     def list_peer_times(self) -> list[float]:
         """Estimate the wall clocks of the live peers or, while none is live, of all that have answered."""
         offsets = [offset for name, offset in self._clock_offsets.items() if self.is_live(name)]

@@ -16,7 +16,7 @@ class ClusterClock:
     Its reference is the median of the nodes' wall clocks, so one wrong clock has no effect. It equals the
     reference if that agrees with it. Otherwise it approaches the reference by 1% of the elapsed time. A
     difference above the supported skew means that the wall clocks were set or the host was suspended, and
-    the reference is taken.
+    the reference is taken. While ``is_isolated``, the node has no current median, and corrects nothing.
     """
 
     def __init__(
@@ -24,10 +24,12 @@ class ClusterClock:
         get_wall_time: Callable[[], float] = time.time,
         get_monotonic_time: Callable[[], float] = time.monotonic,
         list_peer_times: Callable[[], Iterable[float]] = tuple,
+        is_isolated: Callable[[], bool] = lambda: False,
     ) -> None:
         self._get_wall_time = get_wall_time
         self._get_monotonic_time = get_monotonic_time
         self._list_peer_times = list_peer_times
+        self._is_isolated = is_isolated
         self.reset_time()
 
     def reset_time(self) -> None:
@@ -41,6 +43,8 @@ class ClusterClock:
         elapsed = self._get_monotonic_time() - self._monotonic_time
         self._monotonic_time += elapsed
         self._time += elapsed
+        if self._is_isolated():
+            return self._time
         difference = min((median - self._time for median in self._list_median_times()), key=abs)
         if _AGREEMENT_SECONDS < abs(difference) <= MAX_CLOCK_SKEW_SECONDS:
             difference = max(-_SLEW_RATE * elapsed, min(_SLEW_RATE * elapsed, difference))

@@ -55,7 +55,9 @@ class NodeContext:
             update={"algorithm_version": NEWEST_ALGORITHM_VERSION}
         )
         self.membership = Membership(store, peers, record, config.data_directory, self.certificate_expires_at)
-        self.clock = ClusterClock(list_peer_times=self.membership.list_peer_times)
+        self.clock = ClusterClock(
+            list_peer_times=self.membership.list_peer_times, is_isolated=self.membership.is_isolated
+        )
         self.repository = Repository(store, self.clock.get_time)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
