@@ -68,10 +68,12 @@ def _find_socket_inode(source, destination):
     return inode if message_type == _SOCK_DIAG_BY_FAMILY else None
 
 
-def _list_open_files(pid):
+def list_open_files(pid):
     """Return the link targets of the descriptors of the node ``pid`` and its etcd member."""
-    children = [path.read_text() for path in Path(f"/proc/{pid}/task/{pid}").glob("children")]
-    targets = set()
+    children, targets = [], set()
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):  # Each thread lists the processes that it started.
+        with suppress(OSError):
+            children.append(Path(path).read_text())
     for owner in (pid, *" ".join(children).split()):
         for path in glob.glob(f"/proc/{owner}/fd/*"):
             with suppress(OSError):
@@ -94,7 +96,7 @@ class _PartitionMonitor:
 
     async def _scan_processes(self, pids):
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        return {pid: _list_open_files(pid) for pid in set(pids)}
+        return {pid: list_open_files(pid) for pid in set(pids)}
 
 
 async def _relay_connection(monitor, api_port, port, client_reader, client_writer):

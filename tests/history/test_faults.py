@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.history.faults import flip_bits
+from tests.history.network import list_open_files
 from tests.history.trials import run_local_trial
 from tests.support.federations import start_federation
 
@@ -38,3 +39,8 @@ def test_injector_identifies_a_corrupt_replica_by_content_and_not_by_inode(injec
     repaired_path.write_bytes(intact_contents[repaired_path])  # Keeps the inode.
     shutil.copy(copied_path, tmp_path / "copy").replace(copied_path)  # Changes the inode.
     assert injector.list_corrupt_paths() == intact_contents.keys() - {repaired_path}
+
+
+def test_partition_covers_the_files_of_the_etcd_member(injector):
+    for node in injector.cluster.nodes.values():
+        assert any(target.endswith("/member/snap/db") for target in list_open_files(node.pid))
