@@ -17,7 +17,9 @@ feature map of its only holder, which the merged backbone does not follow if tha
 - A base counts as at least as large as a default initialisation. Magnitudes are also compared among trained inputs of one base,
   and a feature map is measured by the features that it predicts.
 - The classifier keeps the holders' move as a bias only. On 119 saved rounds, that raised the mean accuracy from 69.9% to 72.1%.
-- Algorithm 3 carries no updates, so the script about a carried update was adapted to a late update from version 0.
+- Algorithm 3 carries no updates, so the script about a carried update was adapted to a late update from version 0. The original
+  fails only because it counts carried inputs. In a copy whose sixth member uploads from version 0 in rounds 2 to 6, all six inputs are merged
+  every time; that one has the factor 1 up to round 4, then ¼ and ⅛.
 
 **Cost.** [Among three inputs](accident-among-three-inputs.md), a wrong rate or start that used to be rejected can now cost accuracy;
 [docs/influence.md](../docs/influence.md#measurements) has the figures. A discounted input counts toward the quorum. On seed 100 of
