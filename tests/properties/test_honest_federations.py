@@ -101,6 +101,11 @@ def test_a_repeated_merge_replaces_outdated_running_statistics(base_version):
     assert measure_noise_cost(plan, base_version) <= 0.1
 
 
+def test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink():
+    plan = replace(draw_plan(33042), normalization="batch", importance="kronecker")
+    assert measure_noise_cost(plan, 0) <= 0.1
+
+
 @pytest.mark.xfail(reason="The backbone changes for classes that no feature map covers.", strict=False)
 def test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points():
     old_stocks = [tuple(label for label in range(36) if (label + index) % 5 < 3) for index in range(5)]

@@ -197,10 +197,13 @@ def compute_step(
 
 
 def _find_outdated_statistics(measured: Measurements, parameters: OutlierParameters) -> Array:
-    """Return the inputs in which a BatchNorm's activations differ from the base's by ``fault_ratio``."""
+    """Return the inputs in which a BatchNorm's activations differ from the base's by ``fault_ratio``.
+
+    Training also rescales activations, so a base with an accuracy of ``significant_gain`` is not outdated.
+    """
     own, base = measured.magnitudes[measured.is_activation], measured.base_magnitudes[measured.is_activation]
     is_outdated = (base > 0) & (np.maximum(own, base) > parameters.fault_ratio * np.minimum(own, base))
-    return np.asarray(is_outdated.any(axis=0))
+    return np.asarray(is_outdated.any(axis=0) & (measured.base_accuracies < parameters.significant_gain))
 
 
 def _list_other_excesses(
