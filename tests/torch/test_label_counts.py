@@ -66,15 +66,6 @@ def test_counts_follow_an_endless_distributed_balancing_sampler(targets):
     assert summary.sample_count == 190
 
 
-def test_identity_tells_shards_from_differently_augmented_copies():
-    dataset = CountingDataset([0, 1] * 100)
-    first, copy, second = (
-        create_summary(data.DataLoader(data.Subset(dataset, indices), 32, shuffle=True)).identity
-        for indices in (range(100), range(100), range(100, 200))
-    )
-    assert first == copy != second
-
-
 def test_list_of_dictionaries_is_counted_whole():
     summary = create_summary([{"input": torch.zeros(3, 2), "labels": torch.tensor([1, 1, -100])}] * 2, 1)
     assert (summary.label_counts, summary.sample_count) == ({1: 4}, 4)

@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -30,15 +31,33 @@ def compute_sample_keys(tensors: Sequence[Tensor], salt: bytes) -> list[str]:
     return [hashlib.blake2b(row, digest_size=8, key=salt).hexdigest() for row in rows]
 
 
+def _list_leaves(item: Any) -> list[Any]:
+    """Numeric NumPy arrays become tensors."""
+    return [
+        torch.from_numpy(leaf.copy()) if isinstance(leaf, np.ndarray) and leaf.dtype.kind in "biuf" else leaf
+        for leaf in tree_leaves(dict(item) if isinstance(item, Mapping) else item)
+    ]
+
+
+def _has_rows(leaf: Any) -> bool:
+    return isinstance(leaf, Tensor) and leaf.layout == torch.strided and leaf.ndim > 0 and leaf.numel() > 0
+
+
 def compute_checksum(item: Any) -> int:
-    """Return a sum over the arrays in ``item`` that does not depend on the order or batching of samples."""
+    """Return a sum over the arrays, strings and numbers in ``item``, whatever their order and batching."""
     checksum = 0
-    for leaf in tree_leaves(dict(item) if isinstance(item, Mapping) else item):
-        if isinstance(leaf, np.ndarray) and leaf.dtype.kind in "biuf":
-            leaf = torch.from_numpy(leaf.copy())
-        if isinstance(leaf, Tensor) and leaf.layout == torch.strided and leaf.ndim and leaf.numel():
+    for leaf in _list_leaves(item):
+        if _has_rows(leaf):
             checksum += int(_select_bytes(leaf).sum())
+        elif isinstance(leaf, str | bytes | int | float):
+            checksum += zlib.crc32(leaf if isinstance(leaf, bytes) else repr(leaf).encode())
     return checksum
+
+
+def compute_row_means(item: Any) -> list[float]:
+    """Return the mean of each row of the arrays in ``item``."""
+    tensors = [leaf.detach().reshape(len(leaf), -1).real for leaf in _list_leaves(item) if _has_rows(leaf)]
+    return [mean for rows in tensors for mean in rows.float().mean(dim=1).tolist()]
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 """A first estimate of a loader's size and label counts, from a number of samples that the classes bound."""
 
 from collections import Counter
-from collections.abc import Hashable, Iterable, Sequence, Sized
+from collections.abc import Iterable, Sequence, Sized
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -12,7 +12,6 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.importance import select_sample_indices
 from fedmerge.torch.data.batches import check_label_set
-from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     has_index_batches,
@@ -36,14 +35,12 @@ class LoaderSummary:
     Attributes:
         label_counts: How often each label occurred among the inspected samples, in the sampler's proportions.
         sample_count: The distinct labelled samples; None for a stream that exceeds the read limit.
-        identity: Equal on ranks whose loaders draw from the same samples.
         is_searchable: Whether this rank alone looks up the update's samples, instead of recording them.
         declared_count: The length of a stream that has one.
     """
 
     label_counts: Counter[int]
     sample_count: int | None
-    identity: Hashable
     is_searchable: bool
     declared_count: int | None = None
 
@@ -75,44 +72,38 @@ def _summarize_indexed_loader(
     else:
         positions = select_sample_indices(len(drawn_indices), read_limit, np.random.default_rng(0))
         drawn_labels = load_labels([drawn_indices[position] for position in positions])
-    with use_fixed_seeds():  # Ranks seed their augmentations differently.
-        checksum = is_sharded_by_rank(loader) or compute_checksum(list(rebuild_loader(loader, indices[:4])))
     # Among recorded samples, the augmented copies of an oversampled image would count as distinct images.
     is_searchable = (
         labels is not None
         or len(indices) <= read_limit
         or is_oversampled(loader, drawn_indices, len(indices))
     )
-    return LoaderSummary(
-        Counter(drawn_labels.tolist()), len(indices), (len(indices), checksum), is_searchable
-    )
+    return LoaderSummary(Counter(drawn_labels.tolist()), len(indices), is_searchable)
 
 
 def _summarize_stream(
     loader: Iterable[Any], indices: Sequence[Any] | None, read_labels: LabelReader, read_limit: int
 ) -> LoaderSummary:
     label_counts: Counter[int] = Counter()
-    read_count, checksum, is_exhausted = 0, 0, True
+    read_count, is_exhausted = 0, True
     for item in include_last_batch(loader, indices):
         if read_count >= read_limit and not isinstance(loader, list | tuple):
             is_exhausted = False
             break
         labels = read_labels(item)
         label_counts.update(labels.tolist())
-        read_count, checksum = read_count + len(labels), checksum + compute_checksum(item)
+        read_count += len(labels)
     if indices and has_index_batches(
         loader
     ):  # A subclass of DataLoader, which cannot be given other indices.
         is_searchable = is_exhausted and not is_sharded_by_rank(loader)
-        return LoaderSummary(
-            label_counts, len(indices), is_sharded_by_rank(loader) or checksum, is_searchable
-        )
+        return LoaderSummary(label_counts, len(indices), is_searchable)
     if is_exhausted:
-        return LoaderSummary(label_counts, read_count, checksum, True)
+        return LoaderSummary(label_counts, read_count, True)
     declared_count = None
     if isinstance(loader, data.DataLoader) and loader.batch_size and isinstance(loader.dataset, Sized):
         declared_count = len(loader.dataset)
-    return LoaderSummary(label_counts, None, checksum, False, declared_count)
+    return LoaderSummary(label_counts, None, False, declared_count)
 
 
 def expand_label_counts(counts: Counter[int], label_count: int) -> Array:

@@ -8,7 +8,7 @@ on, whatever the sampler does. journal/member-streams.md has the alternatives.
 import hashlib
 import logging
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -34,6 +34,7 @@ from fedmerge.torch.data.samplers import (
     list_sample_indices,
     rebuild_loader,
 )
+from fedmerge.torch.data.shards import compute_loader_fingerprints, select_shard_ranks
 from fedmerge.torch.data.streams import LoaderPrefix, limit_stream
 from fedmerge.torch.member.argument_check import ArgumentCheck
 from fedmerge.torch.member.input_check import InputCheck, LoaderInputs, LoopMonitor, capture_loss_inputs
@@ -83,6 +84,14 @@ class DataSource:
         batch = parse_batch(root, item, self.unpack_batch)
         return list_tensors(batch.inputs), batch.get_class_indices()
 
+    def read_fields(self, root: nn.Module, item: Any) -> Iterable[tuple[Hashable, Any]]:
+        if self.has_labels:
+            batch = parse_batch(root, item, self.unpack_batch)
+            return [("inputs", batch.inputs), ("labels", batch.get_class_indices().tolist())]
+        values = item if isinstance(item, tuple | list) else [item]
+        fields = item.items() if isinstance(item, Mapping) else enumerate(values)
+        return [*fields, (None, self.read_labels(root, item).tolist())]  # The zeros count the samples.
+
     def read_first_items(self, root: nn.Module, sample_limit: int) -> Iterator[Any]:
         return iter(LoaderPrefix(self.loader, partial(self.read_labels, root), sample_limit))
 
@@ -105,20 +114,34 @@ class TrainingData:
             summaries = ranks.run_on_all_ranks(
                 partial(summarize_loader, source.loader, read_labels, self._read_limit)
             )
+            shard_ranks = self._find_shard_ranks(root, summaries)
         self._label_names = source.class_names or tuple(map(str, range(label_count)))
         self._estimated_counts = expand_label_counts(
             sum((summary.label_counts for summary in summaries), Counter()), label_count
         )
         self._previous_counts = np.zeros(label_count)
-        # Ranks with equal identities share one data set, and the others hold shards.
-        distinct_summaries = [*{summary.identity: summary for summary in summaries}.values()]
-        self._shards: list[LoaderSummary] = summaries[:1] if source.is_dispatched else distinct_summaries
-        self._has_own_shard = any(shard is summaries[ranks.rank] for shard in self._shards)
+        self._shards = [summaries[rank] for rank in shard_ranks]
+        self._has_own_shard = ranks.rank in shard_ranks
         self._own_counts, self._trained_counts = np.zeros((2, label_count))
         self._recorder: SampleRecorder | None = None
         self._monitor: LoopMonitor | None = None
         self._last_labels: tuple[Tensor, Tensor] | None = None
         self._unlabeled_batch_size = 0
+
+    def _find_shard_ranks(self, root: nn.Module, summaries: list[LoaderSummary]) -> list[int]:
+        """Return one rank for each distinct set of samples."""
+        source = self._source
+        if self._ranks.size == 1 or source.is_dispatched:
+            return [0]
+        compute_fingerprints = partial(
+            compute_loader_fingerprints,
+            source.loader,
+            partial(source.read_labels, root),
+            partial(source.read_fields, root),
+            self._read_limit,
+            all(summary.sample_count for summary in summaries),
+        )
+        return select_shard_ranks(self._ranks.run_on_all_ranks(compute_fingerprints))
 
     def _inspect_item(self, root: nn.Module, item: Any) -> Array:
         """Return the labels of ``item``, and add its inputs to the reference of the input checks."""
