@@ -4,7 +4,7 @@
 
 **Cause.** The probe of `__iter__` supplies a batch of one sample. The loader skipped it and restarted the sampler indefinitely.
 
-**Fix.** The probe fails after 16 batches, so the loader is not read by index.
+**Fix.** The probe fails after 16 batches, so the loader is not read by index. It later [stopped raising](endless-indexed-loader.md) for that.
 
 **Cost.** If such a loader oversamples, it needs `class_counts`, like any other that fails the probe.
 

@@ -69,3 +69,15 @@ def test_counts_follow_an_endless_distributed_balancing_sampler(targets):
 def test_list_of_dictionaries_is_counted_whole():
     summary = create_summary([{"input": torch.zeros(3, 2), "labels": torch.tensor([1, 1, -100])}] * 2, 1)
     assert (summary.label_counts, summary.sample_count) == ({1: 4}, 4)
+
+
+def test_transformed_label_of_a_rare_class_is_loaded():
+    dataset = CountingDataset([0] * 199 + [-100], [0] * 199 + [255])
+    assert create_summary(data.DataLoader(dataset, 32)).label_counts == {0: 199}
+
+
+@pytest.mark.parametrize("targets", [torch.arange(256) % 4, torch.arange(256).eq(101).float()])
+def test_targets_of_a_loss_function_are_no_labels(targets):
+    loader = data.DataLoader(data.TensorDataset(torch.zeros(256, 2), targets), 32)
+    summary = summarize_loader(loader, lambda item: np.zeros(len(item[0]), np.int64), 1000)
+    assert (summary.label_counts, summary.sample_count) == ({0: 256}, 256)

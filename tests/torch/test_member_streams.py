@@ -1,5 +1,6 @@
 """Streams that are long, endless or sorted by class."""
 
+import contextlib
 import itertools
 import shutil
 from types import SimpleNamespace
@@ -369,3 +370,76 @@ def test_load_version_reports_without_training_samples_if_the_counts_are_given(p
     options = {"class_counts": [250] * 4, "validation_loader": list(Stream([[0, 1, 2, 3]]))}
     member = fedmerge.torch.Member(paths[0], create_model(), [], class_names=CLASS_NAMES, **options)
     assert member.load_version().number == 0
+
+
+class EpochSampler(data.Sampler):
+    """It has no length and repeats the indices, but fails the test before a read becomes a hang."""
+
+    def __iter__(self):
+        for _ in range(2000):
+            yield from torch.randperm(len(SORTED_DATASET)).tolist()
+        pytest.fail("The sampler was read for 2000 epochs.")
+
+
+class EpochLoader(data.DataLoader):
+    def __iter__(self):
+        for _ in range(100):
+            yield from super().__iter__()
+        pytest.fail("The loader was read for 100 epochs.")
+
+
+class SplittingLoader(data.DataLoader):
+    def __iter__(self):
+        for inputs, labels in super().__iter__():
+            yield from zip(inputs.chunk(4), labels.chunk(4), strict=True)
+
+
+SORTED_LABELS = torch.arange(256) // 64
+SORTED_DATASET = data.TensorDataset(
+    CENTERS[SORTED_LABELS] + torch.randn(256, 6, generator=torch.Generator().manual_seed(0)), SORTED_LABELS
+)
+INDEXED_LOADERS = {
+    "endless_sampler": data.DataLoader(SORTED_DATASET, 32, sampler=EpochSampler()),
+    "endless_batch_indexing": data.DataLoader(
+        SORTED_DATASET, None, sampler=data.BatchSampler(EpochSampler(), 32, False)
+    ),
+    "endless_subclass": EpochLoader(SORTED_DATASET, 32, shuffle=True),
+    "endless_sampler_in_subclass": SplittingLoader(
+        SORTED_DATASET, None, sampler=data.BatchSampler(EpochSampler(), 128, False)
+    ),
+    "finite_subclass": SplittingLoader(SORTED_DATASET, 128),
+}
+
+
+@pytest.mark.parametrize("name", INDEXED_LOADERS)
+def test_loss_function_reads_one_epoch_of_an_indexed_loader(create_federation, name):
+    def compute_loss(model, batch):
+        return model(batch[0]).square().mean()
+
+    torch.manual_seed(0)
+    spec = fedmerge.torch.derive_spec(create_model(), SORTED_DATASET[:2], loss_function=compute_loss)
+    path = create_federation(1, spec=spec, importance="kronecker").config_paths["member-00"]
+    update = TrainingProcess(path, INDEXED_LOADERS[name], None, loss_function=compute_loss).finish_round()
+    assert update.sample_count == len(SORTED_DATASET)
+    expected_mean = SORTED_DATASET.tensors[0].mean(dim=0).numpy()
+    assert update.arrays["kronecker/0/input_mean"] == pytest.approx(expected_mean, abs=0.05)
+
+
+@pytest.mark.parametrize("name", INDEXED_LOADERS)
+def test_personalization_reads_an_indexed_loader_in_epochs(paths, name):
+    member = fedmerge.torch.Member(
+        paths[0], model := create_model(), INDEXED_LOADERS[name], class_names=CLASS_NAMES
+    )
+    member.load_version(0, personalize=True)
+    assert model(CENTERS[:4]).argmax(dim=1).tolist() == [0, 1, 2, 3]
+
+
+def test_probe_of_an_endless_loader_that_catches_errors_terminates():
+    class RetryingLoader(data.DataLoader):
+        def __iter__(self):
+            for _ in range(100):
+                with contextlib.suppress(Exception):
+                    yield from (batch for batch in super().__iter__() if len(batch) > 1)
+            pytest.fail("The probe did not terminate within 100 epochs.")
+
+    assert not can_rebuild_loader(RetryingLoader(range(8), 2, sampler=[0, 0, 1, 2]))

@@ -65,9 +65,17 @@ def _summarize_indexed_loader(
     def load_labels(selected_indices: Sequence[Any]) -> Array:
         return np.concatenate([read_labels(item) for item in rebuild_loader(loader, selected_indices)])
 
+    def matches_loader(labels: Array) -> bool:
+        """A rare value can be missing from an evenly spaced probe, so each distinct value is probed too."""
+        first_positions = np.unique(labels[np.asarray(indices)], return_index=True)[1]
+        probes = (
+            indices[:: max(1, len(indices) // _PROBE_SAMPLE_COUNT)],
+            [indices[position] for position in first_positions[:read_limit]],
+        )
+        return all(np.array_equal(labels[probe], load_labels(probe)) for probe in probes)
+
     drawn_indices, labels = list_drawn_indices(loader) or indices, read_dataset_labels(loader.dataset)
-    probe = indices[:: max(1, len(indices) // _PROBE_SAMPLE_COUNT)]
-    if labels is not None and isinstance(probe[0], int) and np.array_equal(labels[probe], load_labels(probe)):
+    if labels is not None and isinstance(indices[0], int) and matches_loader(labels):
         drawn_labels = labels[np.asarray(drawn_indices)].astype(np.int64)
     else:
         positions = select_sample_indices(len(drawn_indices), read_limit, np.random.default_rng(0))

@@ -65,8 +65,29 @@ def is_oversampled(loader: data.DataLoader[Any], drawn_indices: Sequence[Any], s
 def _draw_indices(sampler: Any, yields_batches: bool, dataset_size: int) -> Iterator[Any]:
     """A sampler may be endless, so a pass has a limit."""
     indices = chain.from_iterable(sampler) if yields_batches else sampler
-    for index in islice(indices, max(2 * dataset_size, _MIN_PASS_LIMIT)):
+    for index in islice(indices, _compute_pass_limit(dataset_size)):
         yield index.tolist() if isinstance(index, Tensor | np.generic) else index
+
+
+def _compute_pass_limit(dataset_size: int) -> int:
+    return max(2 * dataset_size, _MIN_PASS_LIMIT)
+
+
+def list_epoch_batches(loader: data.DataLoader[Any]) -> list[list[Any]]:
+    """Return the indices of each item of one pass over the sampler.
+
+    A sampler that exceeds the pass limit counts as endless, and its epoch has the data set's size.
+    """
+    dataset_size = len(loader.dataset)  # type: ignore[arg-type]
+    batches: list[list[Any]] = []
+    index_count = epoch_batch_count = 0
+    for key in _get_outer_sampler(loader):
+        batches.append(list(key) if has_index_batches(loader) else [key])
+        epoch_batch_count += index_count < dataset_size
+        index_count += len(batches[-1])
+        if index_count > _compute_pass_limit(dataset_size):
+            return batches[:epoch_batch_count]
+    return batches
 
 
 def is_sharded_by_rank(loader: Any) -> bool:
@@ -157,13 +178,15 @@ def _may_oversample(loader: data.DataLoader[Any]) -> bool:
 
 
 class _ProbeSampler(list[Any]):
-    drawn_count = 0
+    """An endless ``__iter__`` may skip ``batches`` and catch any error, so it later gets ``own_sampler``."""
+
+    def __init__(self, own_sampler: Any, batches: list[Any]) -> None:
+        super().__init__(batches)
+        self._own_sampler, self.drawn_count = own_sampler, 0
 
     def __iter__(self) -> Iterator[Any]:
-        for batch in super().__iter__():
+        for batch in super().__iter__() if self.drawn_count <= _MAX_PROBE_BATCH_COUNT else self._own_sampler:
             self.drawn_count += 1
-            if self.drawn_count > _MAX_PROBE_BATCH_COUNT:  # An endless __iter__ skips every batch.
-                raise RuntimeError(f"__iter__ drew more than {_MAX_PROBE_BATCH_COUNT} batches in a probe.")
             yield batch
 
 
@@ -176,7 +199,7 @@ def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
         probe = _copy_loader(loader, batch_sampler=sampler, num_workers=0)
         item_count = sum(1 for _ in islice(probe, _PROBE_ITEM_COUNT))
         if item_count == len(sampler):
-            return sampler.drawn_count > 0
+            return 0 < sampler.drawn_count <= _MAX_PROBE_BATCH_COUNT
         # __iter__ may repeat the sampler. If it stores its iterator, a later copy would read that of loader.
         has_iterator = any(isinstance(value, Iterator) for value in vars(probe).values())
         return item_count == sampler.drawn_count == _PROBE_ITEM_COUNT and not has_iterator
@@ -185,7 +208,9 @@ def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
     try:
         # Rebuilt batches can be short or hold one class, and __iter__ may skip such a batch.
         single_sample_batches = [list(islice(batch, 1)) for batch in batches]
-        samplers = map(_ProbeSampler, (single_sample_batches, batches * 2))
+        samplers = (
+            _ProbeSampler(loader.batch_sampler, item) for item in (single_sample_batches, batches * 2)
+        )
         return bool(batches) and all(map(follows_sampler, samplers))
     except Exception:  # __iter__ needs its own batch sampler, such as its set_epoch or its length.
         return False

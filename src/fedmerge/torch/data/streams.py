@@ -9,7 +9,13 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.importance import CLASS_SAMPLE_COUNT
 from fedmerge.torch.data.batches import SelectedSamples, check_reiterable
-from fedmerge.torch.data.samplers import include_last_batch, is_indexed_loader, list_sample_indices
+from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
+    include_last_batch,
+    is_indexed_loader,
+    list_epoch_batches,
+    list_sample_indices,
+)
 
 LabelReader = Callable[[Any], Array]
 """Returns the int64 label of each sample of a loader's item."""
@@ -17,20 +23,36 @@ LabelReader = Callable[[Any], Array]
 
 @dataclass(frozen=True)
 class LoaderPrefix:
-    """The first items of ``loader``, until they hold ``sample_limit`` labelled samples."""
+    """The first items of ``loader``, until they hold ``sample_limit`` labelled samples.
+
+    It has at least ``min_item_count`` items, if ``loader`` has.
+    """
 
     loader: Iterable[Any]
     read_labels: LabelReader
     sample_limit: int
+    min_item_count: int = 0
 
     def __iter__(self) -> Iterator[Any]:
         indices = list_sample_indices(self.loader) if getattr(self.loader, "drop_last", False) else None
         sample_count = 0
-        for item in include_last_batch(self.loader, indices):
+        for item_count, item in enumerate(include_last_batch(self.loader, indices), 1):
             sample_count += int(np.count_nonzero(self.read_labels(item) >= 0))
             yield item
-            if sample_count >= self.sample_limit:
+            if sample_count >= self.sample_limit and item_count >= self.min_item_count:
                 return
+
+
+def limit_epoch(loader: Iterable[Any], read_labels: LabelReader) -> Iterable[Any]:
+    """End an indexed loader that cannot be read by index, and may be endless, after one epoch.
+
+    ``__iter__`` may split or extend the batches, so the epoch has at least their number and their samples.
+    Any other loader is returned as it is.
+    """
+    if not is_indexed_loader(loader) or (can_rebuild_loader(loader) and list_sample_indices(loader)):
+        return loader
+    batches = list_epoch_batches(loader)
+    return LoaderPrefix(loader, read_labels, sum(map(len, batches)), len(batches))
 
 
 def limit_stream(
@@ -46,7 +68,8 @@ def limit_stream(
     every label: by the samples that the class statistics need, and by half of the label's expected share.
     """
     check_reiterable(loader, "loader")
-    if not sample_count or isinstance(loader, list | tuple | SelectedSamples) or is_indexed_loader(loader):
+    is_bounded = isinstance(loader, list | tuple | SelectedSamples | LoaderPrefix)
+    if not sample_count or is_bounded or is_indexed_loader(loader):
         return loader
     prefix = LoaderPrefix(loader, read_labels, sample_count)
     if label_counts is not None and label_counts.any():

@@ -35,7 +35,7 @@ from fedmerge.torch.data.samplers import (
     rebuild_loader,
 )
 from fedmerge.torch.data.shards import compute_loader_fingerprints, select_shard_ranks
-from fedmerge.torch.data.streams import LoaderPrefix, limit_stream
+from fedmerge.torch.data.streams import LoaderPrefix, limit_epoch, limit_stream
 from fedmerge.torch.member.argument_check import ArgumentCheck
 from fedmerge.torch.member.input_check import InputCheck, LoaderInputs, LoopMonitor, capture_loss_inputs
 from fedmerge.torch.member.ranks import RankGroup
@@ -122,6 +122,7 @@ class TrainingData:
         self._previous_counts = np.zeros(label_count)
         self._shards = [summaries[rank] for rank in shard_ranks]
         self._has_own_shard = ranks.rank in shard_ranks
+        self._is_own_loader_searchable = summaries[ranks.rank].is_searchable
         self._own_counts, self._trained_counts = np.zeros((2, label_count))
         self._recorder: SampleRecorder | None = None
         self._monitor: LoopMonitor | None = None
@@ -304,7 +305,7 @@ class TrainingData:
             options["class_counts"] = counts
         is_indexed = not source.has_labels and is_indexed_loader(source.loader)
         if self.is_searchable or is_indexed or update_options.get("sample_labels") is not None:
-            return source.loader, options | {"unpack_batch": source.unpack_batch}
+            return self._limit_epoch(), options | {"unpack_batch": source.unpack_batch}
         with isolate_model(self._model, source.loader) as root:
             if self._recorder is None:
                 return list(source.read_first_items(root, IMPORTANCE_SAMPLE_COUNT)), options
@@ -312,6 +313,13 @@ class TrainingData:
             batches = source.read_first_batches(root, self._read_limit)
             distinct_counts = counts * (float(sample_count) / counts.sum())
             return self._recorder.collect_samples(self._ranks, batches, distinct_counts), options
+
+    def _limit_epoch(self) -> Iterable[Any]:
+        """Return this rank's loader, with an end if it has indices. A searchable loader has one already."""
+        if self._is_own_loader_searchable:
+            return self._source.loader
+        with isolate_model(self._model, self._source.loader) as root:
+            return limit_epoch(self._source.loader, partial(self._source.read_labels, root))
 
     def select_shard(self) -> Iterable[Any]:
         """Return this rank's part of the data. Of the ranks that hold the same samples, one returns them."""
@@ -324,11 +332,11 @@ class TrainingData:
                     # The sampler may be endless, or omit samples.
                     order = np.random.default_rng(0).permutation(len(indices))
                     return rebuild_loader(loader, [indices[position] for position in order])
-        return loader
+        return self._limit_epoch()
 
     def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
         """Return the data, with an end if it is a stream. ``shards`` interleaves each ``select_shard()``."""
-        loader = self._source.loader if len(self._shards) == 1 else shards
+        loader = self._limit_epoch() if len(self._shards) == 1 else shards
         given_total = 0 if self._source.class_counts is None else self._source.class_counts.sum()
         sample_limit = round(given_total or self._previous_counts.sum() or _DEFAULT_STREAM_LIMIT)
         with unwrap_model(self._model) as root:

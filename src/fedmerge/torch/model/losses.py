@@ -20,6 +20,7 @@ from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     create_loader,
     has_index_batches,
+    list_epoch_batches,
     list_sample_indices,
     rebuild_loader,
 )
@@ -133,9 +134,14 @@ def sample_batches(loader: Iterable[Any], sample_limit: int, generator: np.rando
     check_reiterable(loader, "loader")
     indices = list_sample_indices(loader)
     index_batches: Sequence[Any] | None = None
-    if can_rebuild_loader(loader) and indices and loader.batch_sampler is not None:
-        index_batches = [list(batch) for batch in loader.batch_sampler]
-        index_batches = index_batches or list(rebuild_loader(loader, indices).batch_sampler or ())
+    total_count = len(indices) if indices and has_index_batches(loader) else None
+    if can_rebuild_loader(loader) and indices:
+        epoch_batches = list_epoch_batches(loader) or list_epoch_batches(rebuild_loader(loader, indices))
+        if loader.batch_sampler is not None:
+            index_batches = epoch_batches
+        else:
+            keys = [batch if has_index_batches(loader) else batch[0] for batch in epoch_batches]
+            loader = create_loader(loader, batch_size=None, sampler=keys)
     sizes = list(map(len, index_batches) if index_batches else map(count_batch_samples, loader))
     if not any(sizes):
         raise InvalidInputError("invalid_loader", "loader yielded no samples.")
@@ -149,5 +155,4 @@ def sample_batches(loader: Iterable[Any], sample_limit: int, generator: np.rando
         batches = (
             (item, count_batch_samples(item)) for index, item in enumerate(loader) if index in selected
         )
-    total_count = len(indices) if indices and has_index_batches(loader) else sum(sizes)
-    return BatchSample(total_count, sum(sizes[index] for index in selected), batches)
+    return BatchSample(total_count or sum(sizes), sum(sizes[index] for index in selected), batches)

@@ -166,10 +166,10 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
 
 
 def _list_generators(source: Any) -> list[Any]:
-    """List the ``generator`` attributes of a loader or a sampler, and of the samplers inside it."""
+    """List the ``generator`` attributes of a loader or a sampler, and of those that it wraps."""
     if source is None:
         return []
-    samplers = (getattr(source, name, None) for name in ("sampler", "batch_sampler"))
+    samplers = (getattr(source, name, None) for name in ("sampler", "batch_sampler", "loader"))
     return [
         getattr(source, "generator", None),
         *(item for sampler in samplers for item in _list_generators(sampler)),
