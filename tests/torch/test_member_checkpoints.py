@@ -181,3 +181,34 @@ def test_state_directory_without_a_record_of_rounds_keeps_its_correction(federat
         TrainingProcess(client, BATCHES).train_batches(BATCHES) for client in (current, released)
     )
     torch.testing.assert_close(first.model.state_dict(), second.model.state_dict(), rtol=0, atol=0)
+
+
+def test_partially_loaded_model_checkpoint_is_refused(federation):
+    checkpoint = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).save_checkpoint()
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    process.model[2].load_state_dict({name: checkpoint[0][f"2.{name}"] for name in ("weight", "bias")})
+    process.optimizer.load_state_dict(checkpoint[1])
+    assert_checkpoint_is_refused("0.weight", process.train_batches, BATCHES[:1])
+    assert_checkpoint_is_refused("0.weight", process.finish_round)
+    process.load_checkpoint(checkpoint).train_batches(BATCHES[:1]).finish_round()
+
+
+@pytest.mark.parametrize("learning_rate", [0.0, 1e-6])
+def test_checkpoint_may_hold_parameters_that_training_or_rounding_left_unchanged(federation, learning_rate):
+    def start_process():
+        process = TrainingProcess(federation.paths[0], BATCHES)
+        groups = [{"params": process.model[0].parameters(), "lr": learning_rate}]
+        process.optimizer = torch.optim.SGD([*groups, {"params": process.model[2].parameters()}], lr=0.1)
+        process.member.attach_optimizer(process.optimizer)
+        return process
+
+    checkpoint, process = start_process().train_batches(BATCHES).save_checkpoint(), start_process()
+    checkpoint[0]["0.bias"] = process.model[0].bias.detach().clone()
+    process.load_checkpoint(checkpoint).train_batches(BATCHES[:1]).finish_round()
+
+
+def test_start_round_does_not_continue_a_round_that_load_version_ended(federation):
+    member = TrainingProcess(federation.paths[3], BATCHES).member
+    member.load_version(0)
+    federation.run_round(range(3))
+    assert member.start_round().number == 1

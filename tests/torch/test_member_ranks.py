@@ -317,3 +317,22 @@ def test_refit_is_compared_on_the_batches_of_every_rank(federation, tmp_path):
     federation.run_round()
     federation.run_round()
     run_ranks(compare_refit_on_all_shards, tmp_path, federation.paths[0])
+
+
+def initialize_group_after_start_round(rank, directory, config):
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+    batches = list(Stream([[0, 1, 2, 3]]))
+    process = TrainingProcess(fedmerge.Client(config, state_directory=directory / f"state-{rank}"), batches)
+    torch.distributed.init_process_group("gloo", (directory / "late-store").as_uri(), rank=rank, world_size=2)
+    for function in (partial(process.train_batches, batches), process.optimizer.step, process.finish_round):
+        with pytest.raises(fedmerge.InvalidInputError, match="process group before start_round") as error:
+            function()
+        assert error.value.code == "round_not_started"
+    process.member.start_round()
+    process.train_batches(batches).member.finish_round()
+
+
+def test_process_group_that_starts_after_start_round_is_refused_before_training(federation, tmp_path):
+    run_ranks(initialize_group_after_start_round, tmp_path, federation.paths[0])
+    assert federation.operator.get_status().accepted_members == ("member-00",)

@@ -114,6 +114,7 @@ class Member:
         self._state = MemberState(self.client)
         self._created_update: Update | None = None
         self._base_version: Version | None = None
+        self._has_unfinished_round = False
 
     @property
     def row_names(self) -> RowNames | None:
@@ -135,7 +136,7 @@ class Member:
         ``restart`` is true or that base can no longer be merged. Load the checkpoints of the model and the
         optimizer after this call.
         """
-        restart, self._created_update = restart or self._training.is_in_round, None
+        restart, self._created_update = restart or self._has_unfinished_round, None
         with unshard_model(self._model):
             self._inspect_data()
             prepared = self._ranks.run_on_first_rank(partial(self._prepare_round, restart))
@@ -149,6 +150,7 @@ class Member:
                 None if prepared.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
             )
             self._training.start_round(prepared.start, settings)
+        self._has_unfinished_round = True
         return prepared.version
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
@@ -172,6 +174,7 @@ class Member:
             if (create_update := self._training.prepare_update(update_options)) is not None:
                 self._ranks.run_on_first_rank(partial(self._save_update, create_update))
                 self._training.complete_round()
+                self._has_unfinished_round = False
         return self._ranks.run_on_first_rank(self._upload_update)
 
     def load_version(self, version: Version | int | None = None, *, personalize: bool = False) -> Version:

@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.torch.member.optimizers import replace_hooks, supports_hooks
-from fedmerge.torch.model.sharding import get_local_tensor
+from fedmerge.torch.model.sharding import get_local_tensor, is_distributed_tensor
 from fedmerge.torch.model.state import get_parameters
 
 _GROUP_KEY = "fedmerge_progress"
@@ -28,6 +28,7 @@ class RoundProgress(StoredRecord):
     step_counts: Mapping[str, int] = {}
     estimated_counts: Mapping[str, float] = {}
     trained_counts: Mapping[str, float] = {}
+    changed_names: tuple[str, ...] = ()
 
     @property
     def has_steps(self) -> bool:
@@ -75,6 +76,29 @@ class WeightExcerpt:
             for name, parameter in get_parameters(self._model).items()
             if parameter.requires_grad
         }
+
+    def list_changed_names(self) -> tuple[str, ...]:
+        """List the parameters whose change outlasts the rounding of a 16-bit checkpoint.
+
+        Sharded parameters are omitted, because the result must be the same on all ranks.
+        """
+        parameters = get_parameters(self._model)
+        return tuple(
+            name
+            for name, values in self._read_values().items()
+            if name in self._values
+            and not is_distributed_tensor(parameters[name])
+            and not torch.equal(values.real.bfloat16(), self._values[name].to(values).real.bfloat16())
+        )
+
+    def select_identical_names(self, names: Sequence[str]) -> list[str]:
+        """Return those of ``names`` whose parameters have their values at construction."""
+        selected_names = self._values.keys() & names
+        return [
+            name
+            for name, values in self._read_values().items()
+            if name in selected_names and torch.equal(values, self._values[name].to(values))
+        ]
 
     def has_changed(self, tolerance: float) -> bool:
         """Return whether an element differs from its value at construction by more than ``tolerance``."""

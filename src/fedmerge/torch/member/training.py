@@ -70,6 +70,7 @@ class _Round:
     first_items: list[Any]
     check_first_step: Callable[[], None]
     share_step: Callable[[], None]
+    rank_count: int
     checked_structure: object = None
     is_checked: bool = False
     is_progress_lost: bool = False
@@ -132,10 +133,6 @@ class LocalTraining:
         self._initial_shapes = {name: item.shape for name, item in get_parameters(model).items()}
         self._has_read_rows = False
 
-    @property
-    def is_in_round(self) -> bool:
-        return self._round is not None
-
     def get_row_names(self) -> RowNames | None:
         self._has_read_rows = True
         with unwrap_model(self._model, allow_sharded=True) as root:
@@ -183,6 +180,7 @@ class LocalTraining:
             first_items,
             register_step_call(self._ranks, self._check_first_step),
             register_step_call(self._ranks, self._share_step),
+            self._ranks.size,
         )
         self._refuse_ignored_data(start.spec)
         self._run_dry_run(current)
@@ -259,7 +257,16 @@ class LocalTraining:
         else:
             logits.register_hook(lambda _: self._add_batch(labels))
 
+    def _check_rank_count(self) -> None:
+        if self._round is not None and self._ranks.size > self._round.rank_count:
+            raise InvalidInputError(
+                "round_not_started",
+                f"The world size was {self._round.rank_count} in start_round, but is {self._ranks.size} now. "
+                "Initialize the process group before start_round; TrainingArguments and Accelerator do that.",
+            )
+
     def _add_batch(self, labels: Tensor) -> None:
+        self._check_rank_count()
         self._check_loop_inputs(labels)
         self._data.add_labels(labels)
 
@@ -287,6 +294,7 @@ class LocalTraining:
             raise
 
     def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        self._check_rank_count()
         if self._round is None or has_zero_rates(optimizer):
             return
         self._check_loop_inputs()  # The loop may not call compute_loss.
@@ -358,6 +366,7 @@ class LocalTraining:
             step_counts={} if schedule is None else schedule.step_counts,
             estimated_counts=estimated_counts,
             trained_counts=trained_counts,
+            changed_names=self._round.starting_weights.list_changed_names(),
         )
 
     def _restore_progress(self, progress: RoundProgress) -> None:
@@ -383,6 +392,9 @@ class LocalTraining:
         is_identical, is_trained = self._ranks.run_on_first_rank(
             lambda: (not weights.has_changed(0.0), weights.has_changed(_UNCHANGED_TOLERANCE))
         )
+        lost_names = self._ranks.run_on_first_rank(
+            partial(weights.select_identical_names, progress.changed_names)
+        )
         if progress.base != current.base_name:
             if is_trained:
                 raise InvalidInputError(
@@ -398,6 +410,13 @@ class LocalTraining:
                     "Load the model's checkpoint after start_round, which overwrites the model.",
                 )
             self._restore_progress(RoundProgress(base=current.base_name))
+        elif progress.has_steps and lost_names:
+            raise InvalidInputError(
+                "invalid_checkpoint",
+                f"{len(lost_names)} parameters, such as {lost_names[0]}, had changed when the optimizer's "
+                "checkpoint was saved, but have the round's starting values. Load the model's checkpoint "
+                "without missing keys, or repeat the round without a checkpoint.",
+            )
         elif is_trained and not progress.has_steps and current.settings.is_continued:
             logger.warning(
                 "The model's checkpoint was loaded without the state of an attached optimizer, which holds "
@@ -413,6 +432,7 @@ class LocalTraining:
         """
         if (current := self._round) is None:
             return None
+        self._check_rank_count()
         answer_step_calls(self._ranks)
         self._ranks.run_on_all_ranks(self._check_loop_inputs)
         self._check_loop_arguments()  # The loop may have a closure, or no attached optimizer.
