@@ -8,6 +8,6 @@
 
 **Fix.** Merges with two earlier attempts run one at a time, so the next crash counts only for its cause.
 
-**Cost.** The healthy merge still waits 20 s once. A long retry, such as an early merge that awaits an upload, delays the other retries.
+**Cost.** The healthy merge still waits 20 s once. A long retry delays the other retries, [up to a limit](stalled-retry-blocks-others.md).
 
 **Test.** `test_merges_that_failed_twice_run_one_at_a_time`.

@@ -5,6 +5,9 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``hold``            a merge waits after its attempt is recorded
 ``NODE.held``       written here, while a merge waits
 ``NODE.cut``        the peers that the node cannot reach
+``NODE.relays``     a JSON object with the URLs by which the node reaches peers, by name
+``NODE.no-results`` the node's worker answers no request for a result
+``NODE.no-reports`` the node's worker sends nothing on its channels
 ``NODE.no-fork``    no task process starts
 ``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
@@ -18,6 +21,7 @@ import asyncio
 import builtins
 import errno
 import io
+import json
 import os
 import sys
 import time
@@ -46,6 +50,8 @@ def install_coordinator_faults(directory, node_name):
     def request_unless_cut(self, node, *arguments, **options):
         if node.name in read_control(directory / f"{node_name}.cut").split():
             raise PeerUnreachableError(node.name, TimeoutError())
+        if url := json.loads(read_control(directory / f"{node_name}.relays") or "{}").get(node.name):
+            node = node.model_copy(update={"peer_url": url})
         return send_request(self, node, *arguments, **options)
 
     def start_process_unless_faulty(*arguments):
@@ -66,6 +72,22 @@ def install_coordinator_faults(directory, node_name):
     Election._is_eligible = lambda self: (
         is_eligible(self) and not (directory / f"{node_name}.follower").exists()
     )
+
+
+def install_worker_faults(directory, node_name):
+    from fedmerge.node.executor.worker import Worker
+    from fedmerge.node.executor.worker_run import WorkerRun
+
+    def stall_method(method, control_name):
+        async def call_after_stall(*arguments):
+            while (directory / f"{node_name}.{control_name}").exists():
+                await asyncio.sleep(0.05)
+            return await method(*arguments)
+
+        return call_after_stall
+
+    Worker._handle_result = stall_method(Worker._handle_result, "no-results")
+    WorkerRun._write_reports = stall_method(WorkerRun._write_reports, "no-reports")
 
 
 def install_read_faults(directory, node_name):
@@ -104,6 +126,7 @@ def main():
     node_name = Path(arguments[arguments.index("--config") + 1]).parent.name
     install_machine_faults(directory, node_name)
     install_coordinator_faults(directory, node_name)
+    install_worker_faults(directory, node_name)
     install_read_faults(directory, node_name)
     from fedmerge import cli
 

@@ -1,5 +1,6 @@
 """A TCP relay on loopback that stands for a member's network link to one node. TLS passes through it."""
 
+import math
 import socket
 import threading
 import time
@@ -13,12 +14,14 @@ class Link:
     """The attributes may be changed at any time.
 
     ``bytes_per_second`` is shared by all connections. ``should_drop(link, is_response)`` runs before each
-    segment is relayed; a true result discards the segment and closes every connection.
+    segment is relayed; a true result discards the segment and closes every connection. A segment above
+    ``max_segment_bytes`` stalls its direction of one connection, as a packet above the path's MTU does.
     """
 
     def __init__(self, target_url):
         target = urlsplit(target_url)
         self.bytes_per_second = None
+        self.max_segment_bytes = math.inf
         self.should_drop = lambda link, is_response: False
         self.request_byte_count = self.response_byte_count = self.drop_count = 0
         self._target_address = (target.hostname, target.port)
@@ -48,6 +51,8 @@ class Link:
     def _relay_segments(self, source, destination, is_response):
         with suppress(OSError):
             while segment := source.recv(2**18):
+                if len(segment) > self.max_segment_bytes:
+                    return
                 with self._lock:
                     if source not in self._connections:
                         break

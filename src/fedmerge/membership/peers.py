@@ -4,7 +4,7 @@ import asyncio
 import ssl
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from typing import Any
 
 import aiohttp
@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.transfers import Transfer, TransferTracker
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 _READ_BUFFER_BYTES = 2**20
@@ -53,12 +54,12 @@ class PeerClient:
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
-            timeout=aiohttp.ClientTimeout(total=None, sock_connect=_CONNECT_TIMEOUT_SECONDS),
             read_bufsize=_READ_BUFFER_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),
         )
         self._pending_timeouts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
         self.response_counts: Counter[str] = Counter()
+        self.transfers = TransferTracker()
 
     @asynccontextmanager
     async def request(
@@ -68,24 +69,38 @@ class PeerClient:
         path: str,
         *,
         timeout_seconds: float | None = None,
+        read_timeout_seconds: float | None = None,
+        is_transfer: bool = False,
         **options: Any,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a successful response. ``options`` are aiohttp's, such as ``data`` and ``json``.
 
         Without ``timeout_seconds``, the request runs for as long as ``node`` answers heartbeats. Transport
         failures, also while the caller reads the body, become ``PeerUnreachableError``.
+        ``read_timeout_seconds`` limits each wait for the response's next byte. With ``is_transfer``, the
+        request counts in ``transfers``.
         """
+        options["timeout"] = aiohttp.ClientTimeout(
+            sock_connect=_CONNECT_TIMEOUT_SECONDS, sock_read=read_timeout_seconds
+        )
+        tracking = (
+            self.transfers.track_transfer(node.name) if is_transfer else nullcontext(Transfer(node.name))
+        )
         try:
-            async with asyncio.timeout(timeout_seconds) as timeout:
-                self._pending_timeouts[node.name].add(timeout)
-                try:
-                    async with self._session.request(method, node.peer_url + path, **options) as response:
-                        self.response_counts[node.name] += 1
-                        if not response.ok:
-                            raise await _decode_error(node, response)
-                        yield response
-                finally:
-                    self._pending_timeouts[node.name].discard(timeout)
+            with tracking as transfer:
+                if isinstance(options.get("data"), AsyncIterator):
+                    options["data"] = transfer.count_pieces(options["data"])
+                async with asyncio.timeout(timeout_seconds) as timeout:
+                    self._pending_timeouts[node.name].add(timeout)
+                    try:
+                        async with self._session.request(method, node.peer_url + path, **options) as response:
+                            self.response_counts[node.name] += 1
+                            if not response.ok:
+                                raise await _decode_error(node, response)
+                            transfer.response_body = response.content
+                            yield response
+                    finally:
+                        self._pending_timeouts[node.name].discard(timeout)
         # The resolver raises UnicodeError for a host name with an empty or overlong label.
         except (aiohttp.ClientError, ssl.SSLError, TimeoutError, UnicodeError) as error:
             raise PeerUnreachableError(node.name, error) from error

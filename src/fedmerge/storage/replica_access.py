@@ -184,6 +184,7 @@ class ReplicaAccess:
                 _WRITE_PATH,
                 params=parameters,
                 timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+                is_transfer=not is_low_priority,
                 data=header + replica.payload
                 if is_small
                 else self._streams.iterate_pieces(memoryview(header), replica.payload),
@@ -200,7 +201,12 @@ class ReplicaAccess:
         async with (
             self._request_slots[node.name, _READ_PATH],
             self._peers.request(
-                node, "GET", _READ_PATH, params=parameters, timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
+                node,
+                "GET",
+                _READ_PATH,
+                params=parameters,
+                timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+                is_transfer=True,
             ) as response,
         ):
             payload = await self._streams.read_payload(response.content, chunk.size, label)
@@ -216,7 +222,7 @@ class ReplicaAccess:
         async with (
             self._request_slots[node.name, _READ_PATH],
             self._peers.request(
-                node, "POST", _BATCH_PATH, data=body, timeout_seconds=_BATCH_TIMEOUT_SECONDS
+                node, "POST", _BATCH_PATH, data=body, timeout_seconds=_BATCH_TIMEOUT_SECONDS, is_transfer=True
             ) as response,
         ):
             data = await self._streams.read_payload(response.content, offsets[-1], label)

@@ -7,7 +7,7 @@ recorded a graceful stop, so a pause or a partition stops counting when it ends.
 
 import asyncio
 from collections.abc import AsyncIterator, Set
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from datetime import UTC, datetime
 
 from fedmerge.errors import ConflictError, FedmergeError
@@ -55,11 +55,23 @@ def _update_interruptions(attempts: MergeAttempts, healthy_ids: Set[str], now: f
     return attempts.model_copy(update={"process_ids": (), "interruptions": interruptions})
 
 
+def _get_retry_delay(failure_count: int) -> int:
+    return RETRY_DELAYS_SECONDS[min(failure_count, len(RETRY_DELAYS_SECONDS)) - 1]
+
+
 @asynccontextmanager
 async def record_attempt(
-    node: NodeContext, federation_name: str, activity_id: str, request: MergeRequest, spec: ModelSpec
+    node: NodeContext,
+    federation_name: str,
+    activity_id: str,
+    request: MergeRequest,
+    spec: ModelSpec,
+    is_early: bool = False,
 ) -> AsyncIterator[None]:
-    """Enter if the merge may run now, and otherwise raise a ``ConflictError`` that gives the cause."""
+    """Enter if the merge may run now, and otherwise raise a ``ConflictError`` that gives the cause.
+
+    An attempt with ``is_early`` waits for uploads, so it is refused if it would make other retries wait.
+    """
     key, membership = FederationKeys(federation_name).get_attempts_key(activity_id), node.membership
 
     def find_backoff_error(attempts: MergeAttempts, now: float) -> ConflictError | None:
@@ -67,7 +79,7 @@ async def record_attempt(
         if not count or capacity.find_smallest_memory(membership)[0] > attempts.memory_bytes:
             return None
         message = f"Attempts that ran out of memory or lost a node: {count}."
-        delay_seconds = RETRY_DELAYS_SECONDS[min(count, len(RETRY_DELAYS_SECONDS)) - 1]
+        delay_seconds = _get_retry_delay(count)
         try:
             capacity.check_merge_fits(
                 membership, spec, request.settings.importance, len(request.inputs), request.algorithm_version
@@ -114,7 +126,16 @@ async def record_attempt(
 
     previous = await node.repository.read_record(key) or MergeAttempts()
     attempt_count = previous.failure_count + len(previous.interruptions) + bool(previous.process_ids)
-    async with node.merge_retry_lock if attempt_count >= _MAX_CONCURRENT_ATTEMPT_COUNT else nullcontext():
+    async with AsyncExitStack() as stack:
+        if attempt_count >= _MAX_CONCURRENT_ATTEMPT_COUNT:
+            if is_early:
+                raise ConflictError(
+                    "merge_crashed", f"Earlier attempts that did not finish: {attempt_count}."
+                )
+            # The holder may have stalled. A longer wait would cost more than a shared crash's backoff.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_get_retry_delay(attempt_count + 1)):
+                    await stack.enter_async_context(node.merge_retry_lock)
         earlier, backoff_error = await node.repository.run_transaction(start_attempt)
         if backoff_error is not None:
             raise backoff_error

@@ -82,7 +82,7 @@ class _EarlyMerge:
         check_merge_fits(
             node.membership, spec, request.settings.importance, len(request.inputs), extra_bytes=buffer_bytes
         )
-        async with record_attempt(node, name, f"early-{number}", request, spec):
+        async with record_attempt(node, name, f"early-{number}", request, spec, is_early=True):
             logger.info("Round %d of %s is merged while %d uploads arrive", number, name, len(pending_ids))
             return await node.executor.run_merge(
                 job, self._report_progress, store_files=True, may_resume=True, seal=self._seal

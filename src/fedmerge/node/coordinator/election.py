@@ -85,6 +85,7 @@ class Election:
         self._unchanged_seconds = 0.0
         self._lease_loss_times: deque[float] = deque(maxlen=_MAX_DOUBLING_COUNT)
         self._resignation_times: dict[str, float] = {}  # By activity id.
+        self._is_resigning = False
         self._is_clock_synchronized = False
 
     async def run_election(self) -> None:
@@ -111,7 +112,7 @@ class Election:
             return False
         logger.warning("Node %s resigns, because merge %s keeps failing", self._node.config.name, activity_id)
         self._resignation_times[activity_id] = time.monotonic()
-        self._process_id = uuid.uuid4().hex  # The next poll sees another holder.
+        self._is_resigning = True
         return True
 
     async def _poll_lease(self) -> None:
@@ -142,7 +143,8 @@ class Election:
             self._inherit_errors(lease, is_holder)
             renewed = Lease(
                 node=self._node.config.name,
-                process_id=self._process_id,
+                # A last renewal passes the errors to the successor. The next poll then sees another holder.
+                process_id="" if self._is_resigning else self._process_id,
                 time=self._node.clock.get_time(),
                 timeout_factor=self._compute_timeout_factor(),
                 activities=self._activities,
@@ -214,4 +216,5 @@ class Election:
             work, self._work = self._work, None
             work.cancel()
             await asyncio.wait([work])
+            self._is_resigning = False
             self._activities.clear()

@@ -23,6 +23,7 @@ from fedmerge.node.coordinator.election import Activities, ResignLease, is_parti
 from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.repetitions import measure_noise_variance
+from fedmerge.node.coordinator.stalls import resign_on_stall
 from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
@@ -112,7 +113,8 @@ class RoundDriver:
         """An update that only this node cannot read would count as the worst case, and add noise."""
         if await is_partially_partitioned(self._node) and self._resign_lease(request.digest):
             await asyncio.Event().wait()  # The election cancels this task.
-        return await measure_noise_variance(self._node, federation, request)
+        async with resign_on_stall(self._node, self._activities, request.digest, self._resign_lease):
+            return await measure_noise_variance(self._node, federation, request)
 
     async def _try_sealing(self, federation: Federation, now: float) -> bool:
         """Return whether the round has to wait for an upload, the deadline or the operator."""
@@ -169,7 +171,7 @@ class RoundDriver:
             math.inf,
             False,
         )
-        try:
+        async with resign_on_stall(self._node, self._activities, seal_id, self._resign_lease):
             while True:
                 try:
                     request = request or await merge_requests.read_request(
@@ -227,8 +229,6 @@ class RoundDriver:
                     await asyncio.sleep(
                         _UNAVAILABLE_RETRY_SECONDS if is_transient else _FAILURE_RETRY_SECONDS
                     )
-        finally:
-            self._activities.pop(seal_id, None)
 
     async def _reject_inputs(
         self, seal_id: str, request: MergeRequest, inputs: Sequence[RequestInput], report: InputReport

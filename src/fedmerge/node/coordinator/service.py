@@ -9,6 +9,7 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
+from fedmerge.node.coordinator.stalls import resign_on_stall
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.rounds import cleanup, purging, replays
 from fedmerge.rounds.administration import read_merged_version
@@ -61,7 +62,7 @@ async def _run_replay(
     version: int,
 ) -> None:
     outcome: dict[str, object] = {}
-    try:
+    async with resign_on_stall(node, activities, replay_id, resign_lease):
         for _ in range(_REPLAY_ATTEMPT_COUNT):
             try:
                 manifest = await read_merged_version(node.repository, name, version)
@@ -84,5 +85,3 @@ async def _run_replay(
         await node.repository.run_transaction(
             partial(replays.finish_replay, name=name, version=version, replay_id=replay_id, outcome=outcome)
         )
-    finally:
-        activities.pop(replay_id, None)

@@ -17,6 +17,8 @@ CHANNEL_PATH = "/internal/task-graphs/2/merges/{run_id}"
 RESULT_PATH = CHANNEL_PATH + "/result"
 STORE_PATH = CHANNEL_PATH + "/store"
 KEEPALIVE_INTERVAL_SECONDS = 0.25
+READ_TIMEOUT_SECONDS = 10.0
+"""A worker sends keepalives, and serves results from memory. So a longer silence is a stalled connection."""
 _LENGTH_BYTES = 4
 _WRITE_BYTES = 2**20
 

@@ -359,10 +359,16 @@ class CoordinatedRun:
 
     async def _receive_messages(self, node: NodeRecord, connection: _Connection) -> None:
         path, body = channel.CHANNEL_PATH.format(run_id=self.run_id), connection.iterate_body()
+        # The failure of this node's own worker ends the run, so that one gets more time.
+        timeout_seconds = channel.READ_TIMEOUT_SECONDS * (2 if node.name == self._node_name else 1)
         try:
-            async with self._peers.request(node, "POST", path, data=body) as response:
+            async with self._peers.request(
+                node, "POST", path, data=body, read_timeout_seconds=timeout_seconds
+            ) as response:
                 while True:
-                    self._events.put_nowait((node.name, *await channel.read_message(response.content)))
+                    report, arrays = await channel.read_message(response.content)
+                    if not isinstance(report, messages.Keepalive):
+                        self._events.put_nowait((node.name, report, arrays))
         except (FedmergeError, EOFError, OSError, ValidationError) as error:
             self._events.put_nowait((node.name, _ChannelClosed(str(error)), {}))
 

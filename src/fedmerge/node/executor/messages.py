@@ -131,5 +131,5 @@ class ChunkStored(Schema):
 
 
 Command = StartJob | RunTask | TaskResult | PrefetchBase | ReleaseResult | Keepalive
-Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused
+Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused | Keepalive
 Message = Annotated[Command | Report, Field(discriminator="type")]

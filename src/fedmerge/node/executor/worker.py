@@ -73,7 +73,14 @@ class Worker:
             if node is None:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
             path = channel.RESULT_PATH.format(run_id=run_id)
-            async with self._peers.request(node, "GET", path, params={"key": key}) as response:
+            async with self._peers.request(
+                node,
+                "GET",
+                path,
+                params={"key": key},
+                read_timeout_seconds=channel.READ_TIMEOUT_SECONDS,
+                is_transfer=True,
+            ) as response:
                 return (await channel.read_message(response.content))[1]
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error

@@ -85,6 +85,7 @@ class WorkerRun:
         self._completions: dict[str, messages.TaskCompleted] = {}
         self._arrived_chunks: list[ChunkReference] = []
         self._is_closed = False
+        self._start_background_task(self._send_keepalives())
 
     @property
     def has_deleted_input(self) -> bool:
@@ -152,6 +153,11 @@ class WorkerRun:
                 chunks = tuple(ChunkReference(input_indices[object_id], index) for object_id, index in batch)
                 self._arrived_chunks += chunks
                 await self._write_reports(messages.ChunksArrived(chunks))
+
+    async def _send_keepalives(self) -> None:
+        while True:
+            await asyncio.sleep(channel.KEEPALIVE_INTERVAL_SECONDS)
+            await self._write_reports(messages.Keepalive())
 
     def _start_background_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)

@@ -1,0 +1,61 @@
+"""Detects that a node's transfers of chunks and results have stalled, although its heartbeats may pass."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from aiohttp import StreamReader
+
+STALL_TIMEOUT_SECONDS = 15
+"""Below the timeouts of a chunk's transfer, and above the time that a merge waits for one silent worker."""
+
+_SAMPLE_INTERVAL_SECONDS = 1
+
+
+@dataclass(eq=False)
+class Transfer:
+    node_name: str
+    sent_byte_count: int = 0
+    response_body: StreamReader | None = None
+
+    @property
+    def byte_count(self) -> int:
+        return self.sent_byte_count + (self.response_body.total_bytes if self.response_body else 0)
+
+    async def count_pieces(self, pieces: AsyncIterator[memoryview]) -> AsyncIterator[memoryview]:
+        async for piece in pieces:
+            self.sent_byte_count += len(piece)
+            yield piece
+
+
+class TransferTracker:
+    def __init__(self) -> None:
+        self._transfers: set[Transfer] = set()
+        self._completed_count = 0
+
+    @contextmanager
+    def track_transfer(self, node_name: str) -> Iterator[Transfer]:
+        self._transfers.add(transfer := Transfer(node_name))
+        try:
+            yield transfer
+            self._completed_count += 1
+        finally:
+            self._transfers.remove(transfer)
+
+    async def wait_for_stall(self, get_progress: Callable[[], object]) -> list[str]:
+        """Return the peers' names once transfers have been pending for the timeout, and none has advanced.
+
+        A change of ``get_progress()`` restarts the timeout. Bytes before a transfer's first sample do not,
+        because they may only have filled a socket's buffer. A pause of this process counts as one sample.
+        """
+        stalled_seconds, state = 0, (self._completed_count, get_progress())
+        while stalled_seconds < STALL_TIMEOUT_SECONDS:
+            byte_counts = {transfer: transfer.byte_count for transfer in self._transfers}
+            await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
+            previous_state, state = state, (self._completed_count, get_progress())
+            if state != previous_state or any(t.byte_count > count for t, count in byte_counts.items()):
+                stalled_seconds = 0
+            elif byte_counts:
+                stalled_seconds += _SAMPLE_INTERVAL_SECONDS
+        return sorted({transfer.node_name for transfer in byte_counts})

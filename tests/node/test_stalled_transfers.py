@@ -1,0 +1,102 @@
+"""Connections between nodes stall while all heartbeats pass."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from fedmerge import create_mlp_spec
+from tests.api.federation import Federation
+from tests.node.test_coordinator_faults import (
+    ControlledCluster,
+    publish_on_two_followers,
+    wait_for_coordinator,
+    wait_for_version,
+)
+from tests.node.test_early_merge import EarlyRound, read_logs
+from tests.support.links import Link
+from tests.support.waiting import wait_until
+
+MAX_SEGMENT_BYTES = 3000
+SPEC = create_mlp_spec([400, 8, 3])
+LARGE_RESULT_SPEC = create_mlp_spec([4000, 64, 3])
+
+
+@pytest.fixture
+def resources():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(resources, tmp_path):
+    return lambda **options: resources.enter_context(ControlledCluster(tmp_path / "cluster", **options))
+
+
+@pytest.fixture
+def stall_transfers(resources):
+    def route_through_relays(cluster, name):
+        """Stall each connection between node ``name`` and a peer, once it carries a large segment."""
+
+        def start_relay(target_name):
+            link = resources.enter_context(Link(cluster.nodes[target_name].config.peer_url))
+            link.max_segment_bytes = MAX_SEGMENT_BYTES
+            return link.url
+
+        peer_names = cluster.nodes.keys() - {name}
+        cluster.write_control(f"{name}.relays", json.dumps({peer: start_relay(peer) for peer in peer_names}))
+        for peer in peer_names:
+            cluster.write_control(f"{peer}.relays", json.dumps({name: start_relay(name)}))
+
+    return route_through_relays
+
+
+def test_coordinator_whose_transfers_stall_reports_it_and_resigns(start_cluster, stall_transfers, tmp_path):
+    cluster = start_cluster()
+    federation, hold_path = Federation(cluster, tmp_path, spec=SPEC), cluster.write_control("hold")
+    receipts, coordinator = federation.upload("abc"), cluster.wait_for_held_merge()
+    follower_paths = [cluster.write_control(f"{n}.follower") for n in cluster.nodes.keys() - {coordinator}]
+    stall_transfers(cluster, coordinator)
+    hold_path.unlink()
+    assert wait_until(lambda: federation.operator.get_status().delay_reason).code == "transfers_stalled"
+    for path in follower_paths:
+        path.unlink()
+    assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
+    assert federation.operator.get_status().delay_reason is None
+
+
+def test_replay_moves_to_a_node_whose_transfers_progress(start_cluster, stall_transfers, tmp_path):
+    cluster = start_cluster(node_count=4)
+    federation = Federation(cluster, tmp_path, spec=SPEC)
+    publish_on_two_followers(cluster, federation)
+    stall_transfers(cluster, wait_for_coordinator(federation))
+    expected_digest = federation.operator.get_version(1).model_digest
+    assert federation.operator.replay_on_cluster(1) == expected_digest
+
+
+def test_merge_continues_without_workers_that_return_no_result(start_cluster, tmp_path):
+    cluster = start_cluster()
+    federation, hold_path = (
+        Federation(cluster, tmp_path, spec=LARGE_RESULT_SPEC),
+        cluster.write_control("hold"),
+    )
+    coordinator = wait_for_coordinator(federation)
+    for name in cluster.nodes.keys() - {coordinator}:
+        cluster.write_control(f"{name}.follower")
+        cluster.write_control(f"{name}.no-results")
+    disk_full_path = cluster.write_control(f"{coordinator}.disk-full")  # Tasks run where their inputs are.
+    receipts = federation.upload("abc")
+    disk_full_path.unlink()
+    hold_path.unlink()
+    assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
+
+
+def test_merge_continues_without_a_worker_whose_channel_stalls(start_cluster, tmp_path):
+    cluster = start_cluster()
+    early_round = EarlyRound(cluster, tmp_path)
+    name = min(cluster.nodes.keys() - {wait_for_coordinator(early_round.federation)})
+    cluster.write_control(f"{name}.no-reports")
+    message = f"continues without node {name}: Node {name} is unreachable: Timeout on reading"
+    wait_until(lambda: message in read_logs(cluster), "the channel's timeout")
+    early_round.federation.members["c"].upload(early_round.updates["c"])
+    early_round.check_version()
