@@ -18,4 +18,5 @@ over after 8 s instead of 1.5 s.
 
 **Test.** `test_coordinator_that_is_cut_off_from_an_old_base_resigns` and
 `test_coordinator_that_cannot_run_tasks_resigns` in `tests/node/test_coordinator_faults.py`. The original reproduction
-required a carried update; a copy that requires an old base passes.
+required a carried update; a copy that requires an old base passes, whether the unreachable peers hold that base or an
+upload. The original still fails, because [no update is carried](k32-differences-reveal-members.md) any more.

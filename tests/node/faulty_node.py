@@ -7,7 +7,8 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.cut``        the peers that the node cannot reach
 ``NODE.relays``     a JSON object with the URLs by which the node reaches peers, by name
 ``NODE.no-results`` the node's worker answers no request for a result
-``NODE.no-reports`` the node's worker sends nothing on its channels
+``NODE.no-reports`` the node's worker sends nothing after ``WorkerReady``
+``NODE.no-commit``  the node's commits fail if they write a key with this substring
 ``NODE.no-fork``    no task process starts
 ``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
@@ -33,6 +34,7 @@ from tests.history.instrumented_node import install_machine_faults, read_control
 def install_coordinator_faults(directory, node_name):
     from fedmerge.errors import UnavailableError
     from fedmerge.membership.peers import PeerClient, PeerUnreachableError
+    from fedmerge.metadata.batching import BatchingStore
     from fedmerge.node.coordinator import attempts
     from fedmerge.node.coordinator.election import Election
     from fedmerge.node.executor import ClusterExecutor
@@ -59,6 +61,12 @@ def install_coordinator_faults(directory, node_name):
             raise UnavailableError("merge_failed", "A task process did not start.")
         return start_process(*arguments)
 
+    async def commit_unless_faulty(self, guards, writes):
+        substring = read_control(directory / f"{node_name}.no-commit")
+        if substring and any(substring in write.key for write in writes):
+            raise UnavailableError("metadata_unavailable", "No quorum of etcd voters answered.")
+        return await commit(self, guards, writes)
+
     async def read_lease_slowly(self):
         await asyncio.sleep(1.1 if (directory / "slow-lease").exists() else 0)
         return await read_lease(self)
@@ -66,6 +74,7 @@ def install_coordinator_faults(directory, node_name):
     run_merge, ClusterExecutor.run_merge = ClusterExecutor.run_merge, merge_after_hold
     send_request, PeerClient.request = PeerClient.request, request_unless_cut
     start_process, ProcessPool._start_process = ProcessPool._start_process, start_process_unless_faulty
+    commit, BatchingStore._commit = BatchingStore._commit, commit_unless_faulty
     read_lease, Election._read_lease = Election._read_lease, read_lease_slowly
     attempts.RETRY_DELAYS_SECONDS = (0, 3600)  # A second counted crash outlasts the test.
     is_eligible = Election._is_eligible
@@ -75,19 +84,21 @@ def install_coordinator_faults(directory, node_name):
 
 
 def install_worker_faults(directory, node_name):
+    from fedmerge.node.executor.messages import WorkerReady
     from fedmerge.node.executor.worker import Worker
     from fedmerge.node.executor.worker_run import WorkerRun
 
-    def stall_method(method, control_name):
-        async def call_after_stall(*arguments):
-            while (directory / f"{node_name}.{control_name}").exists():
-                await asyncio.sleep(0.05)
-            return await method(*arguments)
+    async def handle_result_after_stall(*arguments):
+        while (directory / f"{node_name}.no-results").exists():
+            await asyncio.sleep(0.05)
+        return await handle_result(*arguments)
 
-        return call_after_stall
+    async def write_reports_unless_stalled(self, *reports):
+        if isinstance(reports[-1], WorkerReady) or not (directory / f"{node_name}.no-reports").exists():
+            await write_reports(self, *reports)
 
-    Worker._handle_result = stall_method(Worker._handle_result, "no-results")
-    WorkerRun._write_reports = stall_method(WorkerRun._write_reports, "no-reports")
+    handle_result, Worker._handle_result = Worker._handle_result, handle_result_after_stall
+    write_reports, WorkerRun._write_reports = WorkerRun._write_reports, write_reports_unless_stalled
 
 
 def install_read_faults(directory, node_name):

@@ -6,7 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 from fedmerge import create_mlp_spec
-from tests.api.federation import Federation
+from fedmerge.formats.tensor_file import write_model_file
+from tests.api.federation import Federation, create_tensors
 from tests.node.test_coordinator_faults import (
     ControlledCluster,
     publish_on_two_followers,
@@ -19,7 +20,7 @@ from tests.support.waiting import wait_until
 
 MAX_SEGMENT_BYTES = 3000
 SPEC = create_mlp_spec([400, 8, 3])
-LARGE_RESULT_SPEC = create_mlp_spec([4000, 64, 3])
+LARGE_RESULT_SPEC = create_mlp_spec([400] * 9 + [3])
 
 
 @pytest.fixture
@@ -58,37 +59,45 @@ def test_coordinator_whose_transfers_stall_reports_it_and_resigns(start_cluster,
     follower_paths = [cluster.write_control(f"{n}.follower") for n in cluster.nodes.keys() - {coordinator}]
     stall_transfers(cluster, coordinator)
     hold_path.unlink()
-    assert wait_until(lambda: federation.operator.get_status().delay_reason).code == "transfers_stalled"
+    wait_until(
+        lambda: (
+            (reason := federation.operator.get_status().delay_reason) and reason.code == "transfers_stalled"
+        ),
+        "the stall's report",
+    )
+    wait_until(lambda: f"Node {coordinator} resigns" in read_logs(cluster), "the resignation")
+    cluster.write_control(f"{coordinator}.follower")  # It would take the lease again while no other node may.
     for path in follower_paths:
         path.unlink()
     assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
     assert federation.operator.get_status().delay_reason is None
 
 
+@pytest.mark.parametrize("key_substring", ["/merge-requests/", "/versions/"], ids=["seal", "publication"])
+def test_coordinator_that_renews_its_lease_but_cannot_commit_resigns(start_cluster, tmp_path, key_substring):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    cluster.write_control(f"{wait_for_coordinator(federation)}.no-commit", key_substring)
+    assert len(wait_for_version(federation, federation.upload("abc")).manifest.inputs) == 3
+
+
 def test_replay_moves_to_a_node_whose_transfers_progress(start_cluster, stall_transfers, tmp_path):
     cluster = start_cluster(node_count=4)
     federation = Federation(cluster, tmp_path, spec=SPEC)
-    publish_on_two_followers(cluster, federation)
+    publish_on_two_followers(cluster, federation, round_count=2)
     stall_transfers(cluster, wait_for_coordinator(federation))
-    expected_digest = federation.operator.get_version(1).model_digest
-    assert federation.operator.replay_on_cluster(1) == expected_digest
+    expected_digest = federation.operator.get_version(2).model_digest
+    assert federation.operator.replay_on_cluster(2) == expected_digest
 
 
 def test_merge_continues_without_workers_that_return_no_result(start_cluster, tmp_path):
     cluster = start_cluster()
-    federation, hold_path = (
-        Federation(cluster, tmp_path, spec=LARGE_RESULT_SPEC),
-        cluster.write_control("hold"),
-    )
-    coordinator = wait_for_coordinator(federation)
-    for name in cluster.nodes.keys() - {coordinator}:
+    write_model_file(tmp_path / "initial", create_tensors(99, LARGE_RESULT_SPEC))
+    federation = Federation(cluster, tmp_path, spec=LARGE_RESULT_SPEC, initial_model=tmp_path / "initial")
+    for name in cluster.nodes.keys() - {wait_for_coordinator(federation)}:
         cluster.write_control(f"{name}.follower")
         cluster.write_control(f"{name}.no-results")
-    disk_full_path = cluster.write_control(f"{coordinator}.disk-full")  # Tasks run where their inputs are.
-    receipts = federation.upload("abc")
-    disk_full_path.unlink()
-    hold_path.unlink()
-    assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
+    assert len(wait_for_version(federation, federation.upload("abc")).manifest.inputs) == 3
 
 
 def test_merge_continues_without_a_worker_whose_channel_stalls(start_cluster, tmp_path):
@@ -96,7 +105,8 @@ def test_merge_continues_without_a_worker_whose_channel_stalls(start_cluster, tm
     early_round = EarlyRound(cluster, tmp_path)
     name = min(cluster.nodes.keys() - {wait_for_coordinator(early_round.federation)})
     cluster.write_control(f"{name}.no-reports")
-    message = f"continues without node {name}: Node {name} is unreachable: Timeout on reading"
+    cluster.write_control(f"{name}.follower")
+    message = f"Node {name} is unreachable: Timeout on reading"
     wait_until(lambda: message in read_logs(cluster), "the channel's timeout")
     early_round.federation.members["c"].upload(early_round.updates["c"])
     early_round.check_version()

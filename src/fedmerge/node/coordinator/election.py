@@ -62,6 +62,14 @@ async def read_lease(reader: StoreReader) -> Lease:
     return await reader.read_record(_LEASE_KEY) or Lease()
 
 
+async def is_lease_renewed(node: NodeContext) -> bool:
+    """Whether the lease is readable, and was written within its timeout."""
+    with suppress(UnavailableError):
+        lease = await read_lease(node.repository)
+        return node.clock.get_time() - lease.time < _LIVE_HOLDER_TIMEOUT_SECONDS
+    return False
+
+
 async def is_partially_partitioned(node: NodeContext) -> bool:
     """Whether a peer reaches a node that this one does not."""
     return not all(map(node.membership.is_live, await node.membership.find_reachable_names()))
@@ -110,7 +118,9 @@ class Election:
         """
         if activity_id in self._resignation_times or not self._is_eligible():
             return False
-        logger.warning("Node %s resigns, because merge %s keeps failing", self._node.config.name, activity_id)
+        logger.warning(
+            "Node %s resigns, because activity %s keeps failing", self._node.config.name, activity_id
+        )
         self._resignation_times[activity_id] = time.monotonic()
         self._is_resigning = True
         return True

@@ -2,8 +2,6 @@
 
 import asyncio
 import logging
-import math
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -23,7 +21,7 @@ from fedmerge.node.coordinator.election import Activities, ResignLease, is_parti
 from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.repetitions import measure_noise_variance
-from fedmerge.node.coordinator.stalls import resign_on_stall
+from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES, ResignationTimer, resign_on_stall
 from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
@@ -37,15 +35,6 @@ logger = logging.getLogger(__name__)
 
 _UNAVAILABLE_RETRY_SECONDS = 0.5
 _FAILURE_RETRY_SECONDS = 10.0
-_RESIGNATION_TIMEOUT_SECONDS = 10.0
-# Another coordinator would have the same metadata store, and the same backoff after a crash.
-_CLUSTER_ERROR_CODES = ("metadata_unavailable", "outcome_unknown", "merge_crashed")
-
-
-def _may_depend_on_coordinator(error: Exception) -> bool:
-    if isinstance(error, FedmergeError):
-        return isinstance(error, UnavailableError) and error.code not in _CLUSTER_ERROR_CODES
-    return not isinstance(error, MemoryError)
 
 
 class RoundDriver:
@@ -64,9 +53,20 @@ class RoundDriver:
         self._checked_change_counts: dict[str, int] = {}
 
     async def run_rounds(self) -> None:
+        timer = ResignationTimer(self._node, self._name, self._resign_lease)
+
+        async def advance_round() -> None:
+            try:
+                await self._advance_round()
+            except UnavailableError as error:
+                if error.code in METADATA_ERROR_CODES:
+                    await timer.record_failure(error)
+                raise
+            timer.reset_timeout()
+
         try:
             async with self._publications:
-                await self._node.activity.repeat_poll(self._advance_round, POLL_INTERVAL_SECONDS)
+                await self._node.activity.repeat_poll(advance_round, POLL_INTERVAL_SECONDS)
         finally:
             await self._early_merger.cancel_merge()
 
@@ -166,11 +166,8 @@ class RoundDriver:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
         owner_deletion_key.set(get_deletion_key(federation.id).path)
         request, result, failure_count = None, None, 0
-        availability, resignation_time, is_bisected = (
-            AvailabilityTracker(self._node, self._name),
-            math.inf,
-            False,
-        )
+        availability, is_bisected = AvailabilityTracker(self._node, self._name), False
+        timer = ResignationTimer(self._node, seal_id, self._resign_lease)
         async with resign_on_stall(self._node, self._activities, seal_id, self._resign_lease):
             while True:
                 try:
@@ -217,14 +214,10 @@ class RoundDriver:
                             await self._omit_unavailable_data(
                                 seal_id, request, federation.round.quorum, availability
                             )
-                    if availability.has_unavailable_data or not _may_depend_on_coordinator(error):
-                        resignation_time = math.inf
-                    elif time.monotonic() >= resignation_time:
-                        self._resign_lease(seal_id)
+                    if availability.has_unavailable_data:
+                        timer.reset_timeout()
                     else:
-                        resignation_time = min(
-                            resignation_time, time.monotonic() + _RESIGNATION_TIMEOUT_SECONDS
-                        )
+                        await timer.record_failure(error)
                     is_transient = isinstance(error, UnavailableError | NotFoundError)
                     await asyncio.sleep(
                         _UNAVAILABLE_RETRY_SECONDS if is_transient else _FAILURE_RETRY_SECONDS

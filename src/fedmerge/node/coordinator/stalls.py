@@ -1,18 +1,54 @@
-"""Hands a coordinator's work to another node if its transfers stall. Their own timeouts take minutes."""
+"""Hands a coordinator's work to another node if that keeps failing, or its transfers stall."""
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from fedmerge.concurrency import cancel_tasks
+from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.transfers import STALL_TIMEOUT_SECONDS
 from fedmerge.node.context import NodeContext
-from fedmerge.node.coordinator.election import Activities, ResignLease
+from fedmerge.node.coordinator.election import Activities, ResignLease, is_lease_renewed
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.records import MergeActivity
 
 logger = logging.getLogger(__name__)
+
+METADATA_ERROR_CODES = ("metadata_unavailable", "outcome_unknown")
+_RESIGNATION_TIMEOUT_SECONDS = 10.0
+
+
+class ResignationTimer:
+    """Resigns once an activity has kept failing for causes that another coordinator may not have."""
+
+    def __init__(self, node: NodeContext, activity_id: str, resign_lease: ResignLease) -> None:
+        self._node = node
+        self._activity_id = activity_id
+        self._resign_lease = resign_lease
+        self._resignation_time = math.inf
+
+    def reset_timeout(self) -> None:
+        self._resignation_time = math.inf
+
+    async def record_failure(self, error: Exception) -> None:
+        if not await self._may_depend_on_coordinator(error):
+            self.reset_timeout()
+        elif time.monotonic() >= self._resignation_time:
+            self._resign_lease(self._activity_id)
+        elif self._resignation_time == math.inf:
+            self._resignation_time = time.monotonic() + _RESIGNATION_TIMEOUT_SECONDS
+
+    async def _may_depend_on_coordinator(self, error: Exception) -> bool:
+        if not isinstance(error, FedmergeError):
+            return not isinstance(error, MemoryError)
+        if error.code in METADATA_ERROR_CODES:
+            # The store works if the lease's small writes pass. This node may fail to send larger ones.
+            return await is_lease_renewed(self._node)
+        # Another coordinator would have the same backoff after a crash.
+        return isinstance(error, UnavailableError) and error.code != "merge_crashed"
 
 
 @asynccontextmanager
