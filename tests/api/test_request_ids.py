@@ -14,7 +14,7 @@ from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.transport import RetryTimeoutError
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.metadata.request_log import MAX_MEMBER_ENTRY_COUNT
-from fedmerge.protocol.node_messages import ChangeNodeState, NewNode
+from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState, NewNode
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
@@ -159,6 +159,11 @@ def change_node_state(federation, state):
     )
 
 
+def add_node_serial(federation, serial):
+    request = CertificateSerials(serials=(serial,))
+    federation.operator.transport.send_request("add_node_serials", request, node="node-3")
+
+
 # By route: the setup, the delayed call, and a later call that the delayed one would override.
 SCENARIOS = {
     "start_upload": (None, upload_in_chunks, lambda f: (f.upload("a"), f.operator.reject_input("a"))),
@@ -180,6 +185,7 @@ SCENARIOS = {
         lambda f: change_node_state(f, "draining"),
         lambda f: change_node_state(f, "active"),
     ),
+    "add_node_serials": (None, lambda f: add_node_serial(f, "a"), lambda f: add_node_serial(f, "b")),
     "create_federation": (
         delete_federation,
         create_successor,

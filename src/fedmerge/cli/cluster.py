@@ -44,16 +44,16 @@ def run_node(
     """Run one node, with its etcd member if it is a voter, until SIGINT or SIGTERM."""
     from fedmerge.cluster.etcd.known_voters import KnownVoters
     from fedmerge.cluster.node_process import exit_with_supervisor, run_node_process
-    from fedmerge.node.config import NodeConfig
+    from fedmerge.node.config import EtcdConfig, NodeConfig
 
     if is_supervised:
         exit_with_supervisor()
     config = NodeConfig.load(config_path)
     if thread_count is not None:
         config = config.model_copy(update={"thread_count": thread_count})
-    lost_urls = split_names(assume_lost)
+    lost_urls, uses_etcd = split_names(assume_lost), isinstance(config.metadata, EtcdConfig)
     for url in lost_urls:
-        voters = KnownVoters(config).list_urls() if config.etcd_url else []
+        voters = KnownVoters(config).list_assumable_urls() if uses_etcd else []
         if url not in voters:
             message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."
             raise InvalidInputError("unknown_voter", message)

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from fedmerge.cluster.recovery import RecoveryReport
     from fedmerge.membership.tls import TlsFiles
     from fedmerge.metadata.store import MetadataStore
+    from fedmerge.protocol.node_messages import NodeStateName
 
 commands = typer.Typer()
 
@@ -95,13 +96,30 @@ def drain_node(
 @commands.command("remove-node")
 def remove_node(name: NodeArgument, config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """Remove a drained node, and its etcd member. The node then exits."""
-    print_result(_create_administration(config_path).change_state(name, "removed").model_dump(), as_json)
+    _retire_node(name, "removed", config_path, as_json)
 
 
 @commands.command("declare-lost")
 def declare_node_lost(name: NodeArgument, config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """Give up an unreachable node's data for good. Uploads with no other replica are rejected."""
-    print_result(_create_administration(config_path).change_state(name, "lost").model_dump(), as_json)
+    _retire_node(name, "lost", config_path, as_json)
+
+
+def _retire_node(name: str, state: "NodeStateName", config_path: Path, as_json: bool) -> None:
+    from fedmerge.cluster.provisioning import ClusterDirectory
+
+    directory = ClusterDirectory(config_path.resolve().parent)
+    node, revocation = _create_administration(config_path).retire_node(directory, name, state)
+    details = {"revoked_serials": revocation.serials, "is_revocation_complete": revocation.is_complete}
+    print_result(node.model_dump() | details, as_json)
+    if not revocation.is_complete:
+        typer.echo(
+            f"Node {name} may have a certificate that is not revoked and still opens etcd: only the listed "
+            "serials are known. Upgrade all nodes, and repeat this command with the operator.toml in the "
+            "cluster directory as --config. If this message remains, only `fedmerge cluster "
+            "replace-authority` excludes all certificates of the node.",
+            err=True,
+        )
 
 
 @commands.command("renew-certificates")

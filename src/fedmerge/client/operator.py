@@ -18,6 +18,7 @@ from fedmerge.client.transport import Document
 from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError, NotFoundError
 from fedmerge.formats.catalog import parse_class_names
+from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.formats.spec import ModelSpec
@@ -60,6 +61,14 @@ class OperatorClient(BaseClient):
     def get_cluster_status(self) -> messages.ClusterStatus:
         return self.transport.fetch_document("get_cluster_status", messages.ClusterStatus)
 
+    def _fetch_credentials_template(self) -> Credentials:
+        """Return the operator's credentials without the retired nodes' endpoints, unless none remains."""
+        nodes, endpoints = self.get_cluster_status().nodes, self.credentials.endpoints
+        member_urls = {node.url for node in nodes if node.state not in ("lost", "removed")}
+        retired_urls = {node.url for node in nodes} - member_urls
+        current_endpoints = tuple(url for url in endpoints if url.rstrip("/") not in retired_urls)
+        return self.credentials.model_copy(update={"endpoints": current_endpoints or endpoints})
+
     def list_audit_entries(self) -> tuple[messages.AuditEntry, ...]:
         return self.transport.fetch_document("list_audit_entries", messages.AuditLog).entries
 
@@ -88,7 +97,9 @@ class OperatorClient(BaseClient):
             if count > 1:
                 raise InvalidInputError("duplicate_member", f"members lists {member!r} {count} times.")
         spec = spec.normalize_class_names()
-        credentials = NewCredentials(self.credentials, name, members, Path(output_directory))
+        credentials = NewCredentials(
+            self._fetch_credentials_template(), name, members, Path(output_directory)
+        )
         settings: dict[str, Any] = {"importance": importance}
         if realignment_count is not None:
             settings["realignment_count"] = realignment_count
@@ -192,7 +203,7 @@ class OperatorClient(BaseClient):
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Add a member from the next round on, and return its credentials file."""
         credentials = NewCredentials(
-            self.credentials,
+            self._fetch_credentials_template(),
             self.federation,
             [member],
             Path(output_directory),
@@ -211,7 +222,7 @@ class OperatorClient(BaseClient):
         """Revoke a member's token now, and return a credentials file with a new one."""
         info = self.get_federation()  # The file needs its id, and no request may follow the registration.
         credentials = NewCredentials(
-            self.credentials,
+            self._fetch_credentials_template(),
             self.federation,
             [member],
             Path(output_directory),

@@ -4,14 +4,30 @@ import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.provisioning import ClusterDirectory, NodeLocation
 from fedmerge.errors import ConflictError, NotFoundError
-from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList, NodeStateName
+from fedmerge.node.config import NodeConfig
+from fedmerge.protocol.node_messages import (
+    CertificateSerials,
+    ChangeNodeState,
+    NewNode,
+    NodeDetail,
+    NodeList,
+    NodeStateName,
+)
 
 _POLL_INTERVAL_SECONDS = 0.5
 _UNAVAILABLE_TIMEOUT_SECONDS = 15.0  # A repair may find a replica that is quarantined or unrecorded.
+
+
+class Revocation(NamedTuple):
+    """``is_complete`` is true if ``serials`` are known to be all that were issued for the node."""
+
+    serials: tuple[str, ...]
+    is_complete: bool
 
 
 class NodeAdministration:
@@ -30,16 +46,29 @@ class NodeAdministration:
 
     def add_node(self, directory: ClusterDirectory, location: NodeLocation, is_voter: bool) -> Path:
         """Write the node's bundle, register the node, and return the path of its configuration."""
-        members = [node for node in self.list_nodes().nodes if _is_member(node)]
+        nodes = self.list_nodes().nodes
+        members = [node for node in nodes if _is_member(node)]
         voter_urls = [node.etcd_url for node in members if node.etcd_url]
         if not voter_urls:
             raise ConflictError("embedded_metadata", "A cluster on SQLite has a fixed set of nodes.")
         if any(node.name == location.name for node in members):
             raise ConflictError("node_exists", f"Node {location.name} is already in the cluster.")
-        config = directory.add_bundle(location, voter_urls, is_voter)
-        request = NewNode(url=config.url, peer_url=config.peer_url, etcd_url=config.etcd_url)
-        self._transport.send_request("add_node", request, node=location.name)
+        if any(node.name == location.name for node in nodes):
+            self._register_serials(directory, location.name)  # They belong to the retired node.
+        self._register_node(directory.add_bundle(location, voter_urls, is_voter))
+        self._register_serials(directory, location.name)
         return directory.get_config_path(location.name)
+
+    def retire_node(
+        self, directory: ClusterDirectory, name: str, state: NodeStateName
+    ) -> tuple[NodeDetail, Revocation]:
+        """Also revoke the certificates that only ``directory`` knows. The call can be repeated."""
+        config_path = directory.get_config_path(name)
+        is_registered = any(node.name == name for node in self.list_nodes().nodes)
+        if state == "lost" and not is_registered and config_path in directory.list_config_paths():
+            self._register_node(NodeConfig.load(config_path))  # A recovery has lost its record.
+        node = self.change_state(name, state)
+        return node, self._register_serials(directory, name)
 
     def change_state(self, name: str, state: NodeStateName) -> NodeDetail:
         self.get_node(name)
@@ -84,6 +113,23 @@ class NodeAdministration:
                 )
             previous_cause = cause
             time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _register_node(self, config: NodeConfig) -> None:
+        request = NewNode(url=config.url, peer_url=config.peer_url, etcd_url=config.etcd_url)
+        self._transport.send_request("add_node", request, node=config.name)
+
+    def _register_serials(self, directory: ClusterDirectory, name: str) -> Revocation:
+        """Send the serials in ``directory`` to the cluster, and return what the node's retirement revokes."""
+        issued = directory.read_issued_serials(name)
+        request = CertificateSerials(serials=issued.serials)
+        try:
+            known = self._transport.fetch_document("add_node_serials", CertificateSerials, request, node=name)
+        except NotFoundError as error:
+            if error.code != "route_not_found":
+                raise
+            return Revocation((), is_complete=False)  # Nodes of earlier releases revoke no certificate.
+        # A serial that only the cluster knows shows that ``directory`` is an outdated copy.
+        return Revocation(known.serials, issued.is_complete and {*known.serials} == {*issued.serials})
 
 
 def _describe_wait_cause(listing: NodeList) -> str:

@@ -149,14 +149,15 @@ async def restore_metadata(
     details: dict[str, JsonValue] = {"backup_digest": digest}
     if undo_ids := sorted({key for record in records for key in record.undo_ids}):
         details["undo_ids"] = [*undo_ids]
-    if undo_revocations:
-        records, details["undo_revocations"] = [], True
     await begin_recovery(repository, digest)
     if stored_value != revoked_marker.value:
+        await recovery.recover_nodes(repository, records, undo_revocations)
         for name in [] if undo_revocations else await recovery.repeat_revocations(repository, records):
             await repository.run_transaction(partial(revoke_tokens_and_approvals, name=name))
         await recovery.mark_voters_restored(repository)
         await commit_writes(loaded_marker, [revoked_marker])
+    if undo_revocations:
+        records, details["undo_revocations"] = [], True
     await recover_federations(
         repository, recovery.select_snapshots(records), min_numbers, "metadata_restored", **details
     )

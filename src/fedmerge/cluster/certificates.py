@@ -96,12 +96,16 @@ class CertificateAuthority:
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
-        files = TlsFiles(ca_file=directory / "ca.crt", identity_file=directory / "node.pem")
+        files = locate_tls_files(directory)
         write_file_durably(files.ca_file, self.encode_certificate())
         write_file_durably(
             files.identity_file, _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
         )
         return files
+
+
+def locate_tls_files(directory: Path) -> TlsFiles:
+    return TlsFiles(ca_file=directory / "ca.crt", identity_file=directory / "node.pem")
 
 
 def _start_certificate(

@@ -3,16 +3,18 @@
 import ipaddress
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedmerge.cluster.certificates import CertificateAuthority
+from fedmerge.cluster.certificates import CertificateAuthority, locate_tls_files
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.files import create_directory, write_file_durably
+from fedmerge.formats.schema import Schema
 from fedmerge.membership.tls import TlsFiles
 from fedmerge.node.config import EtcdConfig, NodeConfig, SqliteConfig, format_url
-from fedmerge.protocol.node_messages import HOSTNAME_PATTERN
+from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, Serial
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 # In order: the public API, the internal API, and a voter's three ports.
@@ -33,6 +35,19 @@ class NodeLocation:
     @property
     def etcd_url(self) -> str:
         return format_url(self.address, self.port + _ETCD_PORT_OFFSET)
+
+
+class IssuedSerials(Schema):
+    """The serials of the certificates that were issued for one node name, oldest first.
+
+    ``is_complete`` is false if one can be missing: earlier releases replaced a certificate without a record.
+    """
+
+    serials: tuple[Serial, ...] = ()
+    is_complete: bool = False
+
+    def add_serial(self, serial: str, is_complete: bool) -> "IssuedSerials":
+        return IssuedSerials(serials=(*self.serials, serial), is_complete=is_complete)
 
 
 def locate_host(host: str, port: int) -> NodeLocation:
@@ -70,6 +85,17 @@ class ClusterDirectory:
 
     def list_config_paths(self) -> list[Path]:
         return sorted(self.path.glob("*/node.toml"))
+
+    def read_issued_serials(self, name: str) -> IssuedSerials:
+        """Return the recorded serials of node ``name``, and that of its bundle. Skip an unreadable file."""
+        issued = IssuedSerials()
+        with suppress(OSError, ValueError):
+            issued = IssuedSerials.decode_stored(self._get_serials_path(name).read_bytes())
+        with suppress(OSError, ValueError):
+            serial = locate_tls_files(self.get_config_path(name).parent).read_serial()
+            if serial not in issued.serials:
+                return issued.add_serial(serial, is_complete=False)
+        return issued
 
     def provision_hosts(self, hosts: Sequence[str], port: int) -> None:
         """Write the bundles of a cluster that survives the loss of a host."""
@@ -124,7 +150,7 @@ class ClusterDirectory:
         self._write_dashboard_ca()
         configs = {path.parent: NodeConfig.load(path) for path in self.list_config_paths()}
         return [
-            authority.issue_certificate(config.name, config.address, directory)
+            self._issue_certificate(authority, config.name, config.address, directory)
             for directory, config in configs.items()
         ]
 
@@ -145,6 +171,23 @@ class ClusterDirectory:
         credentials.model_copy(update={"token": token}).save(self.operator_config_path)
         return [self.operator_config_path, *self.list_config_paths()]
 
+    def _get_serials_path(self, name: str) -> Path:
+        return self.path / "issued_serials" / f"{name}.json"  # No host name has an underscore.
+
+    def _issue_certificate(
+        self, authority: CertificateAuthority, name: str, address: str, directory: Path
+    ) -> TlsFiles:
+        """Record the serial of the certificate that is replaced, and then that of the new one."""
+        path, issued = self._get_serials_path(name), self.read_issued_serials(name)
+        if not (path.exists() or (directory / "node.toml").exists() or issued.serials):
+            issued = IssuedSerials(is_complete=True)
+        create_directory(path.parent, 0o700)
+        write_file_durably(path, issued.model_dump_json().encode())
+        files = authority.issue_certificate(name, address, directory)
+        issued = issued.add_serial(files.read_serial(), issued.is_complete)
+        write_file_durably(path, issued.model_dump_json().encode())
+        return files
+
     def _write_dashboard_ca(self) -> None:
         addresses = {NodeConfig.load(path).address for path in self.list_config_paths()}
         authority = CertificateAuthority.load(self._authority_path)
@@ -156,7 +199,7 @@ class ClusterDirectory:
         config_path = self.get_config_path(location.name)
         authority = CertificateAuthority.load(self._authority_path)
         create_directory(config_path.parent, 0o700)
-        files = authority.issue_certificate(location.name, location.address, config_path.parent)
+        files = self._issue_certificate(authority, location.name, location.address, config_path.parent)
         config = NodeConfig(
             name=location.name,
             host=location.name,

@@ -150,10 +150,42 @@ async def repeat_revocations(repository: Repository, records: Sequence[Revocatio
         else:
             unknown_names.append(name)
     for record in records:
-        await repository.run_transaction(partial(_retire_nodes, repository=repository, record=record))
         for audit_id in record.removed_webhooks.keys() - audit_entries.keys():
             await repository.run_transaction(partial(remove_webhook, name=record.removed_webhooks[audit_id]))
     return unknown_names
+
+
+async def recover_nodes(
+    repository: Repository, records: Sequence[RevocationRecord], undo_revocations: bool = False
+) -> None:
+    """Repeat the additions and retirements of nodes in ``records``, and keep every certificate serial.
+
+    With ``undo_revocations``, a node that the store has keeps its state. The call can be repeated.
+    No node serves during a recovery, so the node records need no guard.
+    """
+    audit_entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
+    current_records = _select_current_records(records, audit_entries)
+
+    def list_versions(name: str, sources: Sequence[RevocationRecord]) -> list[NodeRecord]:
+        return [source.nodes[name] for source in sources if name in source.nodes]
+
+    async def recover_node(transaction: Transaction, name: str) -> None:
+        stored = [node for node in await read_node_records(repository.store) if node.name == name]
+        recorded = list_versions(name, records)
+        candidates = stored + ([] if stored and undo_revocations else list_versions(name, current_records))
+        node = max(candidates or recorded, key=lambda node: node.membership_change_count)
+        if not stored and node.is_member:
+            node = node.model_copy(update={"is_restored": node.etcd_url is not None})
+            transaction.add_audit_entry("node_added", None, node=name, url=node.url, etcd_url=node.etcd_url)
+        elif node not in stored:
+            transaction.add_audit_entry("node_state_changed", None, node=name, state=node.state.value)
+        # In an empty store a node registers as generation 0, so a lower generation proves no revocation.
+        node = node.add_serials(serial for other in stored + recorded for serial in other.known_serials)
+        if node not in stored:
+            transaction.include_operations([], build_record_writes(node))
+
+    for name in sorted({name for record in records for name in record.nodes}):
+        await repository.run_transaction(partial(recover_node, name=name))
 
 
 async def request_orphan_deletion(repository: Repository, records: Sequence[RevocationRecord]) -> None:
@@ -232,12 +264,3 @@ def _describe_loss(federation: Federation, snapshot: FederationSnapshot | None) 
         restored_version=federation.get_origin(numbers[-1]) if numbers else None,
         best_version=federation.get_best_number(),
     )
-
-
-async def _retire_nodes(transaction: Transaction, repository: Repository, record: RevocationRecord) -> None:
-    """No node serves during a recovery, so the node records need no guard."""
-    counts = {node.name: node.membership_change_count for node in await read_node_records(repository.store)}
-    for node in record.nodes.values():
-        if node.membership_change_count > counts.get(node.name, 0):
-            transaction.include_operations([], build_record_writes(node))
-            transaction.add_audit_entry("node_state_changed", None, node=node.name, state=node.state.value)

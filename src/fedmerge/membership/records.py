@@ -1,6 +1,8 @@
 """The node records in the metadata store."""
 
+from collections.abc import Iterable
 from enum import StrEnum
+from typing import Self
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.schema import StoredRecord
@@ -24,7 +26,7 @@ class NodeRetiredError(ConflictError):
     def __init__(self, name: str) -> None:
         super().__init__(
             "node_retired",
-            f"Node {name} was removed or declared lost, which revoked its certificate. To use it again, "
+            f"Node {name} was removed or declared lost. To use it again, "
             "install the bundle that `fedmerge cluster add-node` writes.",
         )
 
@@ -39,7 +41,7 @@ class NodeRecord(StoredRecord):
     share one memory limit.
 
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
-    ``certificate_serials``: those of every certificate with which a node has started.
+    ``certificate_serials``: those with which a node has started, and those that the operator has registered.
     ``replaced_disk_ids`` are the earlier disks of this generation.
     ``is_restored`` marks a voter that has not started since the restore of this record.
     """
@@ -73,6 +75,15 @@ class NodeRecord(StoredRecord):
     def membership_change_count(self) -> int:
         """How often the name was retired or added again."""
         return 2 * self.generation + (not self.is_member)
+
+    @property
+    def known_serials(self) -> tuple[str, ...]:
+        return self.revoked_serials + self.certificate_serials
+
+    def add_serials(self, serials: Iterable[str]) -> Self:
+        """Return a copy whose retirement also revokes ``serials``."""
+        new_serials = sorted(set(serials).difference(self.known_serials))
+        return self.model_copy(update={"certificate_serials": (*self.certificate_serials, *new_serials)})
 
     def accepts_certificate(self, serial: str) -> bool:
         return self.is_member and serial not in self.revoked_serials

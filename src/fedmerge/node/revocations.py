@@ -189,7 +189,9 @@ class RevocationRecorder:
         for name, node in self._membership.get_nodes_by_name().items():
             recorded_count = recorded.get(name, node).membership_change_count
             if self._is_store_recovered or node.membership_change_count >= recorded_count:
-                nodes[name] = node
+                nodes[name] = node.add_serials(recorded.get(name, node).known_serials)
+            else:
+                nodes[name] = recorded[name].add_serials(node.known_serials)
         return nodes
 
     def _save_record(self, record: RevocationRecord) -> None:

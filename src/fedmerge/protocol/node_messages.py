@@ -5,7 +5,7 @@ import re
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, Field
+from pydantic import AfterValidator, Field, StringConstraints
 
 from fedmerge.formats.credentials import Endpoint
 from fedmerge.formats.schema import Schema
@@ -38,6 +38,9 @@ def _check_etcd_port(url: str) -> str:
 
 NodeUrl = Annotated[Endpoint, AfterValidator(_check_node_url)]
 
+# A positive integer below 2^159 (RFC 5280), in hexadecimal without leading zeros.
+Serial = Annotated[str, StringConstraints(pattern=r"^([1-9a-f][0-9a-f]{0,38}|[1-7][0-9a-f]{39})$")]
+
 
 class NewNode(Schema):
     """``etcd_url`` is set for a voter."""
@@ -49,6 +52,12 @@ class NewNode(Schema):
 
 class ChangeNodeState(Schema):
     state: NodeStateName
+
+
+class CertificateSerials(Schema):
+    """The serial numbers of a node's certificates."""
+
+    serials: tuple[Serial, ...]
 
 
 class NodeListQuery(Schema):

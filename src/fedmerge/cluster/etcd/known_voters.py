@@ -33,8 +33,8 @@ class KnownVoters:
         except ValidationError:
             logger.warning("The list of known voters %s is damaged, and is ignored", self._path)
         record = load_record(config.revocation_file)
-        recorded_counts = _get_change_counts(record.nodes.values() if record else ())
-        self._counts = merge_change_counts(self._stored_counts, recorded_counts)
+        self._recorded_nodes = list(record.nodes.values()) if record else []
+        self._counts = merge_change_counts(self._stored_counts, _get_change_counts(self._recorded_nodes))
 
     def get_change_counts(self) -> dict[str, int]:
         return self._counts
@@ -43,6 +43,11 @@ class KnownVoters:
         """Return the stored voter list, followed by the other nodes that may be voters."""
         voters = self._config.load_voter_list().voters
         return [*voters, *sorted(select_member_urls(self._counts).difference(voters))]
+
+    def list_assumable_urls(self) -> list[str]:
+        """Return the URLs that ``--assume-lost`` accepts. A restored voter stays one until it is retired."""
+        recorded_urls = (node.etcd_url for node in self._recorded_nodes if node.is_member and node.etcd_url)
+        return list(dict.fromkeys((*self.list_urls(), *recorded_urls)))
 
     def add_urls(self, urls: Collection[str]) -> None:
         if not self._counts.keys() >= set(urls):

@@ -60,6 +60,7 @@ async def _recover_metadata(
     await ensure_formats(repository.store, config)
     records = await recovery.collect_records(config, repository)
     await begin_recovery(repository, recovery_id)
+    await recovery.recover_nodes(repository, records)
     await recovery.repeat_revocations(repository, records)
     min_numbers = recovery.compute_min_numbers(records, repository.get_time())
     await recover_federations(

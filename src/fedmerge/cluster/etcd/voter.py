@@ -236,6 +236,13 @@ class Voter:
         if run_ids is None:
             if time.monotonic() < self._start_time + _BOOTSTRAP_DELAY_SECONDS:
                 return None
+            if 2 * sum(not reports[url].run_id for url in self._bundle_urls) >= len(self._bundle_urls):
+                self._log_wait(
+                    "the voters that --assume-lost does not name are no majority of "
+                    f"{', '.join(self._bundle_urls)}. List only the remaining ones in metadata.voters of "
+                    "every node.toml, and restart the nodes"
+                )
+                return None
             # Only a run that saw every voter empty lists the runs: one that is empty later may have voted.
             run_ids = frozenset(reports[url].run_id for url in self._bundle_urls)
             self._report = self._get_report(bootstrap_run_ids=run_ids)

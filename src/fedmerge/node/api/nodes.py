@@ -18,7 +18,14 @@ from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
-from fedmerge.protocol.node_messages import ChangeNodeState, NewNode, NodeDetail, NodeList, NodeListQuery
+from fedmerge.protocol.node_messages import (
+    CertificateSerials,
+    ChangeNodeState,
+    NewNode,
+    NodeDetail,
+    NodeList,
+    NodeListQuery,
+)
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
@@ -62,8 +69,7 @@ async def add_node(call: Call) -> None:
                     return
                 raise ConflictError("node_exists", f"Node {other.name} at {other.url} is {other.state}.")
             if other.name == name:
-                serials = other.revoked_serials + other.certificate_serials
-                changes = {"generation": other.generation + 1, "revoked_serials": serials}
+                changes = {"generation": other.generation + 1, "revoked_serials": other.known_serials}
         transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
         transaction.add_audit_entry("node_added", None, node=name, url=record.url, etcd_url=record.etcd_url)
 
@@ -76,10 +82,7 @@ async def change_node_state(call: Call) -> None:
 
     async def prepare(transaction: StoreTransaction) -> None:
         records = await _read_guarded_records(call.node, transaction)
-        record = next((record for record in records if record.name == name), None)
-        if record is None:
-            names = ", ".join(record.name for record in records)
-            raise NotFoundError("node_not_found", f"Node {name!r} does not exist. The nodes are: {names}.")
+        record = _get_record(records, name)
         if record.state is state:
             return
         # Counted after the state was read: no replica is recorded on a draining node, so zero stays zero.
@@ -99,6 +102,29 @@ async def change_node_state(call: Call) -> None:
         transaction.add_audit_entry("node_state_changed", None, node=name, state=state.value)
 
     await call.run_command(prepare)
+
+
+async def add_node_serials(call: Call) -> CertificateSerials:
+    """Ignore the serial of another node, which a misplaced ``node.pem`` would otherwise exclude from etcd."""
+    name, request = call.request.match_info["node"], await call.read_document(CertificateSerials)
+
+    async def prepare(transaction: StoreTransaction) -> None:
+        records = await _read_guarded_records(call.node, transaction)
+        if new_serials := set(request.serials).difference(*(record.known_serials for record in records)):
+            record = _get_record(records, name).add_serials(new_serials)
+            transaction.include_operations([], build_record_writes(record))
+
+    await call.run_command(prepare)
+    await call.node.membership.refresh()
+    return CertificateSerials(serials=_get_record(call.node.membership.list_nodes(), name).known_serials)
+
+
+def _get_record(records: list[NodeRecord], name: str) -> NodeRecord:
+    record = next((record for record in records if record.name == name), None)
+    if record is None:
+        names = ", ".join(record.name for record in records)
+        raise NotFoundError("node_not_found", f"Node {name!r} does not exist. The nodes are: {names}.")
+    return record
 
 
 async def _read_guarded_records(node: NodeContext, transaction: StoreTransaction) -> list[NodeRecord]:

@@ -1,0 +1,54 @@
+"""Step 2 of the guide's restore, with ``--assume-lost`` for the machines that are gone."""
+
+import asyncio
+import shutil
+
+from fedmerge.node.config import NodeConfig
+from tests.cluster import test_operations, test_restored_history
+from tests.cluster.test_operations import HOSTS, run_cluster_command, try_declare_lost
+from tests.cluster.test_revocations import start_metadata_only
+from tests.support.commands import run_json_command
+from tests.support.etcd import wait_for_voters
+from tests.support.waiting import wait_until
+
+cluster = test_operations.cluster
+
+
+def back_up_and_delete_disks(cluster, path, lost_hosts):
+    test_restored_history.run_cluster_command(cluster, "backup", "--output", path)
+    lost_urls = ",".join(cluster.nodes[host].config.etcd_url for host in lost_hosts)
+    cluster.kill(*cluster.nodes)
+    for node in cluster.nodes.values():
+        shutil.rmtree(node.config.data_directory, ignore_errors=True)
+        node.command += ["--assume-lost", lost_urls]
+
+
+def test_node_that_is_no_voter_accepts_assume_lost(cluster, tmp_path):
+    host, port = "127.0.0.4", cluster.nodes[HOSTS[0]].config.api_port
+    run_json_command("cluster", "add-node", host, "--port", port, "--cluster-dir", cluster.bundles.path)
+    cluster.add_node(cluster.bundles.get_config_path(host))
+    back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
+    for name in (*HOSTS[:2], host):
+        start_metadata_only(cluster.nodes[name])
+    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
+    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.restart(*HOSTS[:2], host)
+    assert run_cluster_command(cluster, "declare-lost", HOSTS[2])["state"] == "lost"
+
+
+def test_minority_of_the_voters_creates_no_etcd_cluster(cluster, tmp_path):
+    node = cluster.nodes[HOSTS[0]]
+    back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[1:])
+    start_metadata_only(node)
+    wait_until(lambda: "in metadata.voters" in node.log_path.read_text(), "the refusal in the log")
+
+    config = NodeConfig.read_unresolved(node.config_path)
+    metadata = config.metadata.model_copy(update={"voters": (config.etcd_url,)})
+    config.model_copy(update={"metadata": metadata}).save(node.config_path)
+    cluster.kill(node.name)
+    start_metadata_only(node)
+    asyncio.run(wait_for_voters(cluster, node.name))
+    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    node.start()
+    for host in HOSTS[1:]:
+        wait_until(lambda host=host: try_declare_lost(cluster, host))
