@@ -20,3 +20,9 @@ nodes' threads, timers and syncs.
 | Tests of in-process nodes | A full garbage collection took 0.7 s, which exceeds the hedge delays. | `gc.freeze()` after the collection of the tests. |
 
 **Cost.** Every test run imports torch.
+
+## The proxy test's connection count
+
+`test_a_round_passes_through_the_proxy` counted two connections once, at a load average of 200 on 32 cores. Its long poll of 0.8 s
+ended after the 1 s at which the client probes the node on another connection. The test now suspends probes during that poll.
+The same run exceeded the timeouts of seven other tests, and took 48 minutes instead of 6; they were not changed.

@@ -1,6 +1,7 @@
 """A member whose only route to the cluster is the proxy in HTTPS_PROXY."""
 
 import base64
+import math
 import socket
 import ssl
 import subprocess
@@ -56,8 +57,10 @@ def test_a_round_passes_through_the_proxy(federation, firewalled_member, monkeyp
     with start_proxy(routes, authorization, tls_context) as proxy:
         monkeypatch.setenv("HTTPS_PROXY", prefix + proxy.netloc)
         with Client(config_path, retry_timeout_seconds=5) as client:
-            with pytest.raises(FedmergeError) as error:  # A long poll outlasts the socket's poll interval.
-                client.wait_for_newer_version(None, timeout=0.8)
+            with pytest.raises(FedmergeError) as error, monkeypatch.context() as patch:
+                # A response that is 0.2 s late would start a health probe on a second connection.
+                patch.setattr("fedmerge.client.failover._PROBE_INTERVAL_SECONDS", math.inf)
+                client.wait_for_newer_version(None, timeout=0.8)  # It outlasts the socket's poll interval.
             assert error.value.code == "wait_timeout"
             assert len(proxy.targets) == 1
             federation.clients["member-00"] = client
