@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from fedmerge.node.config import NodeConfig
 from tests.cluster import test_operations, test_restored_history
 from tests.cluster.test_operations import HOSTS, run_cluster_command, try_declare_lost
@@ -16,11 +18,11 @@ cluster = test_operations.cluster
 
 def back_up_and_delete_disks(cluster, path, lost_hosts):
     test_restored_history.run_cluster_command(cluster, "backup", "--output", path)
-    lost_urls = ",".join(cluster.nodes[host].config.etcd_url for host in lost_hosts)
     cluster.kill(*cluster.nodes)
     for node in cluster.nodes.values():
         shutil.rmtree(node.config.data_directory, ignore_errors=True)
-        node.command += ["--assume-lost", lost_urls]
+        for host in lost_hosts:
+            node.command += ["--assume-lost", cluster.nodes[host].config.etcd_url]
 
 
 def test_node_that_is_no_voter_accepts_assume_lost(cluster, tmp_path):
@@ -34,6 +36,27 @@ def test_node_that_is_no_voter_accepts_assume_lost(cluster, tmp_path):
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.restart(*HOSTS[:2], host)
     assert run_cluster_command(cluster, "declare-lost", HOSTS[2])["state"] == "lost"
+
+
+@pytest.mark.xfail(reason="The new etcd cluster has the lost voter as a member.", strict=True)
+def test_restart_after_the_restore_needs_no_assume_lost(cluster, tmp_path):
+    back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
+    for host in HOSTS[:2]:
+        start_metadata_only(cluster.nodes[host])
+    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
+    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.kill(*HOSTS[:2])
+    for host in HOSTS[:2]:
+        del cluster.nodes[host].command[-2:]
+        cluster.nodes[host].log_path.unlink()
+    cluster.start(*HOSTS[:2])
+    log_path = cluster.nodes[HOSTS[0]].log_path
+    admission, refusal = (
+        "Resuming the etcd member",
+        f"no report from {cluster.nodes[HOSTS[2]].config.etcd_url}",
+    )
+    wait_until(lambda: any(text in log_path.read_text() for text in (admission, refusal)), "the decision")
+    assert admission in log_path.read_text()
 
 
 def test_minority_of_the_voters_creates_no_etcd_cluster(cluster, tmp_path):

@@ -29,12 +29,12 @@ def run_node(
         int | None, typer.Option("--threads", min=1, help="Merge threads. Default: one per core.")
     ] = None,
     assume_lost: Annotated[
-        str,
+        list[str] | None,
         typer.Option(
             metavar="URL,...",
             help="Do not wait for these etcd voters. Safe only if their disks are gone for good.",
         ),
-    ] = "",
+    ] = None,
     metadata_only: Annotated[
         bool, typer.Option("--metadata-only", help="Run only the etcd member, for `cluster restore`.")
     ] = False,
@@ -51,7 +51,8 @@ def run_node(
     config = NodeConfig.load(config_path)
     if thread_count is not None:
         config = config.model_copy(update={"thread_count": thread_count})
-    lost_urls, uses_etcd = split_names(assume_lost), isinstance(config.metadata, EtcdConfig)
+    lost_urls = split_names(",".join(assume_lost or ()))
+    uses_etcd = isinstance(config.metadata, EtcdConfig)
     for url in lost_urls:
         voters = KnownVoters(config).list_assumable_urls() if uses_etcd else []
         if url not in voters:
