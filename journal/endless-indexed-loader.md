@@ -11,7 +11,9 @@
 within the first read. After its limit, the probe supplies the loader's own batches instead of raising.
 
 **Cost.** If a large, finite `__iter__` yields both more batches and more samples than its sampler, those calls read only its start.
-`create_update`, called directly, still needs an `__iter__` that ends.
+
+**Still open.** `create_update`, called directly, needs an `__iter__` that ends. It has no first read that shows a small loader to be finite,
+so the same limit would drop samples, and possibly classes, of finite loaders that work today.
 
 **Test.** `test_loss_function_reads_one_epoch_of_an_indexed_loader`, `test_personalization_reads_an_indexed_loader_in_epochs` and
 `test_probe_of_an_endless_loader_that_catches_errors_terminates` in tests/torch/test_member_streams.py.
