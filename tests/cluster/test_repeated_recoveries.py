@@ -55,6 +55,64 @@ def test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_cl
     assert federation.operator.get_status().latest_version > seen_number
 
 
+async def delete_stop_generations(cluster, name):
+    """Give the federation's erasures the format of release e9feae8."""
+
+    async def delete_generations(transaction):
+        stored = await transaction.read_federation(name)
+        transaction.put_federation(stored, stored.model_copy(update={"erasure_stop_generations": {}}))
+
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        await Repository(store, time.time).run_transaction(delete_generations)
+
+
+def test_erasure_by_an_earlier_release_survives_restores_of_older_and_newer_backups(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 4, quorum=3, max_rounds_per_week=30)
+    operator, name = federation.operator, "member-03"
+    for backup_name, round_count in (("older", 1), ("newer", 5)):
+        for _ in range(round_count):
+            erased_version = federation.run_round()
+        run_cluster_command(cluster, "backup", "--output", tmp_path / backup_name)
+    operator.remove_member(name)
+    operator.erase_member(name, confirm=name)
+    cluster.kill(*cluster.nodes)
+    asyncio.run(delete_stop_generations(cluster, federation.name))
+    for node in cluster.nodes.values():
+        node.config.revocation_file.unlink()
+    cluster.restart(*cluster.nodes)
+
+    def read_federation():
+        return asyncio.run(read_record(cluster, FederationKeys(federation.name).federation))
+
+    def restore_recorded_backup(backup_name):
+        stored, record_path = read_federation(), cluster.nodes["node-1"].config.revocation_file
+        wait_until(
+            lambda: (
+                (record := load_record(record_path))
+                and record.federations[stored.id].federation.get_epoch() == stored.get_epoch()
+            )
+        )
+        restore_backup(cluster, tmp_path / backup_name)
+
+    restore_recorded_backup("older")
+    del federation.clients[name]
+    successor = Client(operator.add_member(name, tmp_path / "second"))
+    federation.run_round()
+    federation.clients[name] = successor
+    kept_version = federation.run_round()
+    assert kept_version.manifest.round <= erased_version.manifest.round
+    operator.remove_member(name)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "successor")
+
+    restore_recorded_backup("newer")
+    assert read_federation().is_erased(name, erased_version.manifest.round)
+    with pytest.raises(ConflictError, match="erased"):
+        operator.export_version(erased_version.number, tmp_path / "erased")
+    restore_recorded_backup("successor")
+    assert not read_federation().is_erased(name, kept_version.manifest.round)
+
+
 def test_erasure_by_an_earlier_release_covers_no_later_holder(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3, quorum=2, max_rounds_per_week=20)
@@ -62,16 +120,7 @@ def test_erasure_by_an_earlier_release_covers_no_later_holder(start_cluster, tmp
     federation.run_round()
     operator.remove_member(name)
     operator.erase_member(name, confirm=name)
-
-    async def delete_generations(transaction):
-        stored = await transaction.read_federation(federation.name)
-        transaction.put_federation(stored, stored.model_copy(update={"erasure_stop_generations": {}}))
-
-    async def write_earlier_format():
-        async with cluster.nodes["node-1"].config.create_store() as store:
-            await Repository(store, time.time).run_transaction(delete_generations)
-
-    asyncio.run(write_earlier_format())
+    asyncio.run(delete_stop_generations(cluster, federation.name))
     del federation.clients[name]
     successor = Client(operator.add_member(name, tmp_path / "second"))
     federation.run_round()

@@ -102,6 +102,8 @@ class Federation(StoredRecord):
     is_deleted: bool = False
     erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
     erasure_stop_generations: dict[str, int] = {}  # noqa: RUF012 (a restore renumbers rounds, but not holders)
+    # For the erasures without a stop generation: the stop round before any recovery lowered it.
+    original_erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
     lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)

@@ -42,15 +42,29 @@ def _adopt_erasures(stored: Federation, changed: Federation, later: Federation) 
         )
         if stop_round > stored.erasure_stop_rounds.get(member, 0):
             changed = changed.mark_erased(member, stop_round)
-    return changed
+    original_rounds = stored.original_erasure_stop_rounds | _get_original_stop_rounds(later)
+    return changed.model_copy(update={"original_erasure_stop_rounds": original_rounds})
+
+
+def _get_original_stop_rounds(federation: Federation) -> dict[str, int]:
+    """Return the stop rounds of the erasures by earlier releases, which recorded no stop generation."""
+    return {
+        member: max(stop_round, federation.original_erasure_stop_rounds.get(member, 0))
+        for member, stop_round in federation.erasure_stop_rounds.items()
+        if member not in federation.erasure_stop_generations
+    }
 
 
 def _translate_erasure(stored: Federation, later: Federation, member: str) -> int:
     """Return the round of ``stored`` before which ``later`` has erased the updates of ``member``."""
     stop_round, holder = later.erasure_stop_rounds[member], stored.get_holder(member)
-    stop_generation = later.erasure_stop_generations.get(member)  # Earlier releases recorded only the round.
-    if later.get_epoch() == stored.get_epoch() or stop_generation is None:
+    if later.get_epoch() == stored.get_epoch():
         return stop_round
+    if (stop_generation := later.erasure_stop_generations.get(member)) is None:
+        # After the recovery that repeated this erasure, the same round numbers can belong to a new holder.
+        original_round = _get_original_stop_rounds(later)[member]
+        is_repeated = stored.original_erasure_stop_rounds.get(member) == original_round
+        return stored.erasure_stop_rounds.get(member, 0) if is_repeated else original_round
     # The round numbers of different epochs are not comparable, but the generations of holders are.
     if holder.generation > stop_generation or stored.is_erased(member, holder.first_round):
         # The store has this erasure, unless an earlier recovery branched the history before it.
