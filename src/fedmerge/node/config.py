@@ -1,5 +1,6 @@
 """A node's configuration file. Relative paths in it are relative to the file, so a bundle can be moved."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal, Self, TypeVar
 
@@ -140,9 +141,18 @@ class NodeConfig(Schema):
         return EtcdStore(self.create_etcd_gateway())
 
     def create_etcd_gateway(self) -> EtcdGateway:
-        return EtcdGateway(
-            self.tls.create_client_context(), lambda: self.load_voter_list().voters, self.etcd_url
-        )
+        assert isinstance(self.metadata, EtcdConfig)
+        voter_urls = self.metadata.voters
+
+        def get_voter_urls() -> tuple[str, ...]:
+            """Return the last readable list, so that a disk error does not fail the call to etcd."""
+            nonlocal voter_urls
+            with suppress(OSError):
+                voter_urls = self.load_voter_list().voters
+            return voter_urls
+
+        get_voter_urls()  # The voters of the bundle can all be gone.
+        return EtcdGateway(self.tls.create_client_context(), get_voter_urls, self.etcd_url)
 
 
 def _resolve_paths(model: _Model, directory: Path) -> _Model:

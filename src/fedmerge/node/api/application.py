@@ -1,6 +1,7 @@
 """Binds the route table to its handlers, and turns every failure into a JSON error."""
 
 import asyncio
+import errno
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -39,6 +40,8 @@ from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 logger = logging.getLogger(__name__)
 
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
+# ext4 and XFS report a failed checksum as EBADMSG, and other corruption as EUCLEAN.
+_DISK_ERRNOS = (errno.EIO, errno.EROFS, errno.ENOSPC, errno.EDQUOT, errno.EBADMSG, errno.EUCLEAN)
 _HANDLER_MODULES = (
     catalog,
     cluster,
@@ -124,8 +127,12 @@ class Api:
             return _create_error_response(400, "invalid_request", "The client closed the connection.")
         except web.HTTPException:
             raise
-        except Exception:
+        except Exception as error:
             logger.exception("%s %s failed", request.method, request.rel_url.raw_path)
+            if isinstance(error, OSError) and error.errno in _DISK_ERRNOS:
+                return encode_error(
+                    UnavailableError("disk_error", f"The node's disk failed: {error.strerror}.")
+                )
             return _create_error_response(500, "internal_error", "The node failed; its log has the cause.")
         finally:
             self._request_count -= 1

@@ -73,7 +73,9 @@ async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: in
 
     with ExitStack() as resources:
         try:
-            temporary_directory = resources.enter_context(tempfile.TemporaryDirectory(dir=directory))
+            temporary_directory = resources.enter_context(
+                tempfile.TemporaryDirectory(dir=directory, ignore_cleanup_errors=True)
+            )
             path, prefix = Path(temporary_directory) / "body", b""
             with path.open("wb") as file:
                 pieces: list[bytes] = []
