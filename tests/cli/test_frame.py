@@ -109,3 +109,15 @@ def test_unwritable_standard_output_gives_no_traceback(command, exit_code, is_bu
     assert result.returncode == exit_code
     assert "Error" in result.stderr
     assert "OSError" not in result.stderr
+
+
+@pytest.mark.parametrize("redirection", [">&-", "2>&-", "<&- >&- 2>&-"])
+def test_closed_standard_stream_discards_its_output(redirection, tmp_path):
+    def run_redirected(*arguments):
+        command = ["sh", "-c", f'exec "$@" {redirection}', "sh", sys.executable, "-m", "fedmerge", *arguments]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    result = run_redirected("cluster", "init", "--hosts=a,b,c", "--output-dir", tmp_path / "cluster")
+    assert (result.returncode, result.stderr) == (0, "")
+    result = run_redirected("status", "--config", tmp_path / "absent.toml")
+    assert (result.returncode, result.stdout) == (1, "")

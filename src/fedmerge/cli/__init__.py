@@ -14,7 +14,12 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from fedmerge.cli.output import discard_unwritable_output, print_error, print_error_document
+from fedmerge.cli.output import (
+    discard_unwritable_output,
+    open_missing_streams,
+    print_error,
+    print_error_document,
+)
 from fedmerge.errors import FedmergeError
 
 _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
@@ -78,6 +83,7 @@ def _print_exit_document(exit_code: object, cause: BaseException | None, argumen
 
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run one command. An expected failure prints one message and exits with status 1."""
+    open_missing_streams()
     if arguments is None:
         arguments = sys.argv[1:]
         atexit.register(gc.freeze)  # Skips the collections at exit, which traverse every imported class.

@@ -5,6 +5,7 @@ text, so a name that looks like Rich markup or holds a terminal escape sequence 
 """
 
 import json
+import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -74,6 +75,16 @@ def print_error(code: str, message: str, as_json: bool = False) -> None:
 def print_error_document(code: str, message: str) -> None:
     with suppress(OSError):  # Standard output may be unwritable; the exit status still reports the failure.
         print_json({"error": {"code": code, "message": message}})
+
+
+def open_missing_streams() -> None:
+    """Open the null device for each closed standard stream, which Python represents as None.
+
+    In this order each gets its own file descriptor, so that no later file receives a library's output.
+    """
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:
+            setattr(sys, name, open(os.devnull, mode, errors="replace"))  # noqa: SIM115 (open until the exit)
 
 
 def discard_unwritable_output() -> None:
