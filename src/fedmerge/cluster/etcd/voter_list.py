@@ -5,6 +5,7 @@ import logging
 from collections.abc import Sequence
 from typing import NoReturn
 
+from fedmerge.cluster.backup import RESTORE_MARKER_KEY
 from fedmerge.cluster.etcd import crl
 from fedmerge.cluster.etcd.known_voters import KnownVoters
 from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
@@ -24,6 +25,7 @@ class VoterListUpdater:
         self._config = config
         self._client = client
         self._store = store
+        self._confirmed_nodes: list[NodeRecord] | None = None
         self.known_voters = KnownVoters(config)
 
     async def update_periodically(self) -> NoReturn:
@@ -33,11 +35,11 @@ class VoterListUpdater:
             url = voters[source_index % len(voters)]
             try:
                 members = await self.refresh(url)
-                nodes = await read_node_records(self._store)
-                self.known_voters.store_current([member.url for member in members], nodes)
-                await self._remove_retired_member(url, members, nodes)
-                if self._config.etcd_url is not None:
-                    self._revoke_certificates(members, nodes)
+                if (nodes := await self._read_confirmed_nodes()) is not None:
+                    self.known_voters.store_current([member.url for member in members], nodes)
+                    await self._remove_retired_member(url, members, nodes)
+                    if self._config.etcd_url is not None:
+                        self._revoke_certificates(members, nodes)
             except (FedmergeError, OSError) as error:
                 logger.debug("Cannot read the etcd members from %s: %s", url, error)
                 source_index += 1
@@ -54,6 +56,17 @@ class VoterListUpdater:
             voter_list = VoterList(voters=voters, raft_index=raft_index)
             write_file_durably(self._config.voter_list_path, voter_list.model_dump_json().encode())
         return members
+
+    async def _read_confirmed_nodes(self) -> list[NodeRecord] | None:
+        """Return the node records, or None if an unfinished restore may still have to update them."""
+        nodes = await read_node_records(self._store)
+        # The second listing detects a restore that finished between the first one and the marker's read.
+        if nodes != self._confirmed_nodes and (
+            await self._store.get(RESTORE_MARKER_KEY) or nodes != await read_node_records(self._store)
+        ):
+            return None
+        self._confirmed_nodes = nodes
+        return nodes
 
     def _revoke_certificates(self, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]) -> None:
         """Spare a retired voter until its member is removed, because the quorum can need it."""
