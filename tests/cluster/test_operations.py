@@ -105,6 +105,7 @@ def test_voters_are_replaced_without_losing_data(cluster, tmp_path):
     cluster.delete_disk(second)
     wait_until(lambda: try_declare_lost(cluster, second))
     wait_for_voter_list(cluster, third, "127.0.0.4")
+    assert_command_fails("too_few_voters", "add-node --voter", "cluster", "nodes", "--wait", *config)
     cluster.start(second)
     wait_until(lambda: cluster.nodes[second].exit_code == 0, "the lost node to refuse to start")
     add_voter(cluster, second)

@@ -93,7 +93,8 @@ class NodeAdministration:
         """Return once any one node may stop: all answer, all voters vote, and two hosts hashed every chunk.
 
         ``on_wait`` receives each new cause of the wait.
-        Raise ``ConflictError`` if all else is healthy, and some chunk still has no replica.
+        Raise ``ConflictError`` if all else is healthy, and some chunk still has no replica or the quorum
+        needs every voter.
         """
         deadline = time.monotonic() + _UNAVAILABLE_TIMEOUT_SECONDS
         query, previous_cause = {"verification_id": uuid.uuid4().hex}, ""
@@ -104,6 +105,7 @@ class NodeAdministration:
                 if cause != previous_cause:
                     on_wait(cause)
             elif not listing.unavailable_chunk_count:
+                _check_voter_redundancy(listing)
                 return listing
             elif time.monotonic() >= deadline:
                 raise ConflictError(
@@ -130,6 +132,17 @@ class NodeAdministration:
             return Revocation((), is_complete=False)  # Nodes of earlier releases revoke no certificate.
         # A serial that only the cluster knows shows that ``directory`` is an outdated copy.
         return Revocation(known.serials, issued.is_complete and {*known.serials} == {*issued.serials})
+
+
+def _check_voter_redundancy(listing: NodeList) -> None:
+    """Raise unless etcd keeps its quorum without any one voter. A cluster on SQLite has no voters."""
+    voter_names = [node.name for node in listing.nodes if node.is_voting]
+    if voter_names and len(voter_names) - 1 <= len(voter_names) // 2:
+        raise ConflictError(
+            "too_few_voters",
+            f"All nodes are healthy, but etcd's quorum needs every voter: {', '.join(voter_names)}. "
+            "Before you stop one, add voters with `fedmerge cluster add-node --voter` until there are three.",
+        )
 
 
 def _describe_wait_cause(listing: NodeList) -> str:
