@@ -1,6 +1,6 @@
 # One retry could block the retries of other federations
 
-**Found by** reading the fix of [the shared backoff](shared-merge-backoff.md).
+**Found by** reading the fix of [the shared backoff](shared-merge-backoff.md), and reproduced by an independent test of earlier fixes.
 
 **Symptom.** While a merge with two earlier attempts did not end, no such merge of another federation started.
 

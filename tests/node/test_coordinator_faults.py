@@ -156,6 +156,25 @@ def test_partial_partition_does_not_change_the_noise_of_a_repeated_merge(start_c
     assert repeat_merge(federation) == expected_variance
 
 
+def test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    control, federation = (Federation(cluster, tmp_path, "abcdefgh", quorum=3) for _ in range(2))
+    holders = publish_on_two_followers(cluster, control, federation, round_count=2)
+    others = cluster.nodes.keys() - holders
+    control_receipts, receipts = (
+        item.upload("abcdefg", 20, item.operator.roll_back(1, round_number=3).number)
+        for item in (control, federation)
+    )
+    control.operator.change_round(deadline_seconds=0.001, round_number=4)
+    expected_variance = wait_for_version(control, control_receipts).manifest.noise_variance
+    cluster.kill(*cluster.nodes)  # The coordinator has cached the base.
+    cluster.restart(*others)
+    federation.operator.change_round(deadline_seconds=0.001, round_number=4)
+    wait_until(lambda: federation.operator.get_status().delay_reason, "a failed read")
+    cluster.restart(*holders)
+    assert wait_for_version(federation, receipts).manifest.noise_variance == expected_variance
+
+
 @pytest.mark.parametrize("is_holder_down", [False, True])
 def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
     start_cluster, tmp_path, is_holder_down

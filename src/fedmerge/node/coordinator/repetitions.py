@@ -1,15 +1,19 @@
 """Samples the changes of a repeated merge and of the merges that it replaces, to choose its noise.
 
-An update that cannot be read counts as the worst case, so a round never waits for one.
+A deleted update counts as the worst case, and so does one that stays unreadable for a timeout. Data that the
+merge itself needs is awaited for as long as a node is down, because the round could not publish without it.
 """
 
 import asyncio
+import logging
 import math
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from fedmerge.concurrency import run_for_each
 from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.digest import BLOCK_BYTES, UpdateDescriptor
@@ -21,6 +25,8 @@ from fedmerge.formats.update import decode_row_names
 from fedmerge.formats.update_schema import CLASS_NAMES_KEY, WEIGHT_PREFIX
 from fedmerge.merge.shares import weigh_sample_counts
 from fedmerge.node.context import NodeContext
+from fedmerge.node.coordinator.exclusions import UNAVAILABLE_TIMEOUT_SECONDS
+from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES
 from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.rounds import merge_requests
 from fedmerge.rounds.administration import read_version
@@ -29,6 +35,9 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
 from fedmerge.storage.records import StoredObject
 
+logger = logging.getLogger(__name__)
+
+_READ_RETRY_SECONDS = 1.0
 _MAX_TENSOR_COUNT = 6
 _MAX_ELEMENTS_PER_TENSOR = 4096
 _MAX_CONCURRENT_READS = 8
@@ -40,6 +49,7 @@ async def measure_noise_variance(node: NodeContext, federation: Federation, requ
     spec = await node.get_spec(federation.name, request.spec_digest)
     tensors = _select_tensors(spec, await _read_descriptors(node, federation.name, request))
     sampler = _ChangeSampler(node, federation.name, spec, tensors)
+    current = await sampler.sample_merge(request, {}, is_current=True)
     merges: list[SampledMerge | None] = []
     for number in numbers:
         if number is None:
@@ -51,7 +61,7 @@ async def measure_noise_variance(node: NodeContext, federation: Federation, requ
         merges.append(
             await sampler.sample_merge(replaced, {d.member: d.weight_factor for d in outcome.discounts})
         )
-    merges.append(await sampler.sample_merge(request, {}))
+    merges.append(current)
     return await asyncio.to_thread(choose_noise_variance, _fill_lost_merges(merges))
 
 
@@ -123,27 +133,56 @@ class _ChangeSampler:
         self._indices = {tensor.name: _choose_indices(tensor) for tensor in tensors}
         self._base_samples: dict[int, dict[str, Array]] = {}
         self._base_lock = asyncio.Lock()
-        self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READS)
+        self._retry_deadline = math.inf
 
-    async def sample_merge(self, request: MergeRequest, weight_factors: Mapping[str, float]) -> SampledMerge:
+    async def sample_merge(
+        self, request: MergeRequest, weight_factors: Mapping[str, float], is_current: bool = False
+    ) -> SampledMerge:
         descriptors = await _read_descriptors(self._node, self._federation_name, request)
         counts = [descriptor.sample_count for descriptor in descriptors.values()]
         weights = dict(zip(descriptors, weigh_sample_counts(counts) if counts else (), strict=True))
 
-        async def sample_input(item: RequestInput) -> tuple[str, SampledInput]:
-            if item.member not in descriptors:
-                return item.member, SampledInput()
-            try:
-                async with self._read_permits:
-                    change = await self._sample_change(item, descriptors[item.member])
-                change *= weight_factors.get(item.member, 1.0)
-            except (NotFoundError, UnavailableError):
-                return item.member, SampledInput(weights[item.member])
-            block_digests = _list_weight_digests(descriptors[item.member])
-            return item.member, SampledInput(weights[item.member], change, block_digests)
+        inputs = {item.member: SampledInput() for item in request.inputs}
+        old_versions = {model.version for model in request.old_bases}  # The merge can omit these.
 
-        inputs = await asyncio.gather(*map(sample_input, request.inputs))
-        return SampledMerge(dict(inputs), request.noise_variance)
+        async def sample_input(item: RequestInput) -> None:
+            descriptor = descriptors[item.member]
+            is_required = is_current and item.base_version not in old_versions
+            change = await self._wait_for_change(item, descriptor, is_required)
+            if change is None:
+                inputs[item.member] = SampledInput(weights[item.member])
+            else:
+                change *= weight_factors.get(item.member, 1.0)
+                inputs[item.member] = SampledInput(
+                    weights[item.member], change, _list_weight_digests(descriptor)
+                )
+
+        stored_inputs = (item for item in request.inputs if item.member in descriptors)
+        await run_for_each(sample_input, stored_inputs, _MAX_CONCURRENT_READS)
+        return SampledMerge(inputs, request.noise_variance)
+
+    async def _wait_for_change(
+        self, item: RequestInput, descriptor: UpdateDescriptor, is_required: bool
+    ) -> Array | None:
+        """Return None for the worst case. All inputs share one timeout, which starts at the first failure."""
+        membership = self._node.membership
+        while True:
+            try:
+                return await self._sample_change(item, descriptor)
+            except NotFoundError:
+                return None
+            except UnavailableError as error:
+                is_node_down = any(
+                    n.is_member and not membership.is_live(n.name) for n in membership.list_nodes()
+                )
+                if error.code in METADATA_ERROR_CODES or (is_required and is_node_down):
+                    raise
+                if self._retry_deadline == math.inf:
+                    logger.warning("Upload %s cannot be sampled yet: %s", item.upload_id, error)
+                    self._retry_deadline = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS
+                if time.monotonic() >= self._retry_deadline:
+                    return None
+            await asyncio.sleep(_READ_RETRY_SECONDS)
 
     async def _sample_change(self, item: RequestInput, descriptor: UpdateDescriptor) -> Array:
         """Each tensor's sample is scaled to that tensor's norm. An element that a file lacks is unchanged."""

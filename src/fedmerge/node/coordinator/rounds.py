@@ -48,6 +48,7 @@ class RoundDriver:
         self._resign_lease = resign_lease
         self._publications = TaskSet()
         self._early_merger = EarlyMerger(node)
+        self._delayed_seal_id: str | None = None  # The choice of its noise has reported an error.
         self._counted_state: object = None
         self._reviewed_state: object = None
         self._checked_change_counts: dict[str, int] = {}
@@ -78,6 +79,9 @@ class RoundDriver:
         if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
             return
         current, now = federation.round, self._repository.get_time()
+        if self._delayed_seal_id and (current.request_digest or current.seal_id != self._delayed_seal_id):
+            self._activities.pop(self._delayed_seal_id, None)
+            self._delayed_seal_id = None
         due_times = (
             current.deadline,
             lifecycle.get_earliest_open_time(federation),
@@ -114,7 +118,13 @@ class RoundDriver:
         if await is_partially_partitioned(self._node) and self._resign_lease(request.digest):
             await asyncio.Event().wait()  # The election cancels this task.
         async with resign_on_stall(self._node, self._activities, request.digest, self._resign_lease):
-            return await measure_noise_variance(self._node, federation, request)
+            try:
+                return await measure_noise_variance(self._node, federation, request)
+            except UnavailableError as error:
+                self._delayed_seal_id = str(federation.round.seal_id)
+                self._activities[self._delayed_seal_id] = MergeActivity(error=describe_error(error))
+                await asyncio.sleep(_UNAVAILABLE_RETRY_SECONDS)
+                raise
 
     async def _try_sealing(self, federation: Federation, now: float) -> bool:
         """Return whether the round has to wait for an upload, the deadline or the operator."""
