@@ -181,11 +181,23 @@ async def recover_nodes(
             transaction.add_audit_entry("node_state_changed", None, node=name, state=node.state.value)
         # In an empty store a node registers as generation 0, so a lower generation proves no revocation.
         node = node.add_serials(serial for other in stored + recorded for serial in other.known_serials)
+        node = node.model_copy(update={"algorithm_version": _recover_algorithm_version(stored, recorded)})
         if node not in stored:
             transaction.include_operations([], build_record_writes(node))
 
-    for name in sorted({name for record in records for name in record.nodes}):
+    stored_names = {node.name for node in await read_node_records(repository.store)}
+    for name in sorted(stored_names.union(*(record.nodes for record in records))):
         await repository.run_transaction(partial(recover_node, name=name))
+
+
+def _recover_algorithm_version(stored: Sequence[NodeRecord], recorded: Sequence[NodeRecord]) -> int | None:
+    """Return a node's newest known version, or None if no revocation record has one.
+
+    The ``stored`` version alone can predate an upgrade, and would select an algorithm without noise.
+    """
+    if not any(node.algorithm_version for node in recorded):
+        return None
+    return max(node.algorithm_version or 0 for node in (*stored, *recorded))
 
 
 async def request_orphan_deletion(repository: Repository, records: Sequence[RevocationRecord]) -> None:
