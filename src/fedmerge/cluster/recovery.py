@@ -18,7 +18,7 @@ from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.listener import serve_application
-from fedmerge.node.monitoring.webhooks import remove_webhook
+from fedmerge.node.monitoring.webhooks import read_webhook_history, remove_webhook
 from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record, select_undo_ids
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
@@ -136,8 +136,7 @@ async def check_clock(repository: Repository, min_numbers: Mapping[str, int]) ->
 async def repeat_revocations(repository: Repository, records: Sequence[RevocationRecord]) -> list[str]:
     """Return the federations of which ``records`` know less than the store. The call can be repeated."""
     snapshots, unknown_names = select_snapshots(records), []
-    audit_entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
-    records = _select_current_records(records, audit_entries)
+    records = _select_current_records(records, await repository.list_records(AUDIT_PREFIX, AuditEntry))
     for name in await repository.list_federation_names():
         federation = await repository.read_federation(name)
         snapshot = snapshots.get(federation.id)
@@ -149,9 +148,9 @@ async def repeat_revocations(repository: Repository, records: Sequence[Revocatio
             await revocations.apply_snapshot(repository, snapshot)
         else:
             unknown_names.append(name)
-    for record in records:
-        for audit_id in record.removed_webhooks.keys() - audit_entries.keys():
-            await repository.run_transaction(partial(remove_webhook, name=record.removed_webhooks[audit_id]))
+    for name, webhook_id in (await read_webhook_history(repository.store)).current_ids.items():
+        if any(webhook_id in record.removed_webhook_ids for record in records):
+            await repository.run_transaction(partial(remove_webhook, name=name))
     return unknown_names
 
 

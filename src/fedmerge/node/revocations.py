@@ -25,7 +25,7 @@ from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.keys import AUDIT_PREFIX
-from fedmerge.node.monitoring.webhooks import read_subscriptions
+from fedmerge.node.monitoring.webhooks import read_subscriptions, read_webhook_history
 from fedmerge.protocol.monitoring_messages import Webhook
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
@@ -42,7 +42,7 @@ _REFRESH_TIMEOUT_SECONDS = 3.0
 
 
 class RevocationRecord(Schema):
-    """``federations`` are by id, and ``removed_webhooks`` are names by the id of the removal's audit entry.
+    """``federations`` are by id, and ``removed_webhook_ids`` are those of ``WebhookHistory``.
 
     ``undo_ids`` are the audit entries of all restores with ``--undo-revocations`` that the node has seen.
     ``recovery_time`` is the highest Unix time of a recovery that it has seen. ``undo_time`` was that value
@@ -54,7 +54,7 @@ class RevocationRecord(Schema):
     federations: dict[str, FederationSnapshot] = {}  # noqa: RUF012 (pydantic copies the default)
     deletion_ids: frozenset[str] = frozenset()
     nodes: dict[str, NodeRecord] = {}  # noqa: RUF012
-    removed_webhooks: dict[str, str] = {}  # noqa: RUF012
+    removed_webhook_ids: frozenset[str] = frozenset()
     undo_ids: frozenset[str] = frozenset()
     recovery_time: float = 0.0
     undo_time: float = 0.0
@@ -157,7 +157,7 @@ class RevocationRecorder:
                 snapshots[federation_id] = snapshot
         deletions = await repository.list_records(DELETION_PREFIX, Deletion)
         deletion_ids = previous.deletion_ids.difference(live).union(deletions)
-        removals, undo_ids = previous.removed_webhooks, previous.undo_ids
+        removed_webhook_ids, undo_ids = previous.removed_webhook_ids, previous.undo_ids
         recovery_time = previous.recovery_time
         if webhooks != self._webhooks:
             entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
@@ -165,18 +165,15 @@ class RevocationRecorder:
             recoveries = select_recoveries(entries.values())
             self._is_store_recovered = bool(recoveries)
             recovery_time = max([recovery_time, *(entry.time.timestamp() for entry in recoveries)])
-            removals = {key: name for key, name in removals.items() if name not in webhooks} | {
-                key: str(entry.details["name"])
-                for key, entry in entries.items()
-                if entry.action == "webhook_removed"
-            }
+            history = await read_webhook_history(repository.store)
+            removed_webhook_ids = (removed_webhook_ids | history.added_ids) - {*history.current_ids.values()}
         checked_at = datetime.fromtimestamp(self._checked_time, UTC)
         missing_ids = snapshots.keys() - live.keys() - deletion_ids
         return RevocationRecord(
             federations={key: value for key, value in snapshots.items() if key not in deletion_ids},
             deletion_ids=deletion_ids,
             nodes=self._merge_nodes(previous.nodes),
-            removed_webhooks=removals,
+            removed_webhook_ids=removed_webhook_ids,
             undo_ids=undo_ids,
             recovery_time=recovery_time,
             undo_time=previous.undo_time if undo_ids == previous.undo_ids else recovery_time,

@@ -9,15 +9,17 @@ from dataclasses import dataclass
 
 from fedmerge.errors import ConflictError, LimitExceededError
 from fedmerge.formats.schema import StoredRecord
-from fedmerge.metadata.keys import OUTBOX_PREFIX, Key
+from fedmerge.metadata.keys import AUDIT_PREFIX, OUTBOX_PREFIX, Key
 from fedmerge.metadata.store import MetadataStore, PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.protocol.monitoring_messages import Webhook, WebhookEvent, WebhookStatus
+from fedmerge.protocol.operator_messages import AuditEntry
 
 MAX_WEBHOOK_COUNT = 16
 
 _WEBHOOK_PREFIX = "webhooks/"
 _FIRST_EVENT_KIND = "webhook_added"
+_REMOVAL_ACTION = "webhook_removed"
 
 Position = tuple[int, str]
 
@@ -62,6 +64,14 @@ class Subscription:
         )
 
 
+@dataclass(frozen=True)
+class WebhookHistory:
+    """A webhook's id is that of its ``webhook_added`` audit entry. ``current_ids`` are by name."""
+
+    added_ids: frozenset[str]
+    current_ids: dict[str, str]
+
+
 def get_webhook_key(name: str) -> Key[WebhookRecord]:
     return Key(_WEBHOOK_PREFIX + name, WebhookRecord)
 
@@ -95,6 +105,18 @@ async def read_subscriptions(store: MetadataStore) -> list[Subscription]:
     ]
 
 
+async def read_webhook_history(store: MetadataStore) -> WebhookHistory:
+    added_ids, current_ids = set(), {}
+    for entry in sorted((await store.list_prefix(AUDIT_PREFIX)).entries, key=lambda entry: entry.revision):
+        change, audit_id = AuditEntry.decode_stored(entry.value), entry.key.removeprefix(AUDIT_PREFIX)
+        if change.action == _FIRST_EVENT_KIND:
+            added_ids.add(audit_id)
+            current_ids[str(change.details["name"])] = audit_id
+        elif change.action == _REMOVAL_ACTION:
+            current_ids.pop(str(change.details["name"]), None)
+    return WebhookHistory(frozenset(added_ids), current_ids)
+
+
 async def read_webhook_statuses(store: MetadataStore) -> tuple[WebhookStatus, ...]:
     subscriptions, outbox = await asyncio.gather(read_subscriptions(store), read_outbox(store))
     return tuple(_describe_subscription(subscription, outbox) for subscription in subscriptions)
@@ -119,7 +141,7 @@ async def add_webhook(
 async def remove_webhook(transaction: StoreTransaction, name: str) -> None:
     if await transaction.read_record(get_webhook_key(name)):
         transaction.delete_record(get_webhook_key(name))
-        transaction.add_audit_entry("webhook_removed", None, name=name)
+        transaction.add_audit_entry(_REMOVAL_ACTION, None, name=name)
 
 
 def _describe_subscription(subscription: Subscription, outbox: Sequence[OutboxEntry]) -> WebhookStatus:
