@@ -1,6 +1,7 @@
 import asyncio
 import hmac
 import time
+from functools import partial
 
 import pytest
 
@@ -220,6 +221,40 @@ async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_p
         (subscription,) = await webhooks.read_subscriptions(store)
         pending = filter(subscription.is_pending, await webhooks.read_outbox(store))
     assert [entry.event.details["version"] for entry in pending] == list(range(12))
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("has_delivery_attempt", [False, True])
+async def test_restore_sends_no_event_from_before_the_webhook(start_cluster, tmp_path, has_delivery_attempt):
+    cluster = start_cluster(node_count=2)
+    cluster.kill(*cluster.nodes)
+    webhook = Webhook(url="http://127.0.0.1:1", secret="s", events=["version_published"])
+    for name in ("source", "restored"):
+        create_database(tmp_path / name)
+
+    async def publish_version(transaction, version):
+        transaction.add_event("version_published", "f", version=version)
+
+    async def list_pending_ids(store):
+        outbox, subscriptions = await webhooks.read_outbox(store), await webhooks.read_subscriptions(store)
+        return {item.name: [e.event.id for e in outbox if item.is_pending(e)] for item in subscriptions}
+
+    async with SqliteStore(tmp_path / "source") as store:
+        run_transaction = Repository(store, time.time).run_transaction
+        for version, name in enumerate(("deploy", "chat", "deploy")):
+            await run_transaction(partial(webhooks.remove_webhook, name=name))
+            await run_transaction(partial(webhooks.add_webhook, store=store, name=name, webhook=webhook))
+            await run_transaction(partial(publish_version, version=version))
+        for item in await webhooks.read_subscriptions(store) if has_delivery_attempt else ():
+            key = webhooks.get_webhook_key(item.name)
+            record = item.record.model_copy(update={"position": item.position, "failure_count": 1})
+            await store.commit([], [Put(key.path, key.encode_record(record))])
+        expected_ids = await list_pending_ids(store)
+        await backup.back_up_metadata(store, tmp_path / "backup")
+    assert {name: len(ids) for name, ids in expected_ids.items()} == {"chat": 3, "deploy": 2}
+    async with SqliteStore(tmp_path / "restored") as store:
+        await backup.restore_metadata(store, tmp_path / "backup", cluster.nodes["node-1"].config)
+        assert await list_pending_ids(store) == expected_ids
 
 
 def test_events_of_one_transaction_arrive_in_order(start_cluster, tmp_path, receiver):

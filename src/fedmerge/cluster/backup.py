@@ -31,7 +31,7 @@ from fedmerge.metadata.store import (
     Write,
 )
 from fedmerge.node.config import NodeConfig
-from fedmerge.node.monitoring.webhooks import reset_position
+from fedmerge.node.monitoring.webhooks import build_position_resets
 from fedmerge.node.revocations import RevocationRecord, load_record
 from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
@@ -140,8 +140,9 @@ async def restore_metadata(
     entry, repository = await store.get(marker.key), Repository(store, time.time)
     stored_value = entry.value if entry else None
     if stored_value not in (loaded_marker.value, revoked_marker.value):
-        for batch in (*_split_batches(backup.records), [loaded_marker]):
+        for batch in _split_batches(backup.records):
             await commit_writes(marker, batch)
+        await commit_writes(marker, [*await build_position_resets(store), loaded_marker])
     await ensure_formats(store, config)
     records = await recovery.collect_records(config, repository)
     min_numbers = recovery.compute_min_numbers(records, repository.get_time())
@@ -182,5 +183,5 @@ def _split_batches(records: Sequence[tuple[str, bytes]]) -> Iterator[list[Put]]:
         if is_full or key.startswith((AUDIT_PREFIX, OUTBOX_PREFIX)):
             yield batch
             batch, byte_count = [], len(key) + len(value)
-        batch.append(Put(key, reset_position(key, value)))
+        batch.append(Put(key, value))
     yield batch

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from fedmerge.errors import ConflictError, LimitExceededError
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.keys import AUDIT_PREFIX, OUTBOX_PREFIX, Key
-from fedmerge.metadata.store import MetadataStore, PrefixUnchanged
+from fedmerge.metadata.store import MetadataStore, PrefixUnchanged, Put
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.protocol.monitoring_messages import Webhook, WebhookEvent, WebhookStatus
 from fedmerge.protocol.operator_messages import AuditEntry
@@ -76,13 +76,20 @@ def get_webhook_key(name: str) -> Key[WebhookRecord]:
     return Key(_WEBHOOK_PREFIX + name, WebhookRecord)
 
 
-def reset_position(path: str, value: bytes) -> bytes:
-    """Return a backup's record for a store with other revisions: a webhook starts at the oldest event."""
-    if not path.startswith(_WEBHOOK_PREFIX):
-        return value
-    key = Key(path, WebhookRecord)
-    record = key.decode_record(value)
-    return key.encode_record(record.model_copy(update={"position": record.position and (0, "")}))
+async def build_position_resets(store: MetadataStore) -> list[Put]:
+    """Return the writes that move each webhook of a restored backup to the revision of its creation.
+
+    The backup's positions are revisions of another store, but its audit log and outbox keep their order.
+    """
+    creation_ids, writes = (await read_webhook_history(store)).current_ids, []
+    for subscription in await read_subscriptions(store):
+        audit_id = creation_ids.get(subscription.name)
+        creation = await store.get(AUDIT_PREFIX + audit_id) if audit_id else None
+        key, position = get_webhook_key(subscription.name), (creation.revision if creation else 0, "")
+        writes.append(
+            Put(key.path, key.encode_record(subscription.record.model_copy(update={"position": position})))
+        )
+    return writes
 
 
 async def read_outbox(store: MetadataStore) -> list[OutboxEntry]:
