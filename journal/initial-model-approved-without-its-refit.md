@@ -10,4 +10,5 @@ After `withdraw --version 1`, or a restore that lost version 1, members deployed
 **Fix.** The federation records the refitting version, and the initial model is approved only while that one is. An operator's
 approval or rollback, or a win without the classifier, ends the dependence.
 
-**Test.** `test_initial_model_is_approved_only_with_the_refitted_classifier_that_won`.
+**Tests.** `test_initial_model_is_approved_only_with_the_refitted_classifier_that_won`, and for nodes' records that lag behind a
+backup, `test_records_that_lack_the_initial_approval_keep_its_dependence_in_a_later_backup`.

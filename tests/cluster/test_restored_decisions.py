@@ -196,6 +196,16 @@ def review_latest_version(federation, scores, refitted_score, refitted_scores=()
         )
 
 
+def wait_for_recorded_review(cluster, origin):
+    """Unlike an operator's command, a report does not wait for the nodes' records."""
+
+    def has_review(node):
+        record = load_record(node.config.revocation_file)
+        return record and any(origin in snapshot.reviews for snapshot in record.federations.values())
+
+    wait_until(lambda: all(map(has_review, cluster.nodes.values())), f"the records of review {origin}")
+
+
 def get_deployment(operator):
     best = operator.get_best_version()
     return best and (best.model_digest, best.is_refitted)
@@ -211,6 +221,7 @@ def test_initial_model_is_approved_only_with_the_refitted_classifier_that_won(cl
     review_latest_version(federation, [0.1, 0.9], 0.96)
     expected = (operator.get_version(0).model_digest, True)
     assert get_deployment(operator) == expected
+    wait_for_recorded_review(cluster, 1)
     later_backup = back_up_metadata(cluster, tmp_path / "later")
     run_measured_round(federation)
 
@@ -225,6 +236,31 @@ def test_initial_model_is_approved_only_with_the_refitted_classifier_that_won(cl
     else:
         restore_backup(cluster, later_backup)
         assert get_deployment(operator) == expected
+
+
+def test_records_that_lack_the_initial_approval_keep_its_dependence_in_a_later_backup(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    review_latest_version(federation, [0.1], 0.96)
+    earlier_backup = back_up_metadata(cluster, tmp_path / "earlier")
+    run_measured_round(federation)
+    paths = [node.config.revocation_file for node in cluster.nodes.values()]
+    wait_until(lambda: all((record := load_record(path)) and record.federations for path in paths))
+    outdated_records = {path: path.read_bytes() for path in paths}
+    review_latest_version(federation, [0.1, 0.9], 0.96)
+    run_measured_round(federation)
+    later_backup = back_up_metadata(cluster, tmp_path / "later")
+
+    delete_metadata(cluster)
+    for path, content in outdated_records.items():
+        path.write_bytes(content)
+    run_cluster_command(cluster, "restore", earlier_backup)
+    cluster.restart(*cluster.nodes)
+    operator.change_federation(deadline_seconds=1234)  # It waits for the records.
+    restore_backup(cluster, later_backup)
+    assert operator.get_version(0).status == "approved"
+    operator.withdraw_version(1)
+    assert get_deployment(operator) is None
 
 
 def test_withdrawal_of_the_deployed_classifier_replaces_the_best_version(cluster, tmp_path):
@@ -250,6 +286,7 @@ def test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdi
     backup = back_up_metadata(cluster, tmp_path / "backup")
     review_latest_version(federation, [0.1, 0.8, 0.765], 0.2)
     assert (get_deployment(operator), operator.get_version(2).status) == (expected, "unreviewed")
+    wait_for_recorded_review(cluster, 2)
     restore_backup(cluster, backup)
     assert get_deployment(operator) == expected
 

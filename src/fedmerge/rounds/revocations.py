@@ -127,9 +127,10 @@ def _adopt_version_decisions(
         transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
     kept_origins = {None, *numbers}
     best_origins = tuple(n for n in snapshot.best_origins if n in kept_origins) or stored.list_best_origins()
+    initial_status_source = snapshot.federation if 0 in snapshot.statuses else stored
     changes = {
         "version_statuses": statuses,
-        "initial_refit_version": snapshot.federation.initial_refit_version,
+        "initial_refit_version": initial_status_source.initial_refit_version,
         "best_origin": best_origins[-1],
         "former_best_origins": best_origins[:-1],
         "pruned_through_version": pruned_number,
