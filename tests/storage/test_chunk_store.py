@@ -1,5 +1,8 @@
+import errno
+import os
 import random
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -89,3 +92,74 @@ def test_check_compares_all_sizes_while_time_remains(tmp_path, monkeypatch):
         for index in range(300):
             (tmp_path / "chunks" / f"upload.{index}").write_bytes(content)
         assert store.find_missing_replicas(expected) == missing
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_deletion_includes_the_temporary_file_of_a_failed_write(tmp_path, is_restarted):
+    store, error = ChunkStore(tmp_path, 0), OSError(errno.EROFS, os.strerror(errno.EROFS))
+    with mock.patch("os.unlink", side_effect=error):
+        with mock.patch("os.fsync", side_effect=error), pytest.raises(UnavailableError):
+            store.write_replica(create_replica(100))
+        if is_restarted:
+            store = ChunkStore(tmp_path, 0)
+        with pytest.raises(OSError, match="Read-only"):
+            store.delete_objects({"upload"})
+    store.delete_objects({"other"})
+    assert len(list(tmp_path.glob("incomplete/*"))) == 1
+    store.delete_objects({"upload"})
+    assert list(tmp_path.glob("*/*")) == []
+
+
+class Volume:
+    """Simulates a mount at ``path`` by renaming directories, because ``mount`` needs root."""
+
+    def __init__(self, directory, monkeypatch):
+        self.path, self._unmounted_path = directory.resolve() / "chunks", directory / "unmounted"
+        self.path.mkdir()
+        self.is_mounted = True
+        monkeypatch.setattr(os.path, "ismount", lambda path: self.is_mounted and path == self.path)
+
+    def unmount_volume(self):
+        self.path.rename(self._unmounted_path)
+        self.path.mkdir()
+        self.is_mounted = False
+
+    def mount_volume(self):
+        self.path.rmdir()  # Fails if a file was written to the empty mount point.
+        self._unmounted_path.rename(self.path)
+        self.is_mounted = True
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_unmounted_volume_confirms_no_deletion_and_no_write(tmp_path, monkeypatch, is_restarted):
+    volume, replica = Volume(tmp_path, monkeypatch), create_replica(100)
+    store = ChunkStore(volume.path, 0)
+    store.write_replica(replica)
+    volume.unmount_volume()
+    if is_restarted:
+        store = ChunkStore(volume.path, 0)
+    assert store.may_have_replica(replica.header)
+    with pytest.raises(UnavailableError, match="not mounted"):
+        store.write_replica(replica)
+    assert not store.check_writability()
+    with pytest.raises(OSError, match="not mounted"):
+        store.delete_objects({"upload"})
+    volume.mount_volume()
+    assert store.check_writability()
+    store.delete_objects({"upload"})
+    assert list(volume.path.glob("*/*")) == []
+
+
+@pytest.mark.parametrize("change", ["replaced", "copied", "abandoned"])
+def test_volume_can_be_replaced_copied_or_abandoned(tmp_path, monkeypatch, change):
+    volume = Volume(tmp_path, monkeypatch)
+    ChunkStore(volume.path, 0)
+    if change != "copied":
+        volume.unmount_volume()
+    if change == "abandoned":
+        (tmp_path / "chunks.mounted").unlink()
+    volume.is_mounted = change == "replaced"
+    store = ChunkStore(volume.path, 0)
+    store.write_replica(create_replica(100))
+    store.delete_objects({"upload"})
+    assert list(volume.path.glob("*/*")) == []

@@ -27,7 +27,7 @@ from typing import Literal, NamedTuple, TypeVar
 
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.digest import compute_chunk_digest
-from fedmerge.formats.files import sync_directory
+from fedmerge.formats.files import sync_directory, write_file_durably
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.read_locks import ReadLocks
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
@@ -98,6 +98,8 @@ class ChunkStore:
         self._chunk_directory = directory / "chunks"
         self._temporary_directory = directory / "incomplete"
         self._quarantine_directory = directory / "corrupt"
+        self._mount_marker_path = directory.with_name(f"{directory.name}.mounted")
+        self._volume_marker_path = directory / "volume"
         self._reserved_bytes = reserved_bytes
         self._condition = threading.Condition()
         self._read_locks = ReadLocks(read_stall_seconds)
@@ -115,6 +117,9 @@ class ChunkStore:
         self.write_observers: set[Callable[[ChunkHeader], object]] = set()  # Called on the writing thread.
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         directory.mkdir(parents=True, exist_ok=True)
+        if self._is_volume_unmounted():
+            self._has_write_failed = True
+            return
         self._create_directories()
         # The previous process may have died between a rename and the sync of its directory.
         for path in (self._chunk_directory, directory, directory.parent):
@@ -282,7 +287,7 @@ class ChunkStore:
                 with suppress(FileNotFoundError, InvalidInputError), path.open("rb") as file:
                     verify_payload(memoryview(file.read(expected.chunk.size)), expected.chunk, name)
                     return True
-        return False
+        return self._is_volume_unmounted()
 
     def start_release(self, object_id: str, indices: Iterable[int]) -> None:
         """Omit these replicas from ``list_durable_headers``, until ``cancel_release`` or their next write."""
@@ -316,7 +321,8 @@ class ChunkStore:
             self._deleted_ids.update(object_ids)
             self._condition.wait_for(lambda: object_ids.isdisjoint(self._write_counts))
         errors = []
-        for directory in (self._chunk_directory, self._quarantine_directory):
+        self._require_volume()
+        for directory in (self._chunk_directory, self._quarantine_directory, self._temporary_directory):
             names = [name for name in _list_directory(directory) if name.rpartition(".")[0] in object_ids]
             for name in names:
                 try:
@@ -327,6 +333,22 @@ class ChunkStore:
                 sync_directory(directory)
         if errors:
             raise errors[0]
+        self._require_volume()  # An unmount during the loop hides files from its listings.
+
+    def _is_volume_unmounted(self) -> bool:
+        """Return whether the directory was a mount point, and now has neither a volume nor a copy of one."""
+        if not os.path.ismount(self._directory.resolve()):
+            return self._mount_marker_path.exists() and not self._volume_marker_path.exists()
+        for path in (self._mount_marker_path, self._volume_marker_path):
+            with suppress(OSError):  # A full disk must not block a deletion.
+                if not path.exists():
+                    write_file_durably(path, b"")
+        return False
+
+    def _require_volume(self) -> None:
+        if self._is_volume_unmounted():
+            message = f"the volume is not mounted; mount it, or delete {self._mount_marker_path.name}"
+            raise OSError(errno.ENODEV, message, str(self._directory))
 
     def _unlink_file(self, path: Path) -> None:
         path.unlink(missing_ok=True)
@@ -346,6 +368,7 @@ class ChunkStore:
     def _create_directories(self) -> None:
         """They may be removed while the node runs. The lock keeps other writes out until each is synced."""
         subdirectories = (self._chunk_directory, self._temporary_directory, self._quarantine_directory)
+        self._require_volume()
         with self._condition:
             for path in (self._directory, *subdirectories):
                 if not path.exists():
@@ -368,7 +391,7 @@ class ChunkStore:
 
     def _write_file(self, replica: Replica) -> None:
         header = replica.header.model_dump_json().encode()
-        temporary_path = self._temporary_directory / uuid.uuid4().hex
+        temporary_path = self._temporary_directory / f"{replica.header.object_id}.{uuid.uuid4().hex}"
         try:
             self._create_directories()
             with self._reserve_disk_space(len(replica.payload)), temporary_path.open("xb") as file:
