@@ -12,3 +12,8 @@ approval or rollback, or a win without the classifier, ends the dependence.
 
 **Tests.** `test_initial_model_is_approved_only_with_the_refitted_classifier_that_won`, and for nodes' records that lag behind a
 backup, `test_records_that_lack_the_initial_approval_keep_its_dependence_in_a_later_backup`.
+
+**An independent test of this fix** found three more cases. Reports that preceded a withdrawal let the withdrawn classifier win, so
+a review now checks that it is still deployed. `approve --version 0` was ignored while the approval was conditional. The restore of a
+later backup took the dependence of a lost merge. The tests are `test_scores_of_a_classifier_that_was_withdrawn_since_win_no_comparison`
+and the two that follow it.

@@ -182,13 +182,13 @@ def test_best_version_outlasts_the_restore_of_an_earlier_and_then_a_later_backup
     assert federation.operator.get_best_version().manifest.restores_version == 2
 
 
-def review_latest_version(federation, scores, refitted_score, refitted_scores=()):
+def review_latest_version(federation, scores, refitted_score, refitted_scores=(), members=slice(None)):
     """``scores`` and ``refitted_scores`` are by version. Other refitted models get ``refitted_score``."""
     operator = federation.operator
     digest_scores = {operator.get_version(number).model_digest: score for number, score in enumerate(scores)}
     for number, score in dict(refitted_scores).items():
         digest_scores[compute_file_digest(operator.download_model(number, refitted=True))] = score
-    for client in federation.clients.values():
+    for client in list(federation.clients.values())[members]:
         client.review_version(
             client.get_version(),
             lambda path: digest_scores.get(compute_file_digest(path), refitted_score),
@@ -263,6 +263,53 @@ def test_records_that_lack_the_initial_approval_keep_its_dependence_in_a_later_b
     assert get_deployment(operator) is None
 
 
+def approve_refitted_initial_model(federation):
+    review_latest_version(federation, [0.1], 0.96)
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.9], 0.96)
+    assert get_deployment(federation.operator) == (federation.operator.get_version(0).model_digest, True)
+
+
+def test_scores_of_a_classifier_that_was_withdrawn_since_win_no_comparison(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    approve_refitted_initial_model(federation)
+    latest = run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.9, 0.9], 0.5, {0: 0.96}, members=slice(3))
+    federation.operator.withdraw_version(1)
+    review_latest_version(federation, [0.1, 0.9, 0.9], 0.5, members=slice(3, None))
+    assert get_deployment(federation.operator) == (latest.model_digest, False)
+
+
+def test_operator_approves_the_initial_model_independently_of_its_classifier(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    approve_refitted_initial_model(federation)
+    run_measured_round(federation)
+    federation.operator.approve_version(0)
+    federation.operator.withdraw_version(1)
+    assert federation.operator.get_version(0).status == "approved"
+
+
+def test_later_backup_keeps_the_initial_approval_after_a_lost_merge_renewed_it(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    review_latest_version(federation, [0.1], 0.96)
+    earlier_backup = back_up_metadata(cluster, tmp_path / "earlier")
+    approve_refitted_initial_model(federation)
+    wait_for_recorded_review(cluster, 1)
+    later_backup, expected = back_up_metadata(cluster, tmp_path / "later"), get_deployment(operator)
+    restore_backup(cluster, earlier_backup)
+    merged = run_measured_round(federation)
+    scores = {operator.get_version(0).model_digest: 0.1, merged.model_digest: 0.9}
+    for client in federation.clients.values():
+        client.review_version(
+            merged, lambda path: scores.get(compute_file_digest(path), 0.96), sample_count=10_000
+        )
+    assert get_deployment(operator) == expected
+    wait_for_recorded_review(cluster, merged.number)
+    restore_backup(cluster, later_backup)
+    assert get_deployment(operator) == expected
+
+
 def test_withdrawal_of_the_deployed_classifier_replaces_the_best_version(cluster, tmp_path):
     federation = start_measured_federation(cluster, tmp_path)
     operator = federation.operator
@@ -283,6 +330,7 @@ def test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdi
     expected = (run_measured_round(federation).model_digest, False)
     review_latest_version(federation, [0.1, 0.8], 0.2)
     run_measured_round(federation)
+    operator.change_federation(deadline_seconds=1234)  # It waits for the records, which then lack the review.
     backup = back_up_metadata(cluster, tmp_path / "backup")
     review_latest_version(federation, [0.1, 0.8, 0.765], 0.2)
     assert (get_deployment(operator), operator.get_version(2).status) == (expected, "unreviewed")

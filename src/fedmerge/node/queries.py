@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Mapping
 from datetime import UTC, datetime
-from itertools import pairwise
 
 from fedmerge.errors import NotFoundError
 from fedmerge.node.context import NodeContext
@@ -24,6 +23,7 @@ from fedmerge.protocol.operator_messages import (
 from fedmerge.rounds import evaluations, status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.refits import find_deployed_refit
 
 _LISTED_CLASS_COUNT = 12
 _LISTED_CANCELLATION_COUNT = 5
@@ -51,27 +51,9 @@ async def read_versions(
     return status.add_status_reasons(versions) if viewer is None else tuple(versions)
 
 
-async def find_refitting_version(node: NodeContext, federation: Federation, number: int) -> int | None:
-    """Return the newest version that is not withdrawn and has a refitted classifier for ``number``'s model.
-
-    A merge's base is its predecessor, and a rollback can make one model the base of several merges.
-    """
-    origin = federation.get_origin(number)
-    for successor, base in pairwise(reversed(federation.list_version_numbers())):
-        if federation.get_origin(base) == origin and federation.get_version_status(successor) != "withdrawn":
-            version = await node.get_version(federation.name, successor)
-            if version.manifest.refitted_classifier_digest is not None:
-                return successor
-    return None
-
-
 async def is_best_refitted(node: NodeContext, federation: Federation) -> bool:
-    """Whether the best version has a refitted classifier that the reports have not rejected."""
     number = federation.get_best_number()
-    if number is None or (source := await find_refitting_version(node, federation, number)) is None:
-        return False
-    review = await node.repository.read_record(FederationKeys(federation.name).get_review_key(source))
-    return review is None or not review.is_refit_rejected
+    return await find_deployed_refit(node.repository, node.get_version, federation, number) is not None
 
 
 async def read_cluster_status(node: NodeContext) -> ClusterStatus:

@@ -15,6 +15,7 @@ from fedmerge.protocol.operator_messages import Review
 from fedmerge.rounds import administration, version_status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
+from fedmerge.rounds.refits import find_deployed_refit
 from fedmerge.rounds.reported_scores import Model, ReportedScores
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.score_comparison import (
@@ -103,9 +104,11 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     if base is not None and is_refit_harmful(scores.pair_scores(Model(base, is_refitted=True), Model(base))):
         review = review.model_copy(update={"is_refit_rejected": True})
     transaction.put_record(keys.get_review_key(origin), review)
-    await _apply_review(
-        transaction, federation, origin, review, is_latest, _select_best(scores, review, base)
-    )
+    read_version = partial(administration.read_version, repository)
+    incumbent = reference if best is None else best
+    refit_source = await find_deployed_refit(repository, read_version, federation, incumbent)
+    winner = _select_best(scores, review, base, has_best_refit=refit_source is not None)
+    await _apply_review(transaction, federation, origin, review, is_latest, winner, refit_source)
 
 
 async def _read_active_ids(repository: Repository, federation: Federation) -> set[str]:
@@ -152,16 +155,17 @@ async def _count_withdrawals(
     )
 
 
-def _select_best(scores: ReportedScores, review: Review, base: int | None) -> Model | None:
+def _select_best(
+    scores: ReportedScores, review: Review, base: int | None, has_best_refit: bool
+) -> Model | None:
     """Return the model to deploy. ``base`` is the one that the reviewed merge refitted."""
     federation, best, refitted = scores.federation, None, None
     number = federation.get_best_number()
     if (number := review.reference_version if number is None else number) is not None:
         best = Model(federation.get_origin(number), is_refitted=True)
-        # Members score the best version as they deploy it, so their reports show whether it is refitted.
-        if (best.origin == base and review.is_refit_rejected) or not scores.pair_scores(
-            best, Model(scores.origin)
-        ):
+        # Members score the best version as they deploy it, but its classifier can be withdrawn since.
+        is_dropped = not has_best_refit or (best.origin == base and review.is_refit_rejected)
+        if is_dropped or not scores.pair_scores(best, Model(scores.origin)):
             best = Model(best.origin)
     if (
         base is not None
@@ -180,6 +184,7 @@ async def _apply_review(
     review: Review,
     is_latest: bool,
     best: Model | None,
+    refit_source: int | None,
 ) -> None:
     """A version that was merged from a withdrawn one can have recovered, so it awaits its own review."""
     reference, changed = review.reference_version, federation
@@ -199,7 +204,7 @@ async def _apply_review(
         if changed.get_version_status(best.origin) != "approved":  # Only the initial model competes so.
             changed = version_status.assign_status(changed, [best.origin], "approved")
             if best.is_refitted and review.verdict == "approved":
-                changed = changed.model_copy(update={"initial_refit_version": origin})
+                changed = changed.model_copy(update={"initial_refit_version": refit_source})
         changed = changed.replace_best_origin(best.origin)
     version_status.add_status_events(transaction, federation, changed, reason)
     # Also without a change, so that the nodes' snapshots get the review.

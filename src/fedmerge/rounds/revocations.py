@@ -127,10 +127,9 @@ def _adopt_version_decisions(
         transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
     kept_origins = {None, *numbers}
     best_origins = tuple(n for n in snapshot.best_origins if n in kept_origins) or stored.list_best_origins()
-    initial_status_source = snapshot.federation if 0 in snapshot.statuses else stored
     changes = {
         "version_statuses": statuses,
-        "initial_refit_version": initial_status_source.initial_refit_version,
+        "initial_refit_version": _select_initial_refit_version(stored, snapshot),
         "best_origin": best_origins[-1],
         "former_best_origins": best_origins[:-1],
         "pruned_through_version": pruned_number,
@@ -138,6 +137,15 @@ def _adopt_version_decisions(
     changed = stored.model_copy(update=changes)
     version_status.add_status_events(transaction, stored, changed, RECOVERED_STATUS_REASON)
     return changed
+
+
+def _select_initial_refit_version(stored: Federation, snapshot: FederationSnapshot) -> int | None:
+    """An approval by a version that the store lacks does not replace the store's own."""
+    number = snapshot.federation.initial_refit_version
+    is_lost = number is not None and number not in stored.list_version_numbers()
+    if 0 not in snapshot.statuses or (is_lost and stored.get_version_status(0) == "approved"):
+        return stored.initial_refit_version
+    return number
 
 
 def _count_open_times(federation: Federation, other: Federation) -> Counter[float]:

@@ -11,6 +11,7 @@ from fedmerge.protocol.messages import VersionStatus
 from fedmerge.protocol.operator_messages import ChangeVersionStatus, Review
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
+from fedmerge.rounds.refits import ReadVersion, find_deployed_refit
 from fedmerge.rounds.repository import Transaction
 
 
@@ -82,28 +83,16 @@ async def approve_restored_version(
     return assign_best_version(federation, number)
 
 
-async def _is_refit_deployed(transaction: Transaction, federation: Federation, origin: int) -> bool:
-    """Whether the best version has the classifier that the merge ``origin``, its successor, refitted."""
-    keys = FederationKeys(federation.name)
-    version = await transaction.read_record(keys.get_version_key(origin))
-    review = await transaction.read_record(keys.get_review_key(origin))
-    return (
-        federation.get_origin(origin - 1) == federation.best_origin
-        and version is not None
-        and version.manifest.refitted_classifier_digest is not None
-        and not (review is not None and review.is_refit_rejected)
-    )
-
-
 async def change_status(
-    transaction: Transaction, name: str, number: int, request: ChangeVersionStatus
+    transaction: Transaction, read_version: ReadVersion, name: str, number: int, request: ChangeVersionStatus
 ) -> None:
     """The operator's decision. An approved version becomes the best one, unless that one is newer."""
     federation = await transaction.read_federation(name)
     origin = federation.get_origin(number)
     best_number = federation.get_best_number()
     becomes_best = request.status == "approved" and (best_number is None or number > best_number)
-    if federation.get_version_status(number) == request.status and not becomes_best:
+    is_conditional = origin == 0 and federation.initial_refit_version is not None
+    if federation.get_version_status(number) == request.status and not (becomes_best or is_conditional):
         return
     assert federation.latest_version is not None
     if request.status == "withdrawn" and origin == federation.get_origin(federation.latest_version.number):
@@ -116,7 +105,9 @@ async def change_status(
     changed = assign_status(federation, [number], request.status)
     if becomes_best:
         changed = assign_best_version(changed, number)
-    elif request.status == "withdrawn" and await _is_refit_deployed(transaction, federation, origin):
+    elif request.status == "withdrawn" and origin == await find_deployed_refit(
+        transaction, read_version, federation, federation.best_origin
+    ):
         changed = changed.replace_best_origin(None)
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()

@@ -36,6 +36,7 @@ from fedmerge.protocol.operator_messages import (
 from fedmerge.rounds import administration, evaluations, merge_requests, replays, reviews, version_status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
+from fedmerge.rounds.refits import find_refitting_version
 from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.records import StoredObject
 
@@ -127,7 +128,9 @@ async def change_version_status(call: Call) -> VersionInfo:
     request = await call.read_document(ChangeVersionStatus)
 
     async def change_status(transaction: Transaction, name: str) -> None:
-        await version_status.change_status(transaction, name, get_version_number(call), request)
+        await version_status.change_status(
+            transaction, call.node.get_version, name, get_version_number(call), request
+        )
 
     await call.run_federation_command(change_status)
     return await _describe_changed_version(call, call.get_integer("version"))
@@ -224,6 +227,6 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
         ranges=ranges["model"],
         mean_step_ranges=ranges.get("mean_step", ()),
         refitted_classifier_ranges=ranges.get("refitted_classifier", ()),
-        refitted_by=await queries.find_refitting_version(node, call.federation, number),
+        refitted_by=await find_refitting_version(node.get_version, call.federation, number),
         unchanged_mask=version.unchanged_mask,
     )

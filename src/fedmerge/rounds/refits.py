@@ -1,0 +1,37 @@
+"""Finds the version that holds a model's refitted classifier."""
+
+from collections.abc import Awaitable, Callable
+from itertools import pairwise
+
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation, Version
+from fedmerge.rounds.repository import Reader
+
+ReadVersion = Callable[[str, int], Awaitable[Version]]
+"""Takes a federation's name and a version number."""
+
+
+async def find_refitting_version(
+    read_version: ReadVersion, federation: Federation, number: int
+) -> int | None:
+    """Return the newest version that is not withdrawn and has a refitted classifier for ``number``'s model.
+
+    A merge's base is its predecessor, and a rollback can make one model the base of several merges.
+    """
+    origin = federation.get_origin(number)
+    for successor, base in pairwise(reversed(federation.list_version_numbers())):
+        if federation.get_origin(base) == origin and federation.get_version_status(successor) != "withdrawn":
+            version = await read_version(federation.name, successor)
+            if version.manifest.refitted_classifier_digest is not None:
+                return successor
+    return None
+
+
+async def find_deployed_refit(
+    reader: Reader, read_version: ReadVersion, federation: Federation, number: int | None
+) -> int | None:
+    """Return the refitting version of ``number``, unless the reports have rejected its classifier."""
+    if number is None or (source := await find_refitting_version(read_version, federation, number)) is None:
+        return None
+    review = await reader.read_record(FederationKeys(federation.name).get_review_key(source))
+    return None if review is not None and review.is_refit_rejected else source
