@@ -9,7 +9,7 @@ whole progress and uploaded.
 
 **Fix.** The progress lists the parameters that had changed when it was saved, and the first step raises `invalid_checkpoint` if one of them
 has its starting values. A rate sum would not do, because a parameter without a gradient has one too. Changes below the precision of
-bfloat16 are not listed, so a 16-bit checkpoint loads. Neither are sharded parameters, because all ranks must save the same progress.
+bfloat16 or float16 are not listed, so a 16-bit checkpoint loads. Neither are sharded parameters, because all ranks must save the same progress.
 
 **Cost.** `optimizer.state_dict()` copies up to 4,096 elements of each parameter to the host.
 

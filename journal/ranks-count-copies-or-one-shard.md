@@ -11,6 +11,7 @@ for a difference of the data. Streams were read without fixed seeds.
 **Fix.** `data/shards.py` compares the indices, the exposed labels and the unpacked batches. Each rank reads twice, which measures
 the effect of its augmentation, and only a larger difference marks a shard. Ignoring the fields that change between two reads was
 tried first. That took strided shards of a sorted data set, whose labels are equal, for copies.
+The threshold miscounted shards too, and [an exact comparison](shards-taken-for-copies.md) replaced it.
 
 **Cost.** Without a `DistributedSampler`, several ranks read about 8,000 more samples in total in `start_round`.
 

@@ -81,3 +81,14 @@ def test_targets_of_a_loss_function_are_no_labels(targets):
     loader = data.DataLoader(data.TensorDataset(torch.zeros(256, 2), targets), 32)
     summary = summarize_loader(loader, lambda item: np.zeros(len(item[0]), np.int64), 1000)
     assert (summary.label_counts, summary.sample_count) == ({0: 256}, 256)
+
+
+@pytest.mark.parametrize("sample_count", [20, 640, 650])
+def test_probe_of_exposed_labels_loads_only_full_batches(sample_count):
+    def collate_full_batch(samples):
+        assert len(samples) == min(32, sample_count)
+        return data.default_collate(samples)
+
+    dataset = data.TensorDataset(torch.zeros(sample_count, 2), torch.arange(sample_count) % 3)
+    summary = create_summary(data.DataLoader(dataset, 32, collate_fn=collate_full_batch))
+    assert summary.sample_count == sample_count

@@ -212,3 +212,17 @@ def test_start_round_does_not_continue_a_round_that_load_version_ended(federatio
     member.load_version(0)
     federation.run_round(range(3))
     assert member.start_round().number == 1
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_16_bit_checkpoint_may_round_a_parameter_to_its_starting_value(create_federation, tmp_path, dtype):
+    model = create_model()
+    for parameter in model.parameters():
+        torch.nn.init.constant_(parameter, 0.0 if parameter.ndim == 1 else 0.5)
+    path = CatalogFederation(create_federation, tmp_path, model).paths[0]
+    process = TrainingProcess(path, BATCHES).train_batches(BATCHES)
+    torch.nn.init.constant_(process.model[0].bias, 1e-10)  # float16 rounds it to 0.
+    torch.nn.init.constant_(process.model[0].weight, 0.501)  # bfloat16 rounds it to 0.5.
+    model_state, optimizer_state = process.save_checkpoint()
+    checkpoint = {name: tensor.to(dtype) for name, tensor in model_state.items()}, optimizer_state
+    TrainingProcess(path, BATCHES).load_checkpoint(checkpoint).train_batches(BATCHES[:1]).finish_round()

@@ -1,13 +1,17 @@
 """Ranks that load the same samples count them once, and ranks with shards count their sum."""
 
+import itertools
+import random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch.utils import data
 
 import fedmerge
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
+from fedmerge.torch.data.fingerprints import use_fixed_seeds
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.training_data import DataSource, TrainingData
 from tests.torch.stream_training import (
@@ -23,6 +27,7 @@ from tests.torch.stream_training import (
 
 LABELS = torch.repeat_interleave(torch.tensor([100, 100, 198, 2]))
 INPUTS = CENTERS[LABELS] + torch.randn(400, 6, generator=torch.Generator().manual_seed(0))
+MODULE_GENERATOR = np.random.default_rng(0)
 
 
 class AugmentedDataset(data.Dataset):
@@ -49,6 +54,23 @@ class AugmentedStream(data.IterableDataset):
 class LoaderSubclass(data.DataLoader):
     def __iter__(self):
         yield from super().__iter__()
+
+
+class TransformedDataset(data.Dataset):
+    def __init__(self, transform, rows=slice(None)):
+        self._inputs, self._labels, self._transform = INPUTS[rows], LABELS[rows], transform
+
+    def __len__(self):
+        return len(self._labels)
+
+    def __getitem__(self, index):
+        return self._transform(self._inputs[index]), self._labels[index]
+
+
+def create_unseedable_transform(rank):
+    """Each call creates a generator, so the noise differs between ranks and between reads."""
+    seeds = itertools.count(rank, 2)
+    return lambda inputs: inputs + 0.1 * random.Random(next(seeds)).random()
 
 
 def collate_object(samples):
@@ -78,7 +100,21 @@ def create_loaders(rank):
     generator = torch.Generator().manual_seed(rank)
     half, stride = slice(200 * rank, 200 * rank + 200), slice(rank, None, 2)  # Strides have equal labels.
     dataset = AugmentedDataset(generator=generator)
+    MODULE_GENERATOR.random(rank)  # The ranks' states differ.
+    unseedable_transform = create_unseedable_transform(rank)
+
+    def add_offset(inputs):
+        return inputs + 3 * MODULE_GENERATOR.normal()
+
+    def standardize_inputs(inputs):
+        return torch.nn.functional.layer_norm(inputs + torch.randn(6, generator=generator), [6])
+
     return {
+        "copies_with_offset": data.DataLoader(TransformedDataset(add_offset), 32, True),
+        "strides_with_offset": data.DataLoader(TransformedDataset(add_offset, stride), 32, True),
+        "standardized_copies": data.DataLoader(TransformedDataset(standardize_inputs), 32, True),
+        "standardized_strides": data.DataLoader(TransformedDataset(standardize_inputs, stride), 32, True),
+        "unseedable_strides": data.DataLoader(TransformedDataset(unseedable_transform, stride), 32, True),
         "copies": data.DataLoader(AugmentedDataset(), 32, True),
         "copies_with_generator": data.DataLoader(dataset, 32, True),
         "copies_in_subclass": LoaderSubclass(dataset, 32, True),
@@ -136,6 +172,84 @@ def test_loss_function_counts_each_sample_of_two_ranks_once(tmp_path):
     run_ranks(count_samples_with_loss_function, tmp_path)
 
 
+def count_samples_beyond_read_limit(rank, directory):
+    def collate_full_batch(samples):
+        assert len(samples) == 30
+        return data.default_collate(samples)
+
+    inputs = torch.randn(9000, 6, generator=torch.Generator().manual_seed(0))
+    samples = list(zip(inputs, torch.arange(9000) // 2250, strict=True))
+    for dataset in (samples, samples[rank::2], samples[4500 * rank : 4500 * rank + 4500]):
+        generator = torch.Generator().manual_seed(rank)
+        assert count_samples(LoaderSubclass(dataset, 30, True, generator=generator)) == 9000
+    dataset = data.TensorDataset(inputs[:4560], torch.arange(4560) % 4)
+    assert count_samples(data.DataLoader(dataset, 30, collate_fn=collate_full_batch)) == 4560
+
+
+def test_loaders_beyond_the_read_limit_count_each_sample_once(tmp_path):
+    run_ranks(count_samples_beyond_read_limit, tmp_path)
+
+
+def count_samples_with_strings(rank, directory):
+    samples = [{"input": row, "path": f"/node{rank}/{index}.jpg"} for index, row in enumerate(INPUTS)]
+    loader = data.DataLoader(samples, 32)
+    assert count_samples(loader, lambda model, batch: model(batch["input"]).mean()) == 400
+    assert count_samples(loader, lambda model, batch: model[0](batch["input"]).mean()) == 400
+    loader = data.DataLoader(AugmentedDataset(slice(rank, None, 2)), 32, collate_fn=collate_strings)
+    assert count_samples(loader, lambda model, batch: compute_loss(model[0], batch)) == 400
+
+
+def test_strings_distinguish_ranks_only_if_loss_function_reads_them(tmp_path):
+    run_ranks(count_samples_with_strings, tmp_path)
+
+
+def create_update_of_unseedable_copies(rank, directory, config):
+    torch.manual_seed(rank)
+    rows = torch.cat([torch.arange(398), torch.tensor([398, 399, 399])])  # Class 3 has 3 samples.
+    loader = data.DataLoader(TransformedDataset(create_unseedable_transform(rank), rows), 32)
+    process = TrainingProcess(config, loader)
+    for inputs, labels in loader:
+        process.member.compute_loss(process.model(inputs), labels)
+    if rank == 1:
+        with pytest.raises(UploadBlockedError):
+            process.member.finish_round()
+    else:
+        counts = create_unsent_update(process.member).arrays[KEYS.counts]
+        assert counts[3] == pytest.approx(3**2 / 5)
+
+
+def test_rare_class_gets_noise_if_ranks_may_hold_copies(create_federation, tmp_path):
+    config = CatalogFederation(create_federation, tmp_path).paths[0]
+    run_ranks(create_update_of_unseedable_copies, tmp_path, config)
+
+
+def test_fixed_seeds_apply_to_reachable_generators_and_restore_them():
+    def create_source(seed):
+        class Source:
+            generator = np.random.default_rng(seed)
+
+        source = Source()
+        source.functions = [random.Random(seed).random, np.random.RandomState(seed).normal]
+        return source
+
+    def draw_values(source):
+        return [source.generator.random(), *(function() for function in source.functions)]
+
+    first, second = create_source(1), create_source(2)
+    with use_fixed_seeds(first, second):
+        assert draw_values(first) == draw_values(second)
+    assert draw_values(first) == draw_values(create_source(1))
+
+
+def count_unseedable_copies(rank, directory):
+    assert count_samples(data.DataLoader(TransformedDataset(create_unseedable_transform(rank)), 32)) == 400
+
+
+@pytest.mark.xfail(reason="No read of one rank equals a read of the other.", strict=True)
+def test_copies_whose_augmentation_cannot_be_seeded_count_once(tmp_path):
+    run_ranks(count_unseedable_copies, tmp_path)
+
+
 def count_reproducibly_augmented_copies(rank, directory):
     class ReseededStream(data.IterableDataset):
         def __iter__(self):
@@ -147,3 +261,26 @@ def count_reproducibly_augmented_copies(rank, directory):
 @pytest.mark.xfail(reason="Each rank repeats its own augmentation in every pass, like a shard.", strict=True)
 def test_copies_whose_augmentation_is_reseeded_by_rank_in_each_pass_count_once(tmp_path):
     run_ranks(count_reproducibly_augmented_copies, tmp_path)
+
+
+def count_synthetic_shards(rank, directory):
+    generator = torch.Generator().manual_seed(rank)
+    dataset = TransformedDataset(lambda inputs: torch.randn(6, generator=generator))
+    assert count_samples(data.DataLoader(dataset, 32)) == 800
+
+
+@pytest.mark.xfail(reason="Under fixed seeds, both ranks generate the same samples.", strict=True)
+def test_samples_that_a_generator_synthesizes_count_once_per_rank(tmp_path):
+    run_ranks(count_synthetic_shards, tmp_path)
+
+
+def count_padded_stream(rank, directory):
+    from accelerate.data_loader import IterableDatasetShard
+
+    shard = IterableDatasetShard(AugmentedStream(), batch_size=32, num_processes=2, process_index=rank)
+    assert count_samples(data.DataLoader(shard, 32)) == 400
+
+
+@pytest.mark.xfail(reason="accelerate repeats samples to fill the last batch of each rank.", strict=True)
+def test_padding_of_a_stream_that_accelerate_shards_is_not_counted(tmp_path):
+    run_ranks(count_padded_stream, tmp_path)

@@ -13,6 +13,8 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.torch.data.generators import find_generators, seed_generator
+from fedmerge.torch.model.snapshots import preserve_values
 from fedmerge.torch.model.state import preserve_random_state
 
 _INSPECTED_ELEMENT_COUNT = 1024
@@ -54,16 +56,21 @@ def compute_checksum(item: Any) -> int:
     return checksum
 
 
-def compute_row_means(item: Any) -> list[float]:
-    """Return the mean of each row of the arrays in ``item``."""
-    tensors = [leaf.detach().reshape(len(leaf), -1).real for leaf in _list_leaves(item) if _has_rows(leaf)]
-    return [mean for rows in tensors for mean in rows.float().mean(dim=1).tolist()]
+def select_arrays(item: Any) -> tuple[list[Tensor], bool]:
+    """Return the arrays in ``item``, and whether it has other values too, such as strings."""
+    leaves = _list_leaves(item)
+    tensors = [leaf for leaf in leaves if isinstance(leaf, Tensor)]
+    return tensors, len(tensors) < len(leaves)
 
 
 @contextmanager
-def use_fixed_seeds() -> Iterator[None]:
-    with preserve_random_state():
+def use_fixed_seeds(*roots: Any) -> Iterator[None]:
+    """Seed the global generators and those that ``roots`` reference, and restore their states on exit."""
+    generators = find_generators(roots)
+    with preserve_random_state(), preserve_values(generators):
         random.seed(0)
         np.random.seed(0)
         torch.default_generator.manual_seed(0)
+        for generator in generators:
+            seed_generator(generator)
         yield

@@ -20,6 +20,7 @@ from fedmerge.torch.data.samplers import (
     is_sharded_by_rank,
     list_drawn_indices,
     list_sample_indices,
+    pad_indices,
     rebuild_loader,
 )
 from fedmerge.torch.data.stratification import read_dataset_labels
@@ -68,11 +69,10 @@ def _summarize_indexed_loader(
     def matches_loader(labels: Array) -> bool:
         """A rare value can be missing from an evenly spaced probe, so each distinct value is probed too."""
         first_positions = np.unique(labels[np.asarray(indices)], return_index=True)[1]
-        probes = (
-            indices[:: max(1, len(indices) // _PROBE_SAMPLE_COUNT)],
-            [indices[position] for position in first_positions[:read_limit]],
-        )
-        return all(np.array_equal(labels[probe], load_labels(probe)) for probe in probes)
+        positions = range(0, len(indices), max(1, len(indices) // _PROBE_SAMPLE_COUNT))
+        probe = [indices[position] for position in np.union1d(positions, first_positions[:read_limit])]
+        probe = pad_indices(loader, probe, len(indices))
+        return np.array_equal(labels[probe], load_labels(probe))
 
     drawn_indices, labels = list_drawn_indices(loader) or indices, read_dataset_labels(loader.dataset)
     if labels is not None and isinstance(indices[0], int) and matches_loader(labels):

@@ -4,7 +4,7 @@ import copy
 import sys
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
-from itertools import chain, islice
+from itertools import chain, cycle, islice
 from typing import Any, TypeGuard
 
 import numpy as np
@@ -155,6 +155,15 @@ def has_index_batches(loader: Any) -> bool:
 def get_batch_size(loader: data.DataLoader[Any]) -> int:
     sampler = _get_outer_sampler(loader)
     return getattr(sampler, "batch_size", None) or max(1, len(next(iter(sampler))))
+
+
+def pad_indices(loader: data.DataLoader[Any], indices: Sequence[Any], sample_count: int) -> list[Any]:
+    """Repeat ``indices`` up to a multiple of the batch size, because ``collate_fn`` may require that size.
+
+    ``sample_count`` is the number of samples of ``loader``, which limits the batch size.
+    """
+    batch_size = min(get_batch_size(loader), sample_count) if has_index_batches(loader) else 1
+    return list(islice(cycle(indices), len(indices) + -len(indices) % batch_size))
 
 
 def can_rebuild_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:

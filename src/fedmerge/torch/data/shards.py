@@ -1,25 +1,27 @@
 """Determines which ranks load the same samples, and which hold shards.
 
-An augmentation with its own generator makes equal samples differ. So each rank reads its samples twice, and
-two ranks hold shards only if their reads differ more than the two reads of one rank.
+Ranks count as copies only if their reads are equal under fixed seeds. A difference proves that they hold
+shards only if it is reproducible, so each rank reads its samples twice.
 """
 
 import sys
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import product
 from typing import Any
 
 import numpy as np
+import torch
 from torch.utils import data
 
-from fedmerge.torch.data.fingerprints import compute_checksum, compute_row_means, use_fixed_seeds
+from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
 from fedmerge.torch.data.samplers import (
+    can_rebuild_loader,
     has_index_batches,
     include_last_batch,
     is_sharded_by_rank,
     list_sample_indices,
+    pad_indices,
 )
 from fedmerge.torch.data.stratification import read_dataset_labels
 from fedmerge.torch.data.streams import LabelReader, LoaderPrefix
@@ -27,17 +29,13 @@ from fedmerge.torch.data.streams import LabelReader, LoaderPrefix
 FieldReader = Callable[[Any], Iterable[tuple[Hashable, Any]]]
 """Returns the key and the value of each field of a loader's item."""
 
-# The expected ratio is 1 for independently augmented copies of the same samples.
-_MAX_COPY_DISTANCE_RATIO = 1.5
-
 
 @dataclass(frozen=True)
 class LoaderFingerprint:
-    """One read of a loader. ``checksums`` and ``row_means`` have an entry for each field of its items."""
+    """One read of a loader. ``checksums`` has an entry for each field of its items."""
 
     index_checksum: int
     checksums: Counter[Hashable] = field(default_factory=Counter)
-    row_means: defaultdict[Hashable, list[float]] = field(default_factory=lambda: defaultdict(list))
 
 
 def compute_loader_fingerprints(
@@ -51,23 +49,23 @@ def compute_loader_fingerprints(
 
     Without ``has_known_size`` there is one read, because the next one may yield other samples of the stream.
     """
-    with use_fixed_seeds():  # Ranks seed their samplers and augmentations differently.
+    with use_fixed_seeds(loader):  # Ranks seed their samplers and augmentations differently.
         indices = list_sample_indices(loader)
     if indices and has_index_batches(loader) and is_sharded_by_rank(loader):
         return [LoaderFingerprint(len(indices))]
     index_checksum = _compute_index_checksum(loader, indices) if indices else 0
+    if indices and can_rebuild_loader(loader) and (len(indices) >= read_limit or loader.drop_last):
+        indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], len(indices))
     items = LoaderPrefix(
-        include_last_batch(loader, indices and indices[:: len(indices) // read_limit + 1]),
+        include_last_batch(loader, indices),
         read_labels,
         sys.maxsize if isinstance(loader, list | tuple) else read_limit,
     )
     fingerprints = [LoaderFingerprint(index_checksum) for _ in range(2 if has_known_size else 1)]
     for fingerprint in fingerprints:
-        with use_fixed_seeds():
+        with use_fixed_seeds(loader, read_fields, *torch.cuda.default_generators):
             for key, value in (pair for item in items for pair in read_fields(item)):
                 fingerprint.checksums[key] += compute_checksum(value)
-                if len(fingerprint.row_means[key]) < read_limit:
-                    fingerprint.row_means[key] += compute_row_means(value)
     return fingerprints
 
 
@@ -80,32 +78,27 @@ def _compute_index_checksum(loader: Any, indices: Sequence[Any]) -> int:
     return compute_checksum([repr(sorted(indices)), b"" if labels is None else labels.tobytes()])
 
 
-def _is_field_equal(key: Hashable, reads: Sequence[LoaderFingerprint]) -> bool:
-    """``reads`` has two reads of one rank, followed by two of another."""
-    checksums, means = [read.checksums[key] for read in reads], [read.row_means[key] for read in reads]
-    if checksums[0] == checksums[1] and checksums[2] == checksums[3]:
-        return checksums[0] == checksums[2]
-    if len({*map(len, means)}) > 1:  # The rows do not correspond, so they are no evidence of a difference.
-        return True
-
-    def measure_distance(pairs: Iterable[tuple[list[float], list[float]]]) -> float:
-        return float(np.mean([np.nansum(np.abs(np.subtract(*pair))) for pair in pairs]))
-
-    noise_distance = measure_distance([(means[0], means[1]), (means[2], means[3])])
-    return measure_distance(product(means[:2], means[2:])) <= _MAX_COPY_DISTANCE_RATIO * noise_distance
+def _is_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
+    return first[0] == second[0]
 
 
-def _has_same_samples(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
-    reads = first[0], first[-1], second[0], second[-1]
+def _may_be_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
+    """Return whether the ranks differ only in fields that also differ between two reads of one rank."""
     return first[0].index_checksum == second[0].index_checksum and all(
-        _is_field_equal(key, reads) for key in {*first[0].checksums, *second[0].checksums}
+        first[0].checksums[key] == second[0].checksums[key]
+        or any(reads[0].checksums[key] != reads[-1].checksums[key] for reads in (first, second))
+        for key in {*first[0].checksums, *second[0].checksums}
     )
 
 
-def select_shard_ranks(fingerprints: Sequence[Sequence[LoaderFingerprint]]) -> list[int]:
-    """Return the lowest rank of each distinct shard. ``fingerprints`` is indexed by rank."""
-    shard_ranks: list[int] = []
+def select_shard_ranks(fingerprints: Sequence[Sequence[LoaderFingerprint]]) -> tuple[list[int], int]:
+    """Return the lowest rank of each distinct shard, and the most of these that may hold the same samples.
+
+    ``fingerprints`` is indexed by rank.
+    """
+    shards: dict[int, Sequence[LoaderFingerprint]] = {}
     for rank, reads in enumerate(fingerprints):
-        if not any(_has_same_samples(reads, fingerprints[other]) for other in shard_ranks):
-            shard_ranks.append(rank)
-    return shard_ranks
+        if not any(_is_copy(reads, other) for other in shards.values()):
+            shards[rank] = reads
+    copy_counts = (sum(_may_be_copy(reads, other) for other in shards.values()) for reads in shards.values())
+    return list(shards), max(copy_counts)

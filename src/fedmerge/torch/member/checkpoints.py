@@ -78,7 +78,7 @@ class WeightExcerpt:
         }
 
     def list_changed_names(self) -> tuple[str, ...]:
-        """List the parameters whose change outlasts the rounding of a 16-bit checkpoint.
+        """List the parameters whose change outlasts the rounding to bfloat16 and that to float16.
 
         Sharded parameters are omitted, because the result must be the same on all ranks.
         """
@@ -88,7 +88,10 @@ class WeightExcerpt:
             for name, values in self._read_values().items()
             if name in self._values
             and not is_distributed_tensor(parameters[name])
-            and not torch.equal(values.real.bfloat16(), self._values[name].to(values).real.bfloat16())
+            and not any(
+                torch.equal(values.real.to(dtype), self._values[name].to(values).real.to(dtype))
+                for dtype in (torch.bfloat16, torch.float16)
+            )
         )
 
     def select_identical_names(self, names: Sequence[str]) -> list[str]:

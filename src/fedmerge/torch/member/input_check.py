@@ -7,8 +7,8 @@ journal/member-inputs.md has its error rates.
 
 import math
 from collections.abc import Sequence
-from contextlib import suppress
-from typing import Any, NoReturn
+from contextlib import ExitStack, suppress
+from typing import Any
 
 import numpy as np
 import torch
@@ -37,18 +37,23 @@ class _ForwardPassAbortedError(Exception):
     pass
 
 
-def capture_loss_inputs(model: nn.Module, loss_function: LossFunction, batch: Any) -> list[Tensor]:
-    """Return the tensors of the first call of ``model`` in ``loss_function``, without running that call."""
+def capture_loss_inputs(
+    model: nn.Module, loss_function: LossFunction, batch: Any, includes_submodules: bool = False
+) -> list[Tensor]:
+    """Return the tensors of the first call of ``model`` in ``loss_function``, without running that call.
+
+    With ``includes_submodules``, it is the first call of any module that has a tensor argument.
+    """
     tensors: list[Tensor] = []
 
-    def abort_call(_module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> NoReturn:
+    def abort_call(_module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         tensors.extend(list_call_tensors((args, kwargs)))
-        raise _ForwardPassAbortedError
+        if tensors or not includes_submodules:
+            raise _ForwardPassAbortedError
 
-    with (
-        model.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True),
-        suppress(_ForwardPassAbortedError),
-    ):
+    with ExitStack() as stack, suppress(_ForwardPassAbortedError):
+        for module in model.modules() if includes_submodules else [model]:
+            stack.enter_context(module.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True))
         loss_function(model, copy_item(batch))
     return tensors
 

@@ -22,7 +22,9 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import IMPORTANCE_SAMPLE_COUNT
+from fedmerge.importance.class_statistics import MIN_EXACT_SAMPLE_COUNT
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, parse_batch, read_item_labels
+from fedmerge.torch.data.fingerprints import select_arrays
 from fedmerge.torch.data.label_counts import (
     LoaderSummary,
     expand_label_counts,
@@ -85,12 +87,17 @@ class DataSource:
         return list_tensors(batch.inputs), batch.get_class_indices()
 
     def read_fields(self, root: nn.Module, item: Any) -> Iterable[tuple[Hashable, Any]]:
-        if self.has_labels:
+        """Return what identifies the samples. A string that the loss ignores, such as a path, does not."""
+        if self.loss_function is None:
             batch = parse_batch(root, item, self.unpack_batch)
             return [("inputs", batch.inputs), ("labels", batch.get_class_indices().tolist())]
-        values = item if isinstance(item, tuple | list) else [item]
-        fields = item.items() if isinstance(item, Mapping) else enumerate(values)
-        return [*fields, (None, self.read_labels(root, item).tolist())]  # The zeros count the samples.
+        arrays, has_other_values = select_arrays(item)
+        zeros = self.read_labels(root, item).tolist()  # Their checksum counts the samples.
+        fields: list[tuple[Hashable, Any]] = [("arrays", arrays), ("labels", zeros)]
+        if has_other_values:
+            inputs = capture_loss_inputs(root, self.loss_function, item, includes_submodules=True)
+            fields.append(("inputs", inputs or item))
+        return fields
 
     def read_first_items(self, root: nn.Module, sample_limit: int) -> Iterator[Any]:
         return iter(LoaderPrefix(self.loader, partial(self.read_labels, root), sample_limit))
@@ -114,7 +121,7 @@ class TrainingData:
             summaries = ranks.run_on_all_ranks(
                 partial(summarize_loader, source.loader, read_labels, self._read_limit)
             )
-            shard_ranks = self._find_shard_ranks(root, summaries)
+            shard_ranks, self._max_copy_count = self._find_shard_ranks(root, summaries)
         self._label_names = source.class_names or tuple(map(str, range(label_count)))
         self._estimated_counts = expand_label_counts(
             sum((summary.label_counts for summary in summaries), Counter()), label_count
@@ -129,11 +136,11 @@ class TrainingData:
         self._last_labels: tuple[Tensor, Tensor] | None = None
         self._unlabeled_batch_size = 0
 
-    def _find_shard_ranks(self, root: nn.Module, summaries: list[LoaderSummary]) -> list[int]:
-        """Return one rank for each distinct set of samples."""
+    def _find_shard_ranks(self, root: nn.Module, summaries: list[LoaderSummary]) -> tuple[list[int], int]:
+        """Return one rank for each distinct set of samples, and how many of these may be copies."""
         source = self._source
         if self._ranks.size == 1 or source.is_dispatched:
-            return [0]
+            return [0], 1
         compute_fingerprints = partial(
             compute_loader_fingerprints,
             source.loader,
@@ -312,6 +319,11 @@ class TrainingData:
             sample_count = update_options.get("sample_count") or options.get("sample_count") or counts.sum()
             batches = source.read_first_batches(root, self._read_limit)
             distinct_counts = counts * (float(sample_count) / counts.sum())
+            if options.get("sample_count") == sample_count:
+                # The counts may include copies, and a class that would be rare without them needs noise.
+                min_counts = distinct_counts / self._max_copy_count
+                is_rare = np.rint(min_counts) < MIN_EXACT_SAMPLE_COUNT
+                distinct_counts = np.where(is_rare, min_counts, distinct_counts)
             return self._recorder.collect_samples(self._ranks, batches, distinct_counts), options
 
     def _limit_epoch(self) -> Iterable[Any]:

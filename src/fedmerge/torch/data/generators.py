@@ -1,0 +1,63 @@
+"""Finds and seeds the random generators of a loader, its sampler, its data set and their transforms."""
+
+import gc
+import random
+import sys
+from collections import deque
+from collections.abc import Iterable
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+import torch
+
+_GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
+_SKIPPED_PACKAGES = sys.stdlib_module_names | {"fedmerge", "numpy", "torch"}
+# A data set can hold millions of objects.
+_MAX_OBJECT_COUNT = 100_000
+_MAX_REFERENCE_COUNT = 1024
+
+
+def find_generators(roots: Iterable[Any]) -> list[Any]:
+    """Search breadth-first through containers, attributes, classes, closures and the globals of functions."""
+    objects = {id(root): root for root in roots}
+    pending = deque(objects.values())
+    while pending and len(objects) < _MAX_OBJECT_COUNT:
+        for item in _list_references(pending.popleft())[:_MAX_REFERENCE_COUNT]:
+            if id(item) not in objects:
+                objects[id(item)] = item
+                pending.append(item)
+    return [item for item in objects.values() if issubclass(type(item), _GENERATOR_TYPES)]
+
+
+def _list_references(item: Any) -> list[Any]:
+    """``isinstance`` is avoided, because it evaluates ``__class__``, which a proxy object overrides."""
+    if issubclass(type(item), ModuleType):
+        return []
+    is_definition = issubclass(type(item), type | FunctionType)
+    if is_definition and str(getattr(item, "__module__", "")).partition(".")[0] in _SKIPPED_PACKAGES:
+        return []
+    if type(item) is not FunctionType:
+        return gc.get_referents(item)
+    names = _list_names(item.__code__)
+    values = [item.__globals__.get(name) for name in names]
+    attributes = [vars(value).get(name) for value in values if type(value) is ModuleType for name in names]
+    return [item.__closure__, item.__defaults__, item.__kwdefaults__, *values, *attributes]
+
+
+def _list_names(code: CodeType) -> list[str]:
+    """Return the global and attribute names in ``code`` and in its nested functions."""
+    nested_codes = (constant for constant in code.co_consts if isinstance(constant, CodeType))
+    return [*code.co_names, *(name for nested_code in nested_codes for name in _list_names(nested_code))]
+
+
+def seed_generator(generator: Any) -> None:
+    """Set the state of seed 0. ``preserve_values`` cannot restore a subclass of ``random.Random``."""
+    if isinstance(generator, torch.Generator):
+        generator.manual_seed(0)
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = type(generator.bit_generator)(0).state
+    elif isinstance(generator, np.random.RandomState):
+        generator.set_state(np.random.RandomState(type(generator._bit_generator)(0)).get_state(legacy=False))
+    elif type(generator) is random.Random:
+        generator.seed(0)
