@@ -14,4 +14,5 @@ inputs or the latest version cannot be read. Any other failed read is retried fo
 **Cost.** A round waits 30 s for an update that stays unreadable. A longer outage of a replaced merge's inputs, or of a
 late update, still counts as the worst case, because the round can publish without the former and without the latter's base.
 
-**Test.** `test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge`.
+**Test.** `test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge`. The longer outage is
+`test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge`, which is marked `xfail`.

@@ -187,3 +187,50 @@ def test_named_classifier_rows_decide_the_noise_in_any_row_order(
     share = recovery.compute_explained_shares(known, [draw_change(classifier, 3, 0, 1)[1:]])
     assert share < recovery.MAX_EXPLAINED_SHARE
     assert (second.manifest.noise_variance > 0) == is_classifier_repeated
+
+
+@pytest.mark.parametrize(
+    ("widths", "repeated_index", "new_part", "added_count"),
+    [
+        pytest.param((64, 128, 64), 0, 0, 0, id="hidden_layer"),
+        pytest.param((64,) * 9, 3, 0, 0, id="deep_hidden_layer"),
+        pytest.param((64,) * 9, 7, 0.05, 0, id="deep_classifier"),
+        pytest.param((64, 128, 4), 1, 0, 60, id="added_classes"),
+    ],
+)
+def test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one(
+    shared_cluster, tmp_path, widths, repeated_index, new_part, added_count
+):
+    """``new_part`` scales the repeated layer's new change. Only added classes change, if any."""
+    names = create_class_names(widths[-1] + added_count)
+    spec = create_mlp_spec(widths, class_names=names[: widths[-1]])
+    write_model_file(tmp_path / "initial", create_random_update(spec).tensors)
+    options = {"quorum": 3, "initial_model": tmp_path / "initial", "max_rounds_per_week": 100}
+    federation = start_federation(shared_cluster, tmp_path, 4, spec=spec, **options)
+    operator, clients = federation.operator, list(federation.clients.values())
+    if added_count:
+        operator.add_classes(names[widths[-1] :])
+    base = read_model(operator.download_model(0), names, spec=clients[0].get_spec())
+    weight_names = [layer.weight for layer in spec.layers]
+    repeated_name, rows = weight_names[repeated_index], slice(-added_count, None)
+
+    def draw_change(name, *seed):
+        return 0.01 * np.random.default_rng(seed).standard_normal(base[name].shape, np.float32)
+
+    def run_round(base_version, member_count):
+        for member, client in enumerate(clients[:member_count]):
+            changes = {n: draw_change(n, member, base_version, i + 1) for i, n in enumerate(weight_names)}
+            changes[repeated_name] *= new_part
+            changes[repeated_name][rows] += draw_change(repeated_name, member)[rows]
+            tensors = dict(base) | {name: base[name] + change for name, change in changes.items()}
+            fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+            update = Update.from_arrays(tensors, fisher, 100, class_names=names)
+            receipt = client.upload(Update(update.arrays, 100, base_version))
+        if member_count < len(clients):
+            operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        version = client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+        return (read_model(operator.download_model(version))[repeated_name] - base[repeated_name])[rows]
+
+    known = [run_round(0, 4), run_round(operator.roll_back(0).number, 3), draw_change(repeated_name, 0)[rows]]
+    share = recovery.compute_explained_shares(known, [draw_change(repeated_name, 3)[rows]])
+    assert share < recovery.MAX_EXPLAINED_SHARE

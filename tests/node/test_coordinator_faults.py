@@ -175,6 +175,30 @@ def test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge(start
     assert wait_for_version(federation, receipts).manifest.noise_variance == expected_variance
 
 
+@pytest.mark.xfail(
+    reason="An input that is unreadable for the timeout counts as the worst case.", raises=AssertionError
+)
+def test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
+    control, federation = (Federation(cluster, tmp_path, "abcd", quorum=3) for _ in range(2))
+
+    def repeat_merge(item, is_unreadable):
+        item.publish_round()
+        receipts = item.upload("abcd", 10, base_version=1)
+        wait_for_version(item, receipts)
+        base_version = item.operator.roll_back(1, round_number=3).number
+        if is_unreadable:
+            cluster.kill(*cluster.nodes)
+            cluster.write_control("no-timeout")
+            cluster.write_control("read-fault", f"error {receipts['d'].upload_id}")
+            cluster.restart(*cluster.nodes)
+        return wait_for_version(item, item.upload("abcd", 10, base_version)).manifest.noise_variance
+
+    assert repeat_merge(control, False) == repeat_merge(federation, True)
+
+
 @pytest.mark.parametrize("is_holder_down", [False, True])
 def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
     start_cluster, tmp_path, is_holder_down

@@ -59,6 +59,50 @@ def test_new_parts_of_the_changes_replace_the_noise():
     assert choose_variance(0.01) > choose_variance(0.25) > choose_variance(0.5) == 0
 
 
+def choose_two_tensor_variance(size, new_scale, other_scale, member_count=3):
+    """A tensor of ``size`` elements has a new part of ``new_scale``, and a second one only a new change."""
+
+    def sample_round(index, count):
+        changes = {}
+        for member in range(count):
+            repeated = create_change(member) + new_scale * create_change(member, index, 1)
+            changes[member] = np.append(
+                repeated.ravel()[:size], other_scale * create_change(member, index, 2)
+            )
+        return sample_merge(changes)
+
+    merges = [sample_round(1, 4), sample_round(2, member_count)]
+    return choose_noise_variance(merges, [size, create_change(0).size])
+
+
+@pytest.mark.parametrize("other_scale", [0.1, 0.25, 0.5, 4])
+@pytest.mark.parametrize("size", [256, 4096])
+def test_new_change_of_one_tensor_does_not_hide_the_repetition_of_another(size, other_scale):
+    assert choose_two_tensor_variance(size, 0, other_scale) >= choose_two_tensor_variance(size, 0, 0) > 1
+    assert choose_two_tensor_variance(size, 0, other_scale, member_count=4) == 0
+
+
+def test_new_change_of_one_tensor_does_not_hide_an_approximate_repetition_of_another():
+    assert choose_two_tensor_variance(4096, 0.1, 4) == choose_two_tensor_variance(4096, 0.1, 0) > 1
+
+
+@pytest.mark.parametrize("size", [4, 16, 256, 4096])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_frozen_tensor_or_one_with_independent_changes_adds_no_noise(size, is_frozen):
+    for seed in range(10):
+        changes = np.random.default_rng(seed).standard_normal((7, size + 4096))
+        changes[:, :size] *= not is_frozen
+        merges = [sample_merge(dict(enumerate(rows))) for rows in (changes[:4], changes[4:])]
+        assert choose_noise_variance(merges, [size, 4096]) == 0
+
+
+@pytest.mark.xfail(reason="The fit cannot separate the repeated rows of a tensor from its new ones.")
+def test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others():
+    first = create_changes(range(4))
+    second = {m: np.vstack([first[m][:32], 4 * create_change(m, 1)[32:]]) for m in range(3)}
+    assert choose_noise_variance([sample_merge(first), sample_merge(second)], [first[0].size]) > 1
+
+
 @pytest.mark.parametrize("unknown_index", [0, 1])
 @pytest.mark.parametrize("unknown_members", ["0", "012345"])
 def test_unknown_changes_of_the_same_members_need_noise(unknown_index, unknown_members):

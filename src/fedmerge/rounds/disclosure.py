@@ -6,6 +6,7 @@ result, so its bits need not be reproducible. See journal/cross-version-privacy.
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,12 @@ _MIN_RESIDUAL_FACTOR = 0.97
 """No finite noise leaves a residual unchanged, so a merge may always lower one by this factor."""
 _MAX_CHANGE_MAGNITUDE = 1e60
 """The products of a larger float64 change could overflow, so it counts as unknown."""
+_MIN_REPEATED_SAMPLE_SIZE = 256
+_MAX_REPEATED_DIFFERENCE = 1e-4
+"""A change counts as repeated if it differs from an earlier one by at most this part of its squared norm."""
+_MIN_EXPOSED_SAMPLE_SIZE = 1024
+_EXPOSED_LIMIT_FACTOR = 0.6
+"""A residual below this factor of its limit exposes a tensor. Training with new seeds stays above it."""
 
 
 class SampledInput(NamedTuple):
@@ -48,10 +55,59 @@ def assume_lost_merge(successor: SampledMerge) -> SampledMerge:
     return SampledMerge(inputs | {"": SampledInput()})
 
 
-def choose_noise_variance(merges: Sequence[SampledMerge]) -> float:
-    """Return the least variance for the last of ``merges`` that keeps every residual above its bound."""
+def choose_noise_variance(merges: Sequence[SampledMerge], sample_sizes: Sequence[int] = ()) -> float:
+    """Return the least variance for the last of ``merges`` that keeps every residual above its bound.
+
+    Each change concatenates one sample per tensor, of ``sample_sizes`` elements. A tensor also gets its own
+    fit if its changes are repeated, or if the variance for all tensors together leaves it exposed.
+    """
     if len(merges[-1].inputs) < MIN_CONTRIBUTOR_COUNT:
         return 0.0
+    joint_variance = variance = _choose_joint_variance(merges)
+    for start, stop in pairwise(accumulate(sample_sizes, initial=0)):
+        tensor_merges = [_slice_changes(merge, start, stop) for merge in merges]
+        is_repeated = stop - start >= _MIN_REPEATED_SAMPLE_SIZE and _is_repeated(tensor_merges)
+        if is_repeated or (
+            stop - start >= _MIN_EXPOSED_SAMPLE_SIZE and _is_exposed(tensor_merges, joint_variance)
+        ):
+            variance = max(variance, _search_noise_variance(tensor_merges))
+    return variance
+
+
+def _slice_changes(merge: SampledMerge, start: int, stop: int) -> SampledMerge:
+    inputs = {
+        member: item if item.change is None else item._replace(change=item.change[start:stop])
+        for member, item in merge.inputs.items()
+    }
+    return merge._replace(inputs=inputs)
+
+
+def _get_nonzero_changes(merge: SampledMerge) -> dict[str, Array]:
+    changes = {member: _get_known_change(item) for member, item in merge.inputs.items()}
+    return {member: change for member, change in changes.items() if change is not None and change.any()}
+
+
+def _is_repeated(merges: Sequence[SampledMerge]) -> bool:
+    """Return whether most members that the last of ``merges`` shares with another repeat their change."""
+    *replaced, current = map(_get_nonzero_changes, merges)
+    for earlier in replaced:
+        matches = [
+            np.square(change - earlier[member]).sum() <= _MAX_REPEATED_DIFFERENCE * np.square(change).sum()
+            for member, change in current.items()
+            if member in earlier
+        ]
+        if 2 * sum(matches) > len(matches):
+            return True
+    return False
+
+
+def _is_exposed(merges: Sequence[SampledMerge], noise_variance: float) -> bool:
+    """Return whether ``noise_variance`` leaves a residual far below its limit. A frozen tensor has none."""
+    is_changed = bool(_get_nonzero_changes(merges[-1]))
+    return is_changed and _search_noise_variance(merges, _EXPOSED_LIMIT_FACTOR) > noise_variance
+
+
+def _choose_joint_variance(merges: Sequence[SampledMerge]) -> float:
     variances, extended_merges = [_search_noise_variance(merges)], {}
     for index, merge in enumerate(merges[:-1]):
         weights = [
@@ -81,7 +137,7 @@ def _is_difference_sampled(earlier: SampledInput, later: SampledInput) -> bool:
     return earlier.block_digests == later.block_digests or not np.array_equal(first, second)
 
 
-def _search_noise_variance(merges: Sequence[SampledMerge]) -> float:
+def _search_noise_variance(merges: Sequence[SampledMerge], limit_factor: float = 1.0) -> float:
     fit, variance_index = _MemberFit(merges), 0
     bound_ratios = np.concatenate(list(map(_compute_bound_ratios, merges)))
     earlier_variances = {index: merge.noise_variance for index, merge in enumerate(merges[:-1])}
@@ -91,7 +147,7 @@ def _search_noise_variance(merges: Sequence[SampledMerge]) -> float:
         separate = [fit.compute_residuals(member, {index: 0.0}) for index in range(len(merges))]
         bounds = bound_ratios * np.array(separate)[fit.merge_indices, range(len(fit.members))]
         previous = fit.compute_residuals(member, earlier_variances)
-        limits = np.minimum(margin * bounds, _MIN_RESIDUAL_FACTOR * previous) - tolerances
+        limits = limit_factor * np.minimum(margin * bounds, _MIN_RESIDUAL_FACTOR * previous) - tolerances
         while variance_index < len(NOISE_VARIANCES) - 1:
             variances = earlier_variances | {len(merges) - 1: NOISE_VARIANCES[variance_index]}
             if (fit.compute_residuals(member, variances) >= limits).all():

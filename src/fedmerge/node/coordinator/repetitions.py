@@ -45,24 +45,31 @@ _MAX_CONCURRENT_READS = 8
 
 async def measure_noise_variance(node: NodeContext, federation: Federation, request: MergeRequest) -> float:
     """Return the ``noise_variance`` that ``request``, that of the current round, needs."""
-    numbers = merge_requests.list_replaced_merges(federation)
+    replaced_requests = [
+        None
+        if number is None
+        else await merge_requests.read_version_request(node.repository, federation, number)
+        for number in merge_requests.list_replaced_merges(federation)
+    ]
     spec = await node.get_spec(federation.name, request.spec_digest)
-    tensors = _select_tensors(spec, await _read_descriptors(node, federation.name, request))
+    descriptors, *replaced_descriptors = [
+        await _read_descriptors(node, federation.name, item) for item in (request, *replaced_requests) if item
+    ]
+    tensors = _select_tensors(spec, descriptors, replaced_descriptors)
     sampler = _ChangeSampler(node, federation.name, spec, tensors)
     current = await sampler.sample_merge(request, {}, is_current=True)
     merges: list[SampledMerge | None] = []
-    for number in numbers:
-        if number is None:
+    for replaced in replaced_requests:
+        if replaced is None:
             merges.append(None)
             continue
-        replaced = await merge_requests.read_version_request(node.repository, federation, number)
         outcome_key = FederationKeys(federation.name).get_outcome_key(max(i.round for i in replaced.inputs))
         outcome = await node.repository.read_record(outcome_key) or RoundOutcome()
         merges.append(
             await sampler.sample_merge(replaced, {d.member: d.weight_factor for d in outcome.discounts})
         )
     merges.append(current)
-    return await asyncio.to_thread(choose_noise_variance, _fill_lost_merges(merges))
+    return await asyncio.to_thread(choose_noise_variance, _fill_lost_merges(merges), sampler.sample_sizes)
 
 
 def _fill_lost_merges(merges: Sequence[SampledMerge | None]) -> list[SampledMerge]:
@@ -83,19 +90,40 @@ async def _read_descriptors(
     return {item.member: value for item, value in zip(request.inputs, descriptors, strict=True) if value}
 
 
-def _select_tensors(spec: ModelSpec, descriptors: Mapping[str, UpdateDescriptor]) -> list[TensorSpec]:
-    """Return evenly spaced uploaded parameters, if possible matrices that differ between the inputs."""
+def _select_tensors(
+    spec: ModelSpec,
+    descriptors: Mapping[str, UpdateDescriptor],
+    replaced_descriptors: Sequence[Mapping[str, UpdateDescriptor]],
+) -> list[TensorSpec]:
+    """Return uploaded parameters, if possible matrices that differ between the inputs.
+
+    They are evenly spaced ones, the classifier, and evenly spaced ones among those that most inputs repeat.
+    """
     keys = {key for descriptor in descriptors.values() for key in descriptor.tensors_by_key}
     tensors = [
         t for t in spec.tensors if t.has_importance and t.element_count and WEIGHT_PREFIX + t.name in keys
     ]
-    first_digests = defaultdict(set)
-    for descriptor in descriptors.values():
-        for entry in descriptor.tensors:
-            first_digests[entry.key].add(entry.block_digests[0])
-    tensors = [tensor for tensor in tensors if len(first_digests[WEIGHT_PREFIX + tensor.name]) > 1] or tensors
+    digests = {tensor.name: _get_first_digests(tensor, descriptors) for tensor in tensors}
+    tensors = [tensor for tensor in tensors if len(set(digests[tensor.name].values())) > 1] or tensors
     tensors = [tensor for tensor in tensors if len(tensor.shape) > 1] or tensors
-    return tensors[:: max(math.ceil(len(tensors) / _MAX_TENSOR_COUNT), 1)]
+
+    def is_repeated(tensor: TensorSpec) -> bool:
+        current = digests[tensor.name]
+        return any(
+            2 * len(current.items() & earlier.items()) > len(current.keys() & earlier.keys())
+            for earlier in (_get_first_digests(tensor, item) for item in replaced_descriptors)
+        )
+
+    names = set(spec.class_tensor_names)
+    for group in (tensors, list(filter(is_repeated, tensors))):
+        names.update(tensor.name for tensor in group[:: max(math.ceil(len(group) / _MAX_TENSOR_COUNT), 1)])
+    return [tensor for tensor in tensors if tensor.name in names]
+
+
+def _get_first_digests(tensor: TensorSpec, descriptors: Mapping[str, UpdateDescriptor]) -> dict[str, str]:
+    """Return the digest of the first block of ``tensor`` for each member that uploaded it."""
+    entries = {m: item.tensors_by_key.get(WEIGHT_PREFIX + tensor.name) for m, item in descriptors.items()}
+    return {member: entry.block_digests[0] for member, entry in entries.items() if entry}
 
 
 def _list_weight_digests(descriptor: UpdateDescriptor) -> tuple[str, ...]:
@@ -131,6 +159,7 @@ class _ChangeSampler:
         self._spec = spec
         self._tensors = tensors
         self._indices = {tensor.name: _choose_indices(tensor) for tensor in tensors}
+        self.sample_sizes = [indices.size for indices in self._indices.values()]
         self._base_samples: dict[int, dict[str, Array]] = {}
         self._base_lock = asyncio.Lock()
         self._retry_deadline = math.inf
@@ -185,7 +214,7 @@ class _ChangeSampler:
             await asyncio.sleep(_READ_RETRY_SECONDS)
 
     async def _sample_change(self, item: RequestInput, descriptor: UpdateDescriptor) -> Array:
-        """Each tensor's sample is scaled to that tensor's norm. An element that a file lacks is unchanged."""
+        """Each tensor's sample is scaled to that tensor's norm. An element an update lacks is unchanged."""
         spec = await self._node.get_spec(self._federation_name, item.spec_digest)
         offsets, base = _list_block_offsets(spec, descriptor), await self._sample_base(item.base_version)
         stored_object = await self._node.storage.get_object(str(item.upload_id))
@@ -219,8 +248,19 @@ class _ChangeSampler:
                     samples[name] = await self._read_elements(
                         model, tensor, {0: offsets[name]}, tensor.element_count, indices
                     )
+                    if (is_added := indices >= tensor.element_count).any():
+                        mean_row = await self._read_mean_row(model, tensor, offsets[name])
+                        samples[name][is_added] = mean_row[indices[is_added] % mean_row.size]
                 self._base_samples[number] = samples
         return self._base_samples[number]
+
+    async def _read_mean_row(self, model: StoredObject, tensor: TensorSpec, offset: int) -> Array:
+        """Return the row with which ``ModelArrays.select_classes`` starts a class that ``model`` lacks."""
+        dtype = NUMPY_DTYPES[tensor.dtype]
+        content = await self._read_range(model, offset, offset + tensor.element_count * dtype.itemsize)
+        rows = np.frombuffer(content, dtype).reshape(tensor.shape[0], -1)
+        mean_row: Array = await asyncio.to_thread(lambda: rows.mean(axis=0, dtype=np.float64))
+        return mean_row.astype(dtype)
 
     async def _read_elements(
         self,
