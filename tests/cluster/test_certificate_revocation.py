@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.cluster.provisioning import ClusterDirectory
 from fedmerge.formats.credentials import Credentials
 from fedmerge.membership.records import build_record_writes, read_node_records
@@ -18,6 +19,7 @@ from tests.cluster.test_operations import (
     run_cluster_command,
     try_declare_lost,
 )
+from tests.cluster.test_restore_with_lost_voters import set_bundle_voters
 from tests.cluster.test_revocations import start_metadata_only
 from tests.support.commands import run_command, run_json_command
 from tests.support.etcd import wait_for_log, wait_for_voters
@@ -193,6 +195,35 @@ def test_serials_of_an_earlier_release_are_kept_but_not_complete(tmp_path):
     second_serial = directory.renew_certificates()[0].read_serial()
     assert directory.read_issued_serials(HOSTS[0]).serials == (first_serial, second_serial)
     assert not any(directory.read_issued_serials(host).is_complete for host in HOSTS)
+
+
+@pytest.mark.xfail(reason="No record has the replaced serial.", raises=AssertionError, strict=True)
+def test_certificate_that_an_earlier_release_replaced_is_revoked(cluster):
+    node, replaced_context = cluster.nodes[HOSTS[2]], create_context(cluster, HOSTS[2])
+    cluster.kill(node.name)
+    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
+    asyncio.run(clear_serials(cluster, node.name))
+    shutil.rmtree(cluster.bundles.path / "issued_serials")
+    authority = CertificateAuthority.load(cluster.bundles.path / "ca.pem")
+    authority.issue_certificate(node.name, node.config.address, node.config_path.parent)
+    declare_lost(cluster, node.name)
+    wait_until_refused(cluster, create_context(cluster, node.name))
+    assert count_open_ports(cluster.nodes[HOSTS[0]].config, replaced_context) == 0
+
+
+@pytest.mark.xfail(reason="An empty store has no revoked serials.", raises=AssertionError, strict=True)
+def test_voters_with_an_empty_store_refuse_a_retired_certificate(cluster):
+    retired_context = create_context(cluster, HOSTS[2])
+    cluster.kill(HOSTS[2])
+    declare_lost(cluster, HOSTS[2])
+    wait_until_refused(cluster, retired_context)
+    for host in HOSTS[:2]:
+        cluster.delete_disk(host)
+    for host in HOSTS[:2]:
+        set_bundle_voters(cluster.nodes[host], *(cluster.nodes[name].config.etcd_url for name in HOSTS[:2]))
+        start_metadata_only(cluster.nodes[host])
+    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
+    assert count_open_ports(cluster.nodes[HOSTS[0]].config, retired_context) == 0
 
 
 def test_new_credentials_omit_retired_nodes(cluster, tmp_path):

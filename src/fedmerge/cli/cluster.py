@@ -45,6 +45,7 @@ def run_node(
     from fedmerge.cluster.etcd.known_voters import KnownVoters
     from fedmerge.cluster.node_process import exit_with_supervisor, run_node_process
     from fedmerge.node.config import EtcdConfig, NodeConfig
+    from fedmerge.node.revocations import load_record
 
     if is_supervised:
         exit_with_supervisor()
@@ -53,7 +54,8 @@ def run_node(
         config = config.model_copy(update={"thread_count": thread_count})
     lost_urls = split_names(",".join(assume_lost or ()))
     uses_etcd = isinstance(config.metadata, EtcdConfig)
-    for url in lost_urls:
+    # Without a revocation record, a node knows no voter that was deleted from metadata.voters.
+    for url in [] if uses_etcd and load_record(config.revocation_file) is None else lost_urls:
         voters = KnownVoters(config).list_assumable_urls() if uses_etcd else []
         if url not in voters:
             message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.provisioning import ClusterDirectory, NodeLocation
-from fedmerge.errors import ConflictError, NotFoundError
+from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
 from fedmerge.node.config import NodeConfig
 from fedmerge.protocol.node_messages import (
     CertificateSerials,
@@ -53,9 +53,9 @@ class NodeAdministration:
             raise ConflictError("embedded_metadata", "A cluster on SQLite has a fixed set of nodes.")
         if any(node.name == location.name for node in members):
             raise ConflictError("node_exists", f"Node {location.name} is already in the cluster.")
-        if any(node.name == location.name for node in nodes):
-            self._register_serials(directory, location.name)  # They belong to the retired node.
-        self._register_node(directory.add_bundle(location, voter_urls, is_voter))
+        is_retired = any(node.name == location.name for node in nodes)
+        revoked_serials = directory.read_issued_serials(location.name).serials if is_retired else None
+        self._register_node(directory.add_bundle(location, voter_urls, is_voter), revoked_serials)
         self._register_serials(directory, location.name)
         return directory.get_config_path(location.name)
 
@@ -116,9 +116,24 @@ class NodeAdministration:
             previous_cause = cause
             time.sleep(_POLL_INTERVAL_SECONDS)
 
-    def _register_node(self, config: NodeConfig) -> None:
-        request = NewNode(url=config.url, peer_url=config.peer_url, etcd_url=config.etcd_url)
-        self._transport.send_request("add_node", request, node=config.name)
+    def _register_node(self, config: NodeConfig, revoked_serials: tuple[str, ...] | None = None) -> None:
+        request = NewNode(
+            url=config.url,
+            peer_url=config.peer_url,
+            etcd_url=config.etcd_url,
+            revoked_serials=revoked_serials,
+        )
+        try:
+            self._transport.send_request("add_node", request, node=config.name)
+        except InvalidInputError as error:
+            if "revoked_serials" not in str(error):
+                raise
+            raise ConflictError(
+                "node_not_upgraded",
+                f"A retired node has the name {config.name}, and the node that answered runs an earlier "
+                "release, which would not keep its certificates revoked. Upgrade all nodes, or list only "
+                "upgraded ones in endpoints of operator.toml, and run the command again.",
+            ) from None
 
     def _register_serials(self, directory: ClusterDirectory, name: str) -> Revocation:
         """Send the serials in ``directory`` to the cluster, and return what the node's retirement revokes."""

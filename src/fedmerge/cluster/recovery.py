@@ -159,7 +159,7 @@ async def recover_nodes(
 ) -> None:
     """Repeat the additions and retirements of nodes in ``records``, and keep every certificate serial.
 
-    With ``undo_revocations``, a node that the store has keeps its state. The call can be repeated.
+    With ``undo_revocations``, a member that the store has keeps its state. The call can be repeated.
     No node serves during a recovery, so the node records need no guard.
     """
     audit_entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
@@ -171,7 +171,8 @@ async def recover_nodes(
     async def recover_node(transaction: Transaction, name: str) -> None:
         stored = [node for node in await read_node_records(repository.store) if node.name == name]
         recorded = list_versions(name, records)
-        candidates = stored + ([] if stored and undo_revocations else list_versions(name, current_records))
+        keeps_state = undo_revocations and any(node.is_member for node in stored)
+        candidates = stored + ([] if keeps_state else list_versions(name, current_records))
         node = max(candidates or recorded, key=lambda node: node.membership_change_count)
         if not stored and node.is_member:
             node = node.model_copy(update={"is_restored": node.etcd_url is not None})

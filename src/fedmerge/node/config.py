@@ -113,13 +113,18 @@ class NodeConfig(Schema):
     def voter_list_path(self) -> Path:
         return self.data_directory / "etcd-voters.json"
 
+    def list_bundle_voters(self) -> tuple[str, ...]:
+        """Return ``metadata.voters`` and this node's ``etcd_url``, which ``cluster add-node`` omits there."""
+        assert isinstance(self.metadata, EtcdConfig)
+        return tuple(dict.fromkeys(filter(None, (*self.metadata.voters, self.etcd_url))))
+
     def load_voter_list(self) -> VoterList:
         """Return the voters that this node last saw, or else those of its bundle."""
         assert isinstance(self.metadata, EtcdConfig)
         try:
             return VoterList.model_validate_json(self.voter_list_path.read_bytes())
         except FileNotFoundError:
-            return VoterList(voters=self.metadata.voters)
+            return VoterList(voters=self.list_bundle_voters())
 
     def create_node_record(self) -> NodeRecord:
         """Describe this node, creating its data directory and disk id at the first start."""

@@ -43,11 +43,16 @@ Serial = Annotated[str, StringConstraints(pattern=r"^([1-9a-f][0-9a-f]{0,38}|[1-
 
 
 class NewNode(Schema):
-    """``etcd_url`` is set for a voter."""
+    """``etcd_url`` is set for a voter.
+
+    ``revoked_serials`` is set if a retired node has the name, and lists that node's certificates. Earlier
+    releases refuse the field, and would not keep those certificates revoked.
+    """
 
     url: NodeUrl
     peer_url: NodeUrl
     etcd_url: Annotated[NodeUrl, AfterValidator(_check_etcd_port)] | None = None
+    revoked_serials: tuple[Serial, ...] | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class ChangeNodeState(Schema):

@@ -72,6 +72,11 @@ def list_required_urls(reports: Mapping[str, VoterReport]) -> set[str]:
     return select_member_urls(change_counts).union(*latest_voter_sets)
 
 
+def are_all_new(reports: Mapping[str, VoterReport]) -> bool:
+    """Return whether no report has a log, or a voter list that was read from an etcd cluster."""
+    return all(report.is_empty and report.voter_list.raft_index == 0 for report in reports.values())
+
+
 def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decision:
     """``reports`` holds the voters that answered, by client URL, and ``own_url`` itself."""
     own_report, voters = reports[own_url], select_voters(reports)
@@ -79,7 +84,7 @@ def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decisi
         return Decision.BOOTSTRAP
     if any(report.has_leader for report in reports.values()) or list_required_urls(reports) - reports.keys():
         return Decision.WAIT
-    if all(report.is_empty and report.voter_list.raft_index == 0 for report in reports.values()):
+    if are_all_new(reports):
         agreeing_urls = {url for url, report in reports.items() if {*report.voter_list.voters} == {*voters}}
         return Decision.BOOTSTRAP if own_url in voters and agreeing_urls >= {*voters} else Decision.WAIT
     is_selected = own_url in _select_quorum(_select_logs(reports), voters)

@@ -21,9 +21,11 @@ from fedmerge.cluster.etcd import forced_start
 from fedmerge.cluster.etcd.admission import (
     Decision,
     VoterReport,
+    are_all_new,
     can_resume,
     decide_admission,
     list_required_urls,
+    select_voters,
 )
 from fedmerge.cluster.etcd.joining import Joiner
 from fedmerge.cluster.etcd.known_voters import select_member_urls
@@ -83,7 +85,7 @@ class Voter:
         assert config.etcd_url is not None and isinstance(config.metadata, EtcdConfig)
         self._config = config
         self._url = config.etcd_url
-        self._bundle_urls = config.metadata.voters
+        self._bundle_urls = config.list_bundle_voters()
         self._client = client
         self._store = store
         self._voter_list_updater = voter_list_updater
@@ -224,8 +226,7 @@ class Voter:
         if quorum_url := await self._client.find_quorum(running_urls):
             return await self._join_quorum(quorum_url, reports)
         missing_urls = list_required_urls(reports) - reports.keys()
-        missing_text = ", ".join(sorted(missing_urls))
-        self._log_wait(f"no quorum, and no report from {missing_text}" if missing_urls else "no quorum yet")
+        self._log_wait(_describe_missing_quorum(reports, missing_urls))
         with suppress(OSError):  # --assume-lost accepts only known voters.
             self._known_voters.add_urls(missing_urls.difference(self._config.load_voter_list().voters))
         return None
@@ -342,3 +343,17 @@ class Voter:
         if reason != self._last_wait_reason:
             logger.warning("The etcd member is not admitted yet: %s", reason)
             self._last_wait_reason = reason
+
+
+def _describe_missing_quorum(reports: dict[str, VoterReport], missing_urls: Collection[str]) -> str:
+    if missing_urls:
+        return f"no quorum, and no report from {', '.join(sorted(missing_urls))}"
+    lists = {url: ", ".join(sorted(report.voter_list.voters)) for url, report in reports.items()}
+    are_lists_current = len({*lists.values()}) == 1 and reports.keys() >= {*select_voters(reports)}
+    if are_lists_current or not are_all_new(reports):
+        return "no quorum yet"
+    lists_text = "; ".join(f"{url} has [{lists[url]}]" for url in sorted(lists) if reports[url].run_id)
+    return (
+        f"all voters are empty, and their lists differ or name a retired voter: {lists_text}. If no etcd "
+        "cluster forms, list the current voters in metadata.voters of every node.toml, and restart the nodes"
+    )

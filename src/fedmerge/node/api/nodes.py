@@ -59,17 +59,18 @@ async def list_nodes(call: Call) -> NodeList:
 
 async def add_node(call: Call) -> None:
     name, request = call.request.match_info["node"], await call.read_document(NewNode)
-    record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump())
+    record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump(exclude={"revoked_serials"}))
 
     async def prepare(transaction: StoreTransaction) -> None:
-        changes = {}
-        for other in await _read_guarded_records(call.node, transaction):
+        changes, records = {}, await _read_guarded_records(call.node, transaction)
+        for other in records:
             if other.is_member and (other.name == name or other.url == record.url):
                 if (other.name, other.url, other.etcd_url) == (name, record.url, record.etcd_url):
                     return
                 raise ConflictError("node_exists", f"Node {other.name} at {other.url} is {other.state}.")
             if other.name == name:
-                changes = {"generation": other.generation + 1, "revoked_serials": other.known_serials}
+                retired = other.add_serials(_select_new_serials(records, request.revoked_serials or ()))
+                changes = {"generation": other.generation + 1, "revoked_serials": retired.known_serials}
         transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
         transaction.add_audit_entry("node_added", None, node=name, url=record.url, etcd_url=record.etcd_url)
 
@@ -105,18 +106,22 @@ async def change_node_state(call: Call) -> None:
 
 
 async def add_node_serials(call: Call) -> CertificateSerials:
-    """Ignore the serial of another node, which a misplaced ``node.pem`` would otherwise exclude from etcd."""
     name, request = call.request.match_info["node"], await call.read_document(CertificateSerials)
 
     async def prepare(transaction: StoreTransaction) -> None:
         records = await _read_guarded_records(call.node, transaction)
-        if new_serials := set(request.serials).difference(*(record.known_serials for record in records)):
+        if new_serials := _select_new_serials(records, request.serials):
             record = _get_record(records, name).add_serials(new_serials)
             transaction.include_operations([], build_record_writes(record))
 
     await call.run_command(prepare)
     await call.node.membership.refresh()
     return CertificateSerials(serials=_get_record(call.node.membership.list_nodes(), name).known_serials)
+
+
+def _select_new_serials(records: list[NodeRecord], serials: tuple[str, ...]) -> set[str]:
+    """Ignore the serial of another node, which a misplaced ``node.pem`` would otherwise exclude from etcd."""
+    return set(serials).difference(*(record.known_serials for record in records))
 
 
 def _get_record(records: list[NodeRecord], name: str) -> NodeRecord:
