@@ -1,6 +1,7 @@
 """A lost node's name is added again, before a restore or during an upgrade."""
 
 import asyncio
+import shutil
 import sys
 
 import pytest
@@ -17,7 +18,7 @@ from tests.cluster.test_certificate_revocation import (
 )
 from tests.cluster.test_operations import HOSTS, add_voter, run_cluster_command, wait_for_voter_list
 from tests.cluster.test_revocations import start_metadata_only
-from tests.support.commands import assert_command_fails
+from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.etcd import wait_for_voters
 from tests.support.waiting import wait_until
 
@@ -119,3 +120,11 @@ def test_revocation_record_adopts_a_name_that_an_earlier_release_added_again(clu
     asyncio.run(write_earlier_record())
     wait_until(lambda: "abc" in get_recorded_node().known_serials, "the recorded serial")
     assert get_recorded_node().is_member
+
+
+def test_revocation_is_incomplete_if_the_retired_bundle_was_deleted(cluster):
+    retire_voter(cluster)
+    for directory_name in ("issued_serials", REUSED_HOST):
+        shutil.rmtree(cluster.bundles.path / directory_name)
+    run_json_command("cluster", "add-node", REUSED_HOST, "--cluster-dir", cluster.bundles.path)
+    assert not cluster.bundles.read_issued_serials(REUSED_HOST).is_complete

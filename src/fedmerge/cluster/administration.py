@@ -54,7 +54,7 @@ class NodeAdministration:
         if any(node.name == location.name for node in members):
             raise ConflictError("node_exists", f"Node {location.name} is already in the cluster.")
         is_retired = any(node.name == location.name for node in nodes)
-        revoked_serials = directory.read_issued_serials(location.name).serials if is_retired else None
+        revoked_serials = directory.record_issued_serials(location.name).serials if is_retired else None
         self._register_node(directory.add_bundle(location, voter_urls, is_voter), revoked_serials)
         self._register_serials(directory, location.name)
         return directory.get_config_path(location.name)

@@ -97,6 +97,12 @@ class ClusterDirectory:
                 return issued.add_serial(serial, is_complete=False)
         return issued
 
+    def record_issued_serials(self, name: str) -> IssuedSerials:
+        """Store ``read_issued_serials(name)``, so that a later certificate does not count as the first."""
+        issued = self.read_issued_serials(name)
+        self._save_issued_serials(name, issued)
+        return issued
+
     def provision_hosts(self, hosts: Sequence[str], port: int) -> None:
         """Write the bundles of a cluster that survives the loss of a host."""
         locations = [locate_host(host, port) for host in hosts]
@@ -181,12 +187,15 @@ class ClusterDirectory:
         path, issued = self._get_serials_path(name), self.read_issued_serials(name)
         if not (path.exists() or (directory / "node.toml").exists() or issued.serials):
             issued = IssuedSerials(is_complete=True)
+        self._save_issued_serials(name, issued)
+        files = authority.issue_certificate(name, address, directory)
+        self._save_issued_serials(name, issued.add_serial(files.read_serial(), issued.is_complete))
+        return files
+
+    def _save_issued_serials(self, name: str, issued: IssuedSerials) -> None:
+        path = self._get_serials_path(name)
         create_directory(path.parent, 0o700)
         write_file_durably(path, issued.model_dump_json().encode())
-        files = authority.issue_certificate(name, address, directory)
-        issued = issued.add_serial(files.read_serial(), issued.is_complete)
-        write_file_durably(path, issued.model_dump_json().encode())
-        return files
 
     def _write_dashboard_ca(self) -> None:
         addresses = {NodeConfig.load(path).address for path in self.list_config_paths()}
