@@ -10,12 +10,12 @@ import hashlib
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.components import Component
@@ -30,7 +30,7 @@ from fedmerge.merge.graph import (
 )
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows
-from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
+from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index, permute_tensor
 from fedmerge.merge.shares import find_hiding_inputs
 from fedmerge.merge.views import ContextView, OverridingContext
@@ -59,6 +59,14 @@ class _Noise(NamedTuple):
     right: Array
 
 
+def estimate_noise_bytes(tensor: TensorSpec, input_count: int) -> int:
+    """Return the size of all inputs' float32 noise factors. Two contributors have the full rank each."""
+    if input_count < MIN_CONTRIBUTOR_COUNT or not tensor.has_importance:
+        return 0
+    shape = math.prod(tensor.shape[:1]), math.prod(tensor.shape[1:])
+    return 4 * sum(shape) * max(2 * min(shape), input_count * BlindingParameters.min_noise_rank)
+
+
 def list_blinding_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
     """Return what ``blind_changes`` reads besides the inputs' weights."""
     return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in _list_tensor_names(plan, component)]
@@ -73,10 +81,10 @@ def blind_changes(
         if inputs.plan.noise_variance and inputs.is_frozen(name):  # Every input's member knows this tensor.
             continue
         rows, is_changed = _find_exposed_rows(inputs, name)
-        indices = np.flatnonzero(is_changed.any(axis=1)).tolist()
-        create_noise = partial(_create_noise, inputs, parameters, name, rows, is_changed)
-        results = map_in_parallel(create_noise, indices, inputs.get_tensor_spec(name).element_count)
-        noises.update(zip((TensorReference(i, WEIGHT_PREFIX + name) for i in indices), results, strict=True))
+        # Sequential, because each call holds temporary arrays of the size of the whole tensor.
+        for index in np.flatnonzero(is_changed.any(axis=1)).tolist():
+            noise = _create_noise(inputs, parameters, name, rows, is_changed, index)
+            noises[TensorReference(index, WEIGHT_PREFIX + name)] = noise
     if noises:
         inputs = replace(inputs, context=_BlindedContext(inputs.context, inputs.plan, noises))
     return _blind_buffers(inputs, component)
@@ -189,13 +197,15 @@ def _create_noise(
     )
     rank = max(math.ceil(min(change.shape) / np.median(other_counts)), parameters.min_noise_rank)
     deviations = np.sqrt(variances * dot_rows(change, change) / (rank * change.shape[1])).astype(np.float32)
+    column_count = change.shape[1]
+    del change
     # The seed and the noise are in the aligned order, so that neither depends on the input's unit order.
     columns = compute_column_index(tensor, inputs.permutations[index])
     seed = _compute_seed(plan, index, take_columns(_read_rows(inputs, index, name, stored_rows), columns))
     row_indices = np.full(math.prod(tensor.shape[:1]), -1)
     row_indices[stored_rows] = np.arange(rows.size)
     left = deviations[:, None] * _draw_uniform(seed + b"left", (rows.size, rank))
-    right = _draw_uniform(seed + b"right", (rank, change.shape[1]))
+    right = _draw_uniform(seed + b"right", (rank, column_count))
     inverse = None if columns is None else np.argsort(columns, kind="stable")
     return _Noise(row_indices, left, take_columns(right, inverse))
 

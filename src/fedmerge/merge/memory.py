@@ -11,6 +11,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import MAX_FEATURE_COUNT
 from fedmerge.merge.averaging.components import Component, list_components
+from fedmerge.merge.blinding import estimate_noise_bytes
 
 # Two candidates, and on the coordinator the collected result and the chunks that it stores.
 _MODEL_COPY_COUNT = 4
@@ -49,7 +50,8 @@ def estimate_component_bytes(
     component: Component,
     costs: KroneckerBytes,
 ) -> int:
-    element_count = sum(spec.tensors_by_name[name].element_count for name in component.tensor_names)
+    tensors = [spec.tensors_by_name[name] for name in component.tensor_names]
+    element_count = sum(tensor.element_count for tensor in tensors)
     for layer in component.layers:
         if importance == "kronecker" and layer.supports_kronecker and layer.weight is not None:
             shape = spec.tensors_by_name[layer.weight].shape
@@ -60,7 +62,8 @@ def estimate_component_bytes(
                     layer_bytes += costs.per_feature_pair * shape[1] * shape[1]
                 input_bytes += costs.per_classifier_element * element_count
             return layer_bytes + input_count * input_bytes
-    return _DIAGONAL_BYTES_PER_ELEMENT * element_count
+    noise_bytes = sum(estimate_noise_bytes(tensor, input_count) for tensor in tensors)
+    return _DIAGONAL_BYTES_PER_ELEMENT * element_count + noise_bytes
 
 
 def estimate_guarded_merge(
