@@ -216,6 +216,21 @@ def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
     assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == []
 
 
+def test_repeated_merge_does_not_wait_for_an_omitted_old_base(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    federation = Federation(cluster, tmp_path)
+    holders = publish_on_two_followers(cluster, federation)
+    federation.publish_round(10)
+    federation.publish_round(20)
+    old_version = federation.operator.roll_back(1, round_number=4).number
+    base_version = wait_for_version(federation, federation.upload("abc", 30, old_version)).number
+    cluster.kill(*cluster.nodes)
+    cluster.write_control("no-timeout")
+    cluster.restart(*cluster.nodes.keys() - holders)
+    receipts = federation.upload("a", 40, old_version) | federation.upload("bc", 41, base_version)
+    assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == []
+
+
 def test_coordinator_that_cannot_run_tasks_resigns(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = Federation(cluster, tmp_path)

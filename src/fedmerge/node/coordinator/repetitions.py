@@ -172,11 +172,10 @@ class _ChangeSampler:
         weights = dict(zip(descriptors, weigh_sample_counts(counts) if counts else (), strict=True))
 
         inputs = {item.member: SampledInput() for item in request.inputs}
-        old_versions = {model.version for model in request.old_bases}  # The merge can omit these.
 
         async def sample_input(item: RequestInput) -> None:
             descriptor = descriptors[item.member]
-            is_required = is_current and item.base_version not in old_versions
+            is_required = is_current and not item.age  # The merge can omit an old base.
             change = await self._wait_for_change(item, descriptor, is_required)
             if change is None:
                 inputs[item.member] = SampledInput(weights[item.member])
