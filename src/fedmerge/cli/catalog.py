@@ -22,17 +22,16 @@ app.add_typer(catalog_app, name="catalog")
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", help="Class names.")]
 FileOption = Annotated[
-    Path | None, typer.Option(metavar="FILE", help="Class names: one per line, or a list in a .json file.")
+    list[Path] | None,
+    typer.Option(metavar="FILE", help="Class names: one per line, or a list in a .json file."),
 ]
 
 
-def _read_names(operator: "OperatorClient", names: list[str] | None, file: Path | None) -> list[str]:
-    if not names and file is None:
+def _read_names(operator: "OperatorClient", names: list[str] | None, paths: list[Path] | None) -> list[str]:
+    if not names and not paths:
         raise InvalidInputError("invalid_arguments", "Pass class names, --file or both.")
-    return [
-        *(names or ()),
-        *(read_class_list(file, operator.get_catalog().class_names or ()) if file else ()),
-    ]
+    catalog = (operator.get_catalog().class_names or ()) if paths else ()
+    return [*(names or ()), *(name for path in paths or () for name in read_class_list(path, catalog))]
 
 
 @catalog_app.command("show")

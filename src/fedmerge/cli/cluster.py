@@ -52,7 +52,7 @@ def run_node(
     config = NodeConfig.load(config_path)
     if thread_count is not None:
         config = config.model_copy(update={"thread_count": thread_count})
-    lost_urls = split_names(",".join(assume_lost or ()))
+    lost_urls = split_names(assume_lost)
     uses_etcd = isinstance(config.metadata, EtcdConfig)
     # Without a revocation record, a node knows no voter that was deleted from metadata.voters.
     for url in [] if uses_etcd and load_record(config.revocation_file) is None else lost_urls:
@@ -104,7 +104,8 @@ def run_local_cluster(
 @cluster_app.command("init")
 def initialize_cluster(
     hosts: Annotated[
-        str, typer.Option(metavar="H1,H2,...", help="DNS names or IP addresses. The first 3 or 5 run etcd.")
+        list[str],
+        typer.Option(metavar="H1,H2,...", help="DNS names or IP addresses. The first 3 or 5 run etcd."),
     ],
     output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR", help="Gets the bundles.")],
     port: PortOption = DEFAULT_PORT,

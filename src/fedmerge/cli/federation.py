@@ -51,11 +51,11 @@ SmallQuorumOption = Annotated[
 ]
 
 
-def _read_members(members: str | None, members_file: Path | None) -> list[str]:
+def _read_members(members: list[str] | None, members_file: list[Path] | None) -> list[str]:
     if members is not None and members_file is None:
         return split_names(members)
     if members_file is not None and members is None:
-        return read_member_list(members_file)
+        return [name for path in members_file for name in read_member_list(path)]
     raise InvalidInputError("invalid_arguments", "Pass exactly one of --members and --members-file.")
 
 
@@ -75,9 +75,10 @@ def create_federation(
     deadline: Annotated[str, typer.Option(metavar="DURATION", help=f"Length of a round, {_DURATION_HELP}")],
     output_directory: OutputDirectoryOption,
     config: ConfigOption,
-    members: Annotated[str | None, typer.Option(metavar="A,B,...", help="Member names.")] = None,
+    members: Annotated[list[str] | None, typer.Option(metavar="A,B,...", help="Member names.")] = None,
     members_file: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="UTF-8 list of names, or CSV with a name column.")
+        list[Path] | None,
+        typer.Option(metavar="FILE", help="UTF-8 list of names, or CSV with a name column."),
     ] = None,
     initial_model: Annotated[
         Path | None,

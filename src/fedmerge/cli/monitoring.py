@@ -104,13 +104,13 @@ def add_webhook(
     url: Annotated[str, typer.Argument(metavar="URL", help="An http or https URL that the nodes can reach.")],
     config_path: ConfigOption,
     events: Annotated[
-        str,
+        list[str] | None,
         typer.Option(
             metavar="A,B,...",
             help="round_delayed, upload_rejected, version_published, version_approved, version_withdrawn; "
             "all by default.",
         ),
-    ] = "",
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add a webhook, send it a first event, and print the secret that signs its requests."""

@@ -50,6 +50,6 @@ def parse_duration(text: str, option_name: str) -> float:
     return float(match[1]) * _SECONDS_PER_UNIT[match[2]]
 
 
-def split_names(text: str) -> list[str]:
-    """Split a list separated by commas or line breaks, and drop surrounding spaces and empty items."""
-    return [name for item in re.split(r"[,\r\n]", text) if (name := item.strip())]
+def split_names(values: list[str] | None) -> list[str]:
+    """Split the ``values`` of a repeatable option at commas and line breaks into stripped, nonempty items."""
+    return [name for item in re.split(r"[,\r\n]", ",".join(values or ())) if (name := item.strip())]
