@@ -9,8 +9,8 @@ of retrying. `POST /updates` also answered 500 when it could not remove its spoo
 rule for a disk error outside the chunk store.
 
 **Fix.** The gateway keeps the last voter list that it could read. A failed removal of a spooled body is ignored; the next start
-deletes it. Any other disk error in a handler gives 503 `disk_error`. A voter that cannot read its revocation list still refuses
-requests on its admission port with 500, which only other nodes see.
+deletes it. Any other disk error in a handler gives 503 `disk_error`. For the internal ports, see
+[internal-disk-error-answers-500.md](internal-disk-error-answers-500.md).
 
 **Test.** tests/node/test_disk_errors.py.
 

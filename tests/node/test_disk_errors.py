@@ -6,9 +6,13 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+import urllib3
 from aiohttp.test_utils import make_mocked_request
 
+from fedmerge.cluster.etcd.crl import ensure_crl_file
+from fedmerge.cluster.etcd.process import derive_admission_url
 from fedmerge.formats.tensor_file import serialize_tensors
+from fedmerge.membership.peers import encode_peer_errors
 from fedmerge.membership.records import read_node_records
 from fedmerge.node.api.application import Api
 from fedmerge.node.api.bodies import spool_tensor_file
@@ -47,3 +51,24 @@ async def test_disk_error_in_a_handler_is_retryable(error, expected_status):
     *_, encode_errors = Api(SimpleNamespace(counters=NodeCounters())).application.middlewares
     response = await encode_errors(make_mocked_request("GET", "/"), mock.AsyncMock(side_effect=error))
     assert response.status == expected_status
+
+
+@pytest.mark.anyio
+async def test_disk_error_in_an_internal_handler_is_retryable():
+    request = make_mocked_request("GET", "/")
+    assert (await encode_peer_errors(request, mock.AsyncMock(side_effect=DISK_ERROR))).status == 503
+    with pytest.raises(FileNotFoundError):
+        await encode_peer_errors(request, mock.AsyncMock(side_effect=FileNotFoundError()))
+
+
+def test_admission_port_answers_503_while_the_revocation_list_is_unreadable(start_cluster, tmp_path):
+    config = start_cluster(metadata="etcd").nodes["node-1"].config
+    crl_path, url = ensure_crl_file(config), derive_admission_url(config.etcd_url) + "/defragmentation"
+    (tmp_path / "link").symlink_to(tmp_path)
+    (tmp_path / "link").replace(crl_path)  # Each read raises EISDIR, also for root.
+    with urllib3.PoolManager(ssl_context=config.tls.create_client_context(), retries=False) as pool:
+        response = pool.request("GET", url)
+        assert response.status == 503
+        assert response.json()["code"] == "disk_error"
+        crl_path.unlink()
+        assert pool.request("GET", url).status == 204

@@ -1,6 +1,7 @@
 """Requests between nodes, over mutual TLS. A ``FedmergeError`` of a handler is raised again in the caller."""
 
 import asyncio
+import logging
 import ssl
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
@@ -12,8 +13,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.transfers import Transfer, TransferTracker
+
+logger = logging.getLogger(__name__)
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 _READ_BUFFER_BYTES = 2**20
@@ -38,14 +42,23 @@ async def encode_peer_errors(request: web.Request, handler: Handler) -> web.Stre
     try:
         return await handler(request)
     except FedmergeError as error:
-        type_name = next((name for name, base in _ERROR_TYPES.items() if isinstance(error, base)), "")
-        body: dict[str, object] = {"code": error.code, "message": error.message}
-        if isinstance(error, UnavailableError):
-            body["retry_after_seconds"] = error.retry_after_seconds
-        return web.json_response(body, status=error.http_status, headers={_ERROR_TYPE_HEADER: type_name})
+        return _encode_error(error)
     except (ConnectionError, web.RequestPayloadError):
         # Callers routinely cancel hedged requests. aiohttp would log each one as an error.
         return web.Response(status=400)
+    except OSError as error:
+        if (disk_error := convert_disk_error(error)) is None:
+            raise
+        logger.exception("%s %s failed", request.method, request.rel_url.raw_path)
+        return _encode_error(disk_error)
+
+
+def _encode_error(error: FedmergeError) -> web.Response:
+    type_name = next((name for name, base in _ERROR_TYPES.items() if isinstance(error, base)), "")
+    body: dict[str, object] = {"code": error.code, "message": error.message}
+    if isinstance(error, UnavailableError):
+        body["retry_after_seconds"] = error.retry_after_seconds
+    return web.json_response(body, status=error.http_status, headers={_ERROR_TYPE_HEADER: type_name})
 
 
 class PeerClient:

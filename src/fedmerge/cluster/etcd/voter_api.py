@@ -1,6 +1,7 @@
 """The server on a voter's admission port, and its client. Both work while etcd has no quorum or no space."""
 
 import asyncio
+import logging
 from collections.abc import Iterable
 from contextlib import AbstractAsyncContextManager, suppress
 from http import HTTPStatus
@@ -13,10 +14,13 @@ from yarl import URL
 from fedmerge.cluster.etcd.crl import read_revoked_serials
 from fedmerge.cluster.etcd.process import derive_admission_url
 from fedmerge.concurrency import cancel_tasks
+from fedmerge.errors import UnavailableError
 from fedmerge.membership.peers import encode_peer_errors
 from fedmerge.membership.tls import get_peer_identity
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.listener import serve_application
+
+logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_SECONDS = 2
 
@@ -24,7 +28,13 @@ REQUEST_TIMEOUT_SECONDS = 2
 def serve_routes(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AbstractAsyncContextManager[None]:
     @web.middleware
     async def refuse_revoked_certificate(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if get_peer_identity(request)[1] in read_revoked_serials(config):
+        try:
+            revoked_serials = read_revoked_serials(config)
+        except OSError as error:  # Status 403 would make the caller exit as a retired node.
+            message = f"Reading the certificate revocation list failed: {error}."
+            logger.error("%s", message)
+            raise UnavailableError("disk_error", message) from error
+        if get_peer_identity(request)[1] in revoked_serials:
             raise web.HTTPForbidden
         return await handler(request)
 

@@ -1,7 +1,6 @@
 """Binds the route table to its handlers, and turns every failure into a JSON error."""
 
 import asyncio
-import errno
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -13,6 +12,7 @@ from aiohttp.typedefs import Handler
 
 from fedmerge.errors import AuthenticationError, FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
+from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.node.api import (
     catalog,
     cluster,
@@ -40,8 +40,6 @@ from fedmerge.protocol.routes import PARAMETER_PATTERNS, ROUTES, Route
 logger = logging.getLogger(__name__)
 
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
-# ext4 and XFS report a failed checksum as EBADMSG, and other corruption as EUCLEAN.
-_DISK_ERRNOS = (errno.EIO, errno.EROFS, errno.ENOSPC, errno.EDQUOT, errno.EBADMSG, errno.EUCLEAN)
 _HANDLER_MODULES = (
     catalog,
     cluster,
@@ -129,10 +127,8 @@ class Api:
             raise
         except Exception as error:
             logger.exception("%s %s failed", request.method, request.rel_url.raw_path)
-            if isinstance(error, OSError) and error.errno in _DISK_ERRNOS:
-                return encode_error(
-                    UnavailableError("disk_error", f"The node's disk failed: {error.strerror}.")
-                )
+            if disk_error := convert_disk_error(error):
+                return encode_error(disk_error)
             return _create_error_response(500, "internal_error", "The node failed; its log has the cause.")
         finally:
             self._request_count -= 1
