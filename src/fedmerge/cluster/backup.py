@@ -163,8 +163,9 @@ async def restore_metadata(
         repository, recovery.select_snapshots(records), min_numbers, "metadata_restored", **details
     )
     await recovery.request_orphan_deletion(repository, records)
+    lost_names = await recovery.record_lost_federations(repository, records, digest)
     await commit_writes(revoked_marker, [Delete(marker.key)])
-    return len(backup.records), await recovery.create_report(repository, records)
+    return len(backup.records), await recovery.create_report(repository, records, lost_names)
 
 
 async def _list_records(store: MetadataStore) -> list[Entry]:

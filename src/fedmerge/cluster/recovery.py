@@ -23,8 +23,8 @@ from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import deletion, revocations
 from fedmerge.rounds.administration import read_token_table
-from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, LOST_DELETIONS_KEY
-from fedmerge.rounds.records import Deletion, Federation, LostDeletions
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, LOST_DELETIONS_KEY, LOST_FEDERATIONS_KEY
+from fedmerge.rounds.records import Deletion, Federation, LostDeletions, LostFederations
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
 from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
@@ -241,10 +241,36 @@ def _select_current_records(
     ]
 
 
-async def create_report(repository: Repository, records: Sequence[RevocationRecord]) -> RecoveryReport:
-    snapshots = select_snapshots(records)
+async def record_lost_federations(
+    repository: Repository, records: Sequence[RevocationRecord], recovery_id: str
+) -> list[str]:
+    """Return the names of the federations that only ``records`` have, unless an earlier recovery lost them.
+
+    ``records`` keep a lost federation, because another backup can restore it. It then has a new epoch, and
+    can be lost again. A repeated call with the same ``recovery_id`` returns the names again.
+    """
     federations = [await repository.read_federation(n) for n in await repository.list_federation_names()]
     known_ids = {federation.id for federation in federations}.union(*(item.deletion_ids for item in records))
+    names = {
+        f"{federation_id}/{snapshot.federation.get_epoch()}": snapshot.federation.public_name
+        for federation_id, snapshot in select_snapshots(records).items()
+        if federation_id not in known_ids
+    }
+
+    async def record_losses(transaction: Transaction) -> list[str]:
+        lost = await transaction.read_record(LOST_FEDERATIONS_KEY) or LostFederations(recovery_ids={})
+        recovery_ids = dict.fromkeys(names, recovery_id) | lost.recovery_ids
+        transaction.put_record(LOST_FEDERATIONS_KEY, lost.model_copy(update={"recovery_ids": recovery_ids}))
+        return sorted({name for key, name in names.items() if recovery_ids[key] == recovery_id})
+
+    return await repository.run_transaction(record_losses) if names else []
+
+
+async def create_report(
+    repository: Repository, records: Sequence[RevocationRecord], lost_names: list[str]
+) -> RecoveryReport:
+    snapshots = select_snapshots(records)
+    federations = [await repository.read_federation(n) for n in await repository.list_federation_names()]
     # A record can come from the empty store that preceded the restore, so each federation has its own time.
     check_times = [
         max(filter(None, (record.get_check_time(federation.id) for record in records)), default=None)
@@ -257,9 +283,7 @@ async def create_report(repository: Repository, records: Sequence[RevocationReco
             for federation in federations
             if not (await read_token_table(repository, federation.name)).members_by_token_hash
         ],
-        lost_federations=sorted(
-            snapshots[key].federation.public_name for key in snapshots.keys() - known_ids
-        ),
+        lost_federations=lost_names,
         federations=[_describe_loss(federation, snapshots.get(federation.id)) for federation in federations],
     )
 

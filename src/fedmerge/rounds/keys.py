@@ -13,6 +13,7 @@ FEDERATION_PREFIX = "federations/"
 REPLAY_PREFIX = "replays/"
 STAGED_MODEL_PREFIX = "staged-models/"
 LOST_DELETIONS_KEY = Key("lost-deletions", records.LostDeletions)
+LOST_FEDERATIONS_KEY = Key("lost-federations", records.LostFederations)
 
 
 def get_deletion_key(deletion_id: str) -> Key[records.Deletion]:

@@ -360,6 +360,12 @@ class LostDeletions(StoredRecord):
     completed_ids: frozenset[str] = frozenset()
 
 
+class LostFederations(StoredRecord):
+    """``recovery_ids`` maps ``FEDERATION_ID/EPOCH`` to the recovery that first found the federation lost."""
+
+    recovery_ids: dict[str, str]
+
+
 class StagedModelRecord(StoredRecord):
     model_digest: str
     staged_at: float

@@ -67,4 +67,5 @@ async def _recover_metadata(
         repository, recovery.select_snapshots(records), min_numbers, "quorum_forced", node=config.name
     )
     await recovery.request_orphan_deletion(repository, records)
-    return await recovery.create_report(repository, records)
+    lost_names = await recovery.record_lost_federations(repository, records, recovery_id)
+    return await recovery.create_report(repository, records, lost_names)
