@@ -55,7 +55,7 @@ groups:
         expr: max by (job, subject, severity) (fedmerge_alert{alert="under_replicated"})
         for: 10m
         annotations:
-          summary: "Chunks have only one reachable replica."
+          summary: "Chunks have only one reachable replica, or etcd has fewer than three voters."
           runbook: under_replicated
       - alert: FedmergeDataUnavailable
         expr: max by (job, subject, severity) (fedmerge_alert{alert="data_unavailable"})

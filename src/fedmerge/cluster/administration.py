@@ -9,6 +9,7 @@ from typing import NamedTuple
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.provisioning import ClusterDirectory, NodeLocation
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
+from fedmerge.membership.transitions import has_too_few_voters
 from fedmerge.node.config import NodeConfig
 from fedmerge.protocol.node_messages import (
     CertificateSerials,
@@ -150,9 +151,9 @@ class NodeAdministration:
 
 
 def _check_voter_redundancy(listing: NodeList) -> None:
-    """Raise unless etcd keeps its quorum without any one voter. A cluster on SQLite has no voters."""
+    """Raise unless etcd keeps its quorum without any one voter."""
     voter_names = [node.name for node in listing.nodes if node.is_voting]
-    if voter_names and len(voter_names) - 1 <= len(voter_names) // 2:
+    if has_too_few_voters(len(voter_names)):
         raise ConflictError(
             "too_few_voters",
             f"All nodes are healthy, but etcd's quorum needs every voter: {', '.join(voter_names)}. "
@@ -162,7 +163,7 @@ def _check_voter_redundancy(listing: NodeList) -> None:
 
 def _describe_wait_cause(listing: NodeList) -> str:
     """Return an empty string if all nodes are healthy and no chunk is under-replicated."""
-    causes = []
+    causes = [f"The retired voter {url} is still an etcd member." for url in listing.retired_voter_urls]
     for node in filter(_is_member, listing.nodes):
         if not node.is_live:
             causes.append(f"Node {node.name} does not answer.")

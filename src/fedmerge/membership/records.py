@@ -1,6 +1,6 @@
 """The node records in the metadata store."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from typing import Self
 
@@ -104,6 +104,12 @@ def build_record_writes(record: NodeRecord) -> list[Write]:
 
 def decode_records(listing: Listing) -> list[NodeRecord]:
     return [NodeRecord.decode_stored(entry.value) for entry in listing.entries]
+
+
+def list_retired_urls(nodes: Sequence[NodeRecord]) -> set[str]:
+    """Return each ``etcd_url`` that only lost or removed ``nodes`` have."""
+    member_urls = {node.etcd_url for node in nodes if node.is_member}
+    return {node.etcd_url for node in nodes if node.etcd_url and node.etcd_url not in member_urls}
 
 
 async def read_node_records(store: MetadataStore) -> list[NodeRecord]:

@@ -15,6 +15,11 @@ _SOURCE_STATES = {
 }
 
 
+def has_too_few_voters(voter_count: int) -> bool:
+    """Return whether etcd's quorum needs every voter. A cluster on SQLite has a ``voter_count`` of 0."""
+    return 0 < voter_count < MIN_VOTER_COUNT
+
+
 def check_transition(
     node: NodeRecord,
     state: NodeState,

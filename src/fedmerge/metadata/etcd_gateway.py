@@ -19,6 +19,7 @@ from functools import partial
 from typing import Any, Self
 
 import aiohttp
+from yarl import URL
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, IntegrityError, UnavailableError
@@ -63,6 +64,10 @@ class EtcdFullError(EtcdUnavailableError):
     def __init__(self) -> None:
         message = "etcd's database is at its quota. If this lasts, follow the runbook of metadata_filling."
         super().__init__(message, was_sent=True)
+
+
+def derive_member_name(client_url: str) -> str:
+    return URL(client_url).authority
 
 
 def _verify_record(item: dict[str, Any]) -> dict[str, Any]:
@@ -213,6 +218,11 @@ class EtcdGateway:
     async def find_current_members(self, urls: Sequence[str]) -> list[str]:
         errors = await asyncio.gather(*map(self.confirm_current, urls), return_exceptions=True)
         return [url for url, error in zip(urls, errors, strict=True) if error is None]
+
+    async def find_listed_members(self, urls: Sequence[str]) -> list[str]:
+        """Return the ``urls`` in etcd's member list. A voter that never ran has a name, but no client URL."""
+        members = (await self.call("/v3/cluster/member/list", {}))["members"]
+        return [url for url in urls if derive_member_name(url) in (member.get("name") for member in members)]
 
     async def close(self) -> None:
         await cancel_tasks(list(self._detached_attempts))

@@ -84,6 +84,9 @@ class NodeDetail(Schema):
 
 
 class NodeList(Schema):
+    """``retired_voter_urls`` belong to lost or removed nodes, and still count toward etcd's quorum."""
+
     nodes: tuple[NodeDetail, ...]
     under_replicated_chunk_count: int
     unavailable_chunk_count: int
+    retired_voter_urls: tuple[str, ...] = Field(default=(), exclude_if=lambda value: not value)

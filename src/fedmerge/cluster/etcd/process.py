@@ -15,6 +15,7 @@ from yarl import URL
 
 from fedmerge.cluster.etcd.crl import ensure_crl_file
 from fedmerge.errors import InvalidInputError
+from fedmerge.metadata.etcd_gateway import derive_member_name
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from fedmerge.node.config import NodeConfig, format_url
 
@@ -47,10 +48,6 @@ def _shift_port(url: str, offset: int) -> str:
     parsed = URL(url)
     assert parsed.host is not None and parsed.port is not None
     return format_url(parsed.host, parsed.port + offset)
-
-
-def derive_member_name(client_url: str) -> str:
-    return URL(client_url).authority
 
 
 def find_etcd() -> str:

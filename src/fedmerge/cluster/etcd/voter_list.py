@@ -11,7 +11,7 @@ from fedmerge.cluster.etcd.known_voters import KnownVoters
 from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.files import write_file_durably
-from fedmerge.membership.records import NodeRecord, read_node_records
+from fedmerge.membership.records import NodeRecord, list_retired_urls, read_node_records
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.config import NodeConfig, VoterList
 
@@ -70,7 +70,7 @@ class VoterListUpdater:
 
     def _revoke_certificates(self, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]) -> None:
         """Spare a retired voter until its member is removed, because the quorum can need it."""
-        voting_urls = _list_retired_urls(nodes) & {member.url for member in members}
+        voting_urls = list_retired_urls(nodes) & {member.url for member in members}
         serials = {serial for node in nodes for serial in node.revoked_serials}
         for node in nodes:
             if not node.is_member and node.etcd_url not in voting_urls:
@@ -81,7 +81,7 @@ class VoterListUpdater:
     async def _remove_retired_member(
         self, url: str, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]
     ) -> None:
-        retired_urls = _list_retired_urls(nodes)
+        retired_urls = list_retired_urls(nodes)
         for member in members:
             if member.url not in retired_urls:
                 continue
@@ -91,7 +91,3 @@ class VoterListUpdater:
                 logger.info("Removing the etcd member %s of a retired node", member.url)
                 await self._client.remove_member(url, member.member_id)
                 return
-
-
-def _list_retired_urls(nodes: Sequence[NodeRecord]) -> set[str | None]:
-    return {node.etcd_url for node in nodes} - {node.etcd_url for node in nodes if node.is_member}

@@ -5,13 +5,14 @@ The storage service then moves the replicas, and the nodes' etcd supervisors cha
 
 import asyncio
 
-from fedmerge.errors import ConflictError, NotFoundError
+from fedmerge.errors import ConflictError, NotFoundError, UnavailableError
 from fedmerge.membership.records import (
     NODE_PREFIX,
     NodeRecord,
     NodeState,
     build_record_writes,
     decode_records,
+    list_retired_urls,
 )
 from fedmerge.membership.transitions import check_transition
 from fedmerge.metadata.store import PrefixUnchanged
@@ -54,6 +55,7 @@ async def list_nodes(call: Call) -> NodeList:
         nodes=tuple(nodes),
         under_replicated_chunk_count=health.under_replicated_chunk_count,
         unavailable_chunk_count=health.unavailable_chunk_count,
+        retired_voter_urls=await _find_retired_voter_urls(call.node, records),
     )
 
 
@@ -69,6 +71,9 @@ async def add_node(call: Call) -> None:
                     return
                 raise ConflictError("node_exists", f"Node {other.name} at {other.url} is {other.state}.")
             if other.name == name:
+                # The new record replaces ``other``, without which no node would remove its etcd member.
+                if other.etcd_url not in (None, record.etcd_url):
+                    await _check_member_removed(call.node, other, records)
                 retired = other.add_serials(_select_new_serials(records, request.revoked_serials or ()))
                 changes = {"generation": other.generation + 1, "revoked_serials": retired.known_serials}
         transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
@@ -144,3 +149,16 @@ async def _find_voting_urls(node: NodeContext) -> list[str]:
         return []
     async with node.config.create_etcd_gateway() as gateway:
         return await gateway.find_current_members(urls)
+
+
+async def _find_retired_voter_urls(node: NodeContext, records: list[NodeRecord]) -> tuple[str, ...]:
+    if not (urls := sorted(list_retired_urls(records))):
+        return ()
+    async with node.config.create_etcd_gateway() as gateway:
+        return tuple(await gateway.find_listed_members(urls))
+
+
+async def _check_member_removed(node: NodeContext, retired: NodeRecord, records: list[NodeRecord]) -> None:
+    if retired.etcd_url in await _find_retired_voter_urls(node, records):
+        message = f"The etcd member {retired.etcd_url} of the retired node {retired.name} is not removed yet."
+        raise UnavailableError("voter_not_removed", message)

@@ -6,6 +6,7 @@ The CLI, the dashboard, the log and the Prometheus rules all show these results,
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 
+from fedmerge.membership.transitions import MIN_VOTER_COUNT, has_too_few_voters
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
 from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
@@ -30,9 +31,12 @@ _CERTIFICATE_THRESHOLDS: tuple[tuple[Severity, timedelta], ...] = (
 )
 
 
-def evaluate_alerts(report: MonitoringReport, missing_federations: Sequence[str] = ()) -> tuple[Alert, ...]:
+def evaluate_alerts(
+    report: MonitoringReport, missing_federations: Sequence[str] = (), voter_count: int = 0
+) -> tuple[Alert, ...]:
     """Return the alerts that fire, the critical ones first."""
     alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
+    alerts += _check_voter_count(voter_count)
     for name in missing_federations:
         message = "The metadata store has lost this federation. Restore a backup."
         alerts.append(Alert(name="data_unavailable", severity="critical", subject=name, message=message))
@@ -58,6 +62,15 @@ def _check_cluster(report: MonitoringReport) -> Iterator[Alert]:
     if chunk_count := report.storage.under_replicated_chunk_count:
         message = f"Chunks with only one reachable host: {chunk_count:,}."
         yield Alert(name="under_replicated", severity="warning", subject="cluster", message=message)
+
+
+def _check_voter_count(voter_count: int) -> Iterator[Alert]:
+    if has_too_few_voters(voter_count):
+        message = (
+            f"The voter count is {voter_count}, so one voter's failure stops the cluster; expected at least "
+            f"{MIN_VOTER_COUNT}. Run `fedmerge cluster add-node --voter`."
+        )
+        yield Alert(name="under_replicated", severity="warning", subject="etcd", message=message)
 
 
 def _check_metadata(usage: MetadataUsage | None) -> Iterator[Alert]:

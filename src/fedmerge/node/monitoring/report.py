@@ -29,7 +29,8 @@ async def read_report(node: NodeContext) -> MonitoringReport:
         webhooks=webhooks,
         metadata_usage=metadata_usage,
     )
-    alerts = evaluate_alerts(report, await node.revocations.list_missing_federations())
+    voter_count = sum(1 for record in node.membership.list_nodes() if record.is_member and record.etcd_url)
+    alerts = evaluate_alerts(report, await node.revocations.list_missing_federations(), voter_count)
     return report.model_copy(update={"alerts": alerts})
 
 
