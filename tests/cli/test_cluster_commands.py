@@ -87,7 +87,8 @@ def test_member_list_file_may_come_from_windows():
     ],
 )
 def test_invalid_federation_creates_nothing(tmp_path, code, text, name, argument):
-    assert_command_fails(code, text, *list_create_arguments(name, "--members=a,b", argument))
+    default_members = () if argument.startswith("--members") else ("--members=a,b",)
+    assert_command_fails(code, text, *list_create_arguments(name, *default_members, argument))
     assert name not in run_json_command("federation", "list")["federations"]
     assert not list(tmp_path.rglob("*.toml"))
 
