@@ -82,7 +82,8 @@ def test_bad_files_are_refused(create_federation, tmp_path, importance):
     client, update, path = federation.clients["member-00"], federation.create_update(0), tmp_path / "update"
 
     for sample_count in ({"sample_count": "0"}, {"sample_count": "-5"}, {"sample_count": "2.5"}, {}):
-        write_tensor_file(path, update.arrays, {"format_version": "1", "base_version": "0", **sample_count})
+        metadata = {"format_version": "1", "base_version": "0", **sample_count}
+        write_tensor_file(path, update.arrays, metadata, replaces_update=True)
         assert_refused("invalid_sample_count", "sample_count", client.upload, path)
 
     update.save(path)
