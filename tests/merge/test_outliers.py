@@ -487,6 +487,14 @@ def test_a_late_input_is_compared_with_its_own_base():
     assert 0 < get_weight_factor(misdeclared, peers) <= 1 / 256
 
 
+@pytest.mark.parametrize("late_count", [3, 6])
+def test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault(late_count):
+    late = [train_member(seed, start=OTHER_MODEL) for seed in range(late_count)]
+    decayed_base = {name: array / 10 for name, array in BASE.items()}
+    peers = train_peers(2, step=3 * STEP, start=decayed_base, base_version=1)
+    assert_none_is_discounted([*late, *peers], old_bases={0: OldBase(1, None)})
+
+
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
     first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1])
     assert_none_is_discounted(

@@ -368,7 +368,9 @@ def _compute_typical_changes(
 
 def _compare_inputs(is_valid: Array, measured: Measurements, parameters: OutlierParameters) -> _Comparison:
     ratio, significant = parameters.fault_ratio, parameters.significant_gain
-    rates, gains, scales = measured.learning_rates, measured.accuracy_gains, measured.base_scales
+    rates, gains = measured.learning_rates, measured.accuracy_gains
+    # An input without a base does not show how much of a base training keeps.
+    scales = np.where(measured.matrix_base_norms > 0, measured.base_scales, np.nan)
     # The base tells which inputs are typical, even if most are scaled.
     is_reference = is_valid & ~(_find_scaled_inputs(measured, parameters) & (measured.standard_norm > 0))
     is_reference = is_reference if is_reference.any() else is_valid

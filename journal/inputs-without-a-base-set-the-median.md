@@ -1,0 +1,18 @@
+# Late inputs without a base got the others rejected
+
+**Found by** the history test, which failed once under load with `outlier_random`, before a release had the bug.
+
+**Symptom.** In a federation without an initial model, three members missed round 1 and sent their updates in round 2.
+Both updates that were trained from version 1 were rejected.
+
+**Cause.** An input without a base had the base scale 1. As the majority, such inputs made it look typical to keep the
+base, so an input that had decayed most of it was compared with no peer at all.
+
+**Fix.** An input without a base has no base scale, and does not enter its median.
+
+**Measurement.** With the history test's updates and up to three late inputs, 4 of 280 merges rejected an input before
+the fix, and 0 of 1,400 after it.
+
+**Cost.** Random weights are not recognised if no other input of the round has a base.
+
+**Test.** `test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`.
