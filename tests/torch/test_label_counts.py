@@ -9,8 +9,10 @@ import torch
 from torch import nn
 from torch.utils import data
 
+from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import read_item_labels
 from fedmerge.torch.data.label_counts import summarize_loader
+from fedmerge.torch.data.stratification import create_stratified_loader
 
 LABELS = [0] * 150 + [2] * 40 + [-100] * 10
 
@@ -92,3 +94,38 @@ def test_probe_of_exposed_labels_loads_only_full_batches(sample_count):
     dataset = data.TensorDataset(torch.zeros(sample_count, 2), torch.arange(sample_count) % 3)
     summary = create_summary(data.DataLoader(dataset, 32, collate_fn=collate_full_batch))
     assert summary.sample_count == sample_count
+
+
+@pytest.mark.parametrize("sample_count", [100, 130, 640])
+def test_probe_of_exposed_labels_has_strictly_increasing_indices_in_each_batch(sample_count):
+    class BatchReadingDataset(CountingDataset):
+        def __getitems__(self, indices):
+            assert indices == sorted(set(indices))
+            assert len(indices) == min(128, sample_count)
+            return [self[index] for index in indices]
+
+    labels = [index % 3 for index in range(sample_count)]
+    summary = create_summary(data.DataLoader(BatchReadingDataset(labels, labels), 128))
+    assert summary.sample_count == sample_count
+
+
+@pytest.mark.parametrize(
+    "targets",
+    [
+        [[1], [0, 2]],
+        [torch.zeros(1, 4), torch.zeros(2, 4)],
+        torch.zeros(2, dtype=torch.bfloat16),
+        torch.eye(2).to_sparse(),
+        list(torch.zeros(2, requires_grad=True)),
+    ],
+    ids=["ragged_lists", "ragged_tensors", "bfloat16", "sparse", "requires_grad"],
+)
+def test_targets_that_numpy_cannot_convert_are_ignored(targets):
+    assert create_summary(data.DataLoader(CountingDataset([0, 2], targets), 2)).label_counts == {0: 1, 2: 1}
+
+
+def test_ragged_sample_labels_are_refused():
+    loader = data.DataLoader(CountingDataset([0, 2]), 2)
+    with pytest.raises(InvalidInputError, match="sample_labels") as error:
+        create_stratified_loader(loader, [[1], [0, 2]], 1.0, np.random.default_rng(0))
+    assert error.value.code == "invalid_labels"

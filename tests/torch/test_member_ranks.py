@@ -336,3 +336,20 @@ def initialize_group_after_start_round(rank, directory, config):
 def test_process_group_that_starts_after_start_round_is_refused_before_training(federation, tmp_path):
     run_ranks(initialize_group_after_start_round, tmp_path, federation.paths[0])
     assert federation.operator.get_status().accepted_members == ("member-00",)
+
+
+def destroy_group_before_finish_round(rank, directory, config):
+    batches = list(Stream([[2 * rank, 2 * rank + 1]]))
+    process = TrainingProcess(config, batches).train_batches(batches)
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+    with pytest.raises(fedmerge.InvalidInputError, match="before destroy_process_group") as error:
+        process.member.finish_round()
+    assert error.value.code == "round_not_started"
+    # run_ranks ends with a barrier.
+    torch.distributed.init_process_group("gloo", (directory / "new-store").as_uri(), rank=rank, world_size=2)
+
+
+def test_finish_round_is_refused_after_the_process_group_is_destroyed(federation, tmp_path):
+    run_ranks(destroy_group_before_finish_round, tmp_path, federation.paths[0])
+    assert federation.operator.get_status().accepted_members == ()

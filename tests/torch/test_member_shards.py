@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,7 +12,7 @@ from torch.utils import data
 
 import fedmerge
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
-from fedmerge.torch.data.fingerprints import use_fixed_seeds
+from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.training_data import DataSource, TrainingData
 from tests.torch.stream_training import (
@@ -236,9 +237,41 @@ def test_fixed_seeds_apply_to_reachable_generators_and_restore_them():
         return [source.generator.random(), *(function() for function in source.functions)]
 
     first, second = create_source(1), create_source(2)
-    with use_fixed_seeds(first, second):
-        assert draw_values(first) == draw_values(second)
+    with use_fixed_seeds(first):
+        expected_values = draw_values(first)
+    with use_fixed_seeds(second, random.random, np.random.normal):  # Global generators change no seed.
+        assert draw_values(second) == expected_values
     assert draw_values(first) == draw_values(create_source(1))
+
+
+def test_fixed_seeds_give_each_generator_a_distinct_sequence():
+    functions = [random.random, np.random.random, lambda: torch.rand(())]
+    for seed in range(2):
+        functions += [
+            random.Random(seed).random,
+            np.random.default_rng(seed).random,
+            np.random.RandomState(seed).rand,
+            partial(torch.rand, (), generator=torch.Generator().manual_seed(seed)),
+        ]
+    with use_fixed_seeds(functions):
+        assert len({float(function()) for function in functions}) == len(functions)
+
+
+def count_one_hot_samples(rank, directory):
+    inputs = torch.eye(6)[torch.arange(400) % 6]
+    for rows in (slice(rank, None, 2), slice(None)):
+        loader = data.DataLoader(data.TensorDataset(inputs[rows], LABELS[rows]), 32, True)
+        assert count_samples(loader) == count_samples(loader, compute_loss) == 400
+
+
+def test_one_hot_samples_of_two_ranks_count_once(tmp_path):
+    run_ranks(count_one_hot_samples, tmp_path)
+
+
+def test_checksum_depends_on_rows_but_not_on_their_order_batching_or_zero_padding():
+    rows = torch.tensor([[1, 0, 1, 0], [0, 1, 0, 1]])
+    assert compute_checksum(rows) == compute_checksum([rows[1:], rows[:1, :3]])
+    assert compute_checksum(rows) != compute_checksum(torch.tensor([[1, 0, 0, 1], [0, 1, 1, 0]]))
 
 
 def count_unseedable_copies(rank, directory):

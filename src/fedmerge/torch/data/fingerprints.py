@@ -13,11 +13,12 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.torch.data.generators import find_generators, seed_generator
+from fedmerge.torch.data.generators import find_generators, seed_generators
 from fedmerge.torch.model.snapshots import preserve_values
 from fedmerge.torch.model.state import preserve_random_state
 
 _INSPECTED_ELEMENT_COUNT = 1024
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def _select_bytes(tensor: Tensor) -> Array:
@@ -45,12 +46,19 @@ def _has_rows(leaf: Any) -> bool:
     return isinstance(leaf, Tensor) and leaf.layout == torch.strided and leaf.ndim > 0 and leaf.numel() > 0
 
 
+def _sum_row_hashes(rows: Array) -> int:
+    """Sum a 32-bit hash of each uint8 row. Trailing zeros, such as a batch's padding, do not change it."""
+    hashes = np.einsum("ij,j->i", rows, np.random.PCG64(0).random_raw(rows.shape[1]))
+    # Without a nonlinear step, the result would depend only on the column sums.
+    return int((((hashes ^ (hashes >> 32)) * _HASH_MULTIPLIER) >> 32).sum())
+
+
 def compute_checksum(item: Any) -> int:
     """Return a sum over the arrays, strings and numbers in ``item``, whatever their order and batching."""
     checksum = 0
     for leaf in _list_leaves(item):
         if _has_rows(leaf):
-            checksum += int(_select_bytes(leaf).sum())
+            checksum += _sum_row_hashes(_select_bytes(leaf))
         elif isinstance(leaf, str | bytes | int | float):
             checksum += zlib.crc32(leaf if isinstance(leaf, bytes) else repr(leaf).encode())
     return checksum
@@ -71,6 +79,5 @@ def use_fixed_seeds(*roots: Any) -> Iterator[None]:
         random.seed(0)
         np.random.seed(0)
         torch.default_generator.manual_seed(0)
-        for generator in generators:
-            seed_generator(generator)
+        seed_generators(generators)
         yield

@@ -5,6 +5,7 @@ import random
 import sys
 from collections import deque
 from collections.abc import Iterable
+from itertools import count
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -51,13 +52,31 @@ def _list_names(code: CodeType) -> list[str]:
     return [*code.co_names, *(name for nested_code in nested_codes for name in _list_names(nested_code))]
 
 
-def seed_generator(generator: Any) -> None:
-    """Set the state of seed 0. ``preserve_values`` cannot restore a subclass of ``random.Random``."""
+def seed_generators(generators: Iterable[Any]) -> None:
+    """Give ``generators`` distinct seeds, because a data set may redraw until two of them differ.
+
+    Global generators get the seed 0: each rank uses that of its own GPU, and may reference other ones.
+    """
+    global_generators = (
+        vars(random)["_inst"],
+        vars(np.random.mtrand)["_rand"],
+        torch.default_generator,
+        *torch.cuda.default_generators,
+    )
+    global_ids, seeds = set(map(id, global_generators)), count(1)
+    for generator in generators:
+        _seed_generator(generator, 0 if id(generator) in global_ids else next(seeds))
+
+
+def _seed_generator(generator: Any, seed: int) -> None:
+    """Set the state of ``seed``. ``preserve_values`` cannot restore a subclass of ``random.Random``."""
     if isinstance(generator, torch.Generator):
-        generator.manual_seed(0)
+        generator.manual_seed(seed)
     elif isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = type(generator.bit_generator)(0).state
+        generator.bit_generator.state = type(generator.bit_generator)(seed).state
     elif isinstance(generator, np.random.RandomState):
-        generator.set_state(np.random.RandomState(type(generator._bit_generator)(0)).get_state(legacy=False))
+        generator.set_state(
+            np.random.RandomState(type(generator._bit_generator)(seed)).get_state(legacy=False)
+        )
     elif type(generator) is random.Random:
-        generator.seed(0)
+        generator.seed(seed)

@@ -71,7 +71,7 @@ def _summarize_indexed_loader(
         first_positions = np.unique(labels[np.asarray(indices)], return_index=True)[1]
         positions = range(0, len(indices), max(1, len(indices) // _PROBE_SAMPLE_COUNT))
         probe = [indices[position] for position in np.union1d(positions, first_positions[:read_limit])]
-        probe = pad_indices(loader, probe, len(indices))
+        probe = pad_indices(loader, probe, indices)
         return np.array_equal(labels[probe], load_labels(probe))
 
     drawn_indices, labels = list_drawn_indices(loader) or indices, read_dataset_labels(loader.dataset)

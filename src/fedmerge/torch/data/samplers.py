@@ -4,7 +4,7 @@ import copy
 import sys
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
-from itertools import chain, cycle, islice
+from itertools import chain, islice
 from typing import Any, TypeGuard
 
 import numpy as np
@@ -157,13 +157,18 @@ def get_batch_size(loader: data.DataLoader[Any]) -> int:
     return getattr(sampler, "batch_size", None) or max(1, len(next(iter(sampler))))
 
 
-def pad_indices(loader: data.DataLoader[Any], indices: Sequence[Any], sample_count: int) -> list[Any]:
-    """Repeat ``indices`` up to a multiple of the batch size, because ``collate_fn`` may require that size.
+def pad_indices(
+    loader: data.DataLoader[Any], indices: Sequence[Any], all_indices: Sequence[Any]
+) -> list[Any]:
+    """Fill the last batch of ``indices`` from ``all_indices``, because ``collate_fn`` may require a full one.
 
-    ``sample_count`` is the number of samples of ``loader``, which limits the batch size.
+    That batch is sorted and has no duplicates, which h5py requires.
     """
-    batch_size = min(get_batch_size(loader), sample_count) if has_index_batches(loader) else 1
-    return list(islice(cycle(indices), len(indices) + -len(indices) % batch_size))
+    batch_size = min(get_batch_size(loader), len(all_indices)) if has_index_batches(loader) else 1
+    start_index = len(indices) - len(indices) % batch_size
+    last_batch = set(indices[start_index:])
+    padding = islice((index for index in all_indices if index not in last_batch), -len(indices) % batch_size)
+    return [*indices[:start_index], *sorted([*last_batch, *padding])]
 
 
 def can_rebuild_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:

@@ -55,7 +55,7 @@ def compute_loader_fingerprints(
         return [LoaderFingerprint(len(indices))]
     index_checksum = _compute_index_checksum(loader, indices) if indices else 0
     if indices and can_rebuild_loader(loader) and (len(indices) >= read_limit or loader.drop_last):
-        indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], len(indices))
+        indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], indices)
     items = LoaderPrefix(
         include_last_batch(loader, indices),
         read_labels,

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -45,14 +46,20 @@ def read_dataset_labels(dataset: Any) -> Array | None:
         candidates = [*dataset.tensors[1:2]]
     for candidate in candidates:
         if isinstance(candidate, list | tuple | np.ndarray | Tensor) and len(candidate) == len(dataset):
-            labels = _convert_labels(candidate)
-            if labels.ndim == 1 and labels.dtype.kind != "O":
-                return labels
+            with suppress(InvalidInputError):
+                labels = _convert_labels(candidate)
+                if labels.ndim == 1 and labels.dtype.kind != "O":
+                    return labels
     return None
 
 
 def _convert_labels(labels: ArrayLike | Tensor) -> Array:
-    return labels.detach().cpu().numpy() if isinstance(labels, Tensor) else np.asarray(labels)
+    try:
+        return labels.detach().cpu().numpy() if isinstance(labels, Tensor) else np.asarray(labels)
+    except (RuntimeError, TypeError, ValueError) as error:
+        raise InvalidInputError(
+            "invalid_labels", f"sample_labels cannot be converted to a NumPy array: {error}"
+        ) from None
 
 
 def _rank_within_class(labels: Array) -> Array:

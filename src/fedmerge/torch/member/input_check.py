@@ -19,6 +19,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.batches import Batch
 from fedmerge.torch.data.copying import copy_item
 from fedmerge.torch.member.argument_check import ArgumentCheck
+from fedmerge.torch.member.collectives import isolate_rank
 from fedmerge.torch.model.arguments import InputTemplate
 from fedmerge.torch.model.input_hook import InputHook, list_call_tensors
 from fedmerge.torch.model.losses import LossFunction
@@ -51,7 +52,8 @@ def capture_loss_inputs(
         if tensors or not includes_submodules:
             raise _ForwardPassAbortedError
 
-    with ExitStack() as stack, suppress(_ForwardPassAbortedError):
+    # The ranks may have different batch counts, so their collective operations would not match.
+    with isolate_rank(), ExitStack() as stack, suppress(_ForwardPassAbortedError):
         for module in model.modules() if includes_submodules else [model]:
             stack.enter_context(module.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True))
         loss_function(model, copy_item(batch))

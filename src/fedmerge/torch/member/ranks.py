@@ -10,6 +10,7 @@ import torch
 from torch import distributed
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.torch.member.collectives import isolate_rank
 
 Result = TypeVar("Result")
 
@@ -62,7 +63,8 @@ class RankGroup:
         if self.size == 1:
             return function()
         group = self._group
-        outcome: list[Any] = [*_capture_outcome(function)] if self.rank == 0 else [None, None]
+        with isolate_rank():
+            outcome: list[Any] = [*_capture_outcome(function)] if self.rank == 0 else [None, None]
         distributed.broadcast_object_list(outcome, 0, group)
         if outcome[1] is not None:
             raise outcome[1]

@@ -11,6 +11,7 @@ from typing import Any
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
+from fedmerge.torch.member.collectives import isolate_rank
 from fedmerge.torch.member.ranks import RankGroup, Result
 
 
@@ -41,6 +42,7 @@ class _LoaderReader:
         finally:
             self._open_ids.remove(pass_id)
 
+    @isolate_rank(is_isolated=False)
     def exchange_items(self, request: _Request | None) -> list[bytes] | None:
         """Answer the ``request`` of rank 0. The result is None if it has no more requests."""
         if (request := self._ranks.run_on_first_rank(lambda: request)) is None:

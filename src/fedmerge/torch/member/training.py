@@ -258,11 +258,12 @@ class LocalTraining:
             logits.register_hook(lambda _: self._add_batch(labels))
 
     def _check_rank_count(self) -> None:
-        if self._round is not None and self._ranks.size > self._round.rank_count:
+        if self._round is not None and self._ranks.size != self._round.rank_count:
             raise InvalidInputError(
                 "round_not_started",
                 f"The world size was {self._round.rank_count} in start_round, but is {self._ranks.size} now. "
-                "Initialize the process group before start_round; TrainingArguments and Accelerator do that.",
+                "Initialize the process group before start_round; TrainingArguments and Accelerator do that. "
+                "Call finish_round before destroy_process_group or Accelerator.end_training.",
             )
 
     def _add_batch(self, labels: Tensor) -> None:
