@@ -11,8 +11,8 @@ still had the member's replicas. Repair also wrote replicas into the empty mount
 and only the outer marker exists, writes and deletions fail, and no replica counts as certainly absent. A new volume and a
 copy of the directory are accepted.
 
-**Cost.** A few `stat` calls per write. To continue without the volume, the operator deletes `data/chunks.mounted`. A bind
-mount within one file system is not detected, and an unmounted `data/` still counts as a replaced disk.
+**Cost.** A few `stat` calls per write. To continue without the volume, the operator deletes `data/chunks.mounted`. For bind
+mounts and `data/`, see [erasure-completes-without-the-data-volume.md](erasure-completes-without-the-data-volume.md).
 
 **Tests.** `test_unmounted_volume_confirms_no_deletion_and_no_write` and `test_volume_can_be_replaced_copied_or_abandoned` in
 tests/storage/test_chunk_store.py.

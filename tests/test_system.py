@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from fedmerge.system import get_core_count, get_memory_limit, get_memory_scope
+from fedmerge.system import get_core_count, get_memory_limit, get_memory_scope, is_mount_point
 
 UNLIMITED_V1_BYTES = 2**63 - 4096
 
@@ -81,3 +81,12 @@ def test_processes_share_the_memory_of_the_cgroup_with_the_smallest_limit(tmp_pa
         write_tree(tmp_path, [f"0::/slice/{name}"], mounts, files | {"unified/slice/memory.max": 2**28})
         scopes.add(get_memory_scope(tmp_path))
     assert len(scopes) == (1 if is_shared else 2)
+
+
+def test_bind_mount_within_one_file_system_is_a_mount_point(tmp_path):
+    mounts = [("/volume", r"node\0401/chunks", "ext4", "noatime")]
+    write_tree(tmp_path.resolve(), [], mounts, {"node 1/chunks/volume": ""})
+    (tmp_path / "link").symlink_to("node 1/chunks")
+    assert is_mount_point(tmp_path / "node 1/chunks", tmp_path)
+    assert is_mount_point(tmp_path / "link", tmp_path)
+    assert not is_mount_point(tmp_path / "node 1", tmp_path)

@@ -1,4 +1,4 @@
-"""The cores, memory and file descriptors that this process may use, on Linux and macOS."""
+"""The cores, memory, mounts and file descriptors that this process may use, on Linux and macOS."""
 
 import math
 import os
@@ -10,6 +10,7 @@ from pathlib import Path
 MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
 _PROCESS_DIRECTORY = Path("/proc/self")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_MOUNTINFO_ESCAPES = {code: f"\\{code:03o}" for code in b" \t\n\\"}
 
 
 def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
@@ -51,6 +52,13 @@ def raise_open_file_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):  # macOS reports an unlimited hard limit and refuses it as the soft one.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def is_mount_point(directory: Path, process_directory: Path = _PROCESS_DIRECTORY) -> bool:
+    """Unlike ``os.path.ismount``, also detect a bind mount within one file system."""
+    path = directory.resolve()
+    mount_points = (line.split(" ")[4] for line in _read_lines(process_directory / "mountinfo"))
+    return os.path.ismount(path) or str(path).translate(_MOUNTINFO_ESCAPES) in mount_points
 
 
 def _list_cgroup_directories(process_directory: Path, controller: str) -> Iterator[Path]:

@@ -113,8 +113,8 @@ def test_deletion_includes_the_temporary_file_of_a_failed_write(tmp_path, is_res
 class Volume:
     """Simulates a mount at ``path`` by renaming directories, because ``mount`` needs root."""
 
-    def __init__(self, directory, monkeypatch):
-        self.path, self._unmounted_path = directory.resolve() / "chunks", directory / "unmounted"
+    def __init__(self, directory, monkeypatch, name="chunks"):
+        self.path, self._unmounted_path = directory.resolve() / name, directory / "unmounted"
         self.path.mkdir()
         self.is_mounted = True
         monkeypatch.setattr(os.path, "ismount", lambda path: self.is_mounted and path == self.path)
@@ -148,6 +148,18 @@ def test_unmounted_volume_confirms_no_deletion_and_no_write(tmp_path, monkeypatc
     assert store.check_writability()
     store.delete_objects({"upload"})
     assert list(volume.path.glob("*/*")) == []
+
+
+def test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion(tmp_path, monkeypatch):
+    volume = Volume(tmp_path, monkeypatch, "data")
+    store = ChunkStore(volume.path / "chunks", 0)
+    store.write_replica(create_replica(100))
+    volume.unmount_volume()
+    with pytest.raises(OSError, match="not mounted"):
+        store.delete_objects({"upload"})
+    volume.mount_volume()
+    store.delete_objects({"upload"})
+    assert list(volume.path.glob("chunks/*/*")) == []
 
 
 @pytest.mark.parametrize("change", ["replaced", "copied", "abandoned"])

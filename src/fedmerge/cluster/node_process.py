@@ -27,6 +27,7 @@ from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.node.config import EtcdConfig, NodeConfig
+from fedmerge.storage.volumes import require_volume
 from fedmerge.system import raise_open_file_limit
 
 logger = logging.getLogger(__name__)
@@ -42,6 +43,7 @@ def run_node_process(
     """Run until SIGINT or SIGTERM. With ``metadata_only``, run the etcd member but not the server."""
     configure_logging(config.name)
     raise_open_file_limit()
+    require_volume(config.data_directory)
     load_disk_id(config.data_directory)
     with lock_directory(config.data_directory):
         check_directory_format(config.data_directory)

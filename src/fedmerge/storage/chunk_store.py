@@ -27,7 +27,8 @@ from typing import Literal, NamedTuple, TypeVar
 
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.digest import compute_chunk_digest
-from fedmerge.formats.files import sync_directory, write_file_durably
+from fedmerge.formats.files import sync_directory
+from fedmerge.storage import volumes
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.read_locks import ReadLocks
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
@@ -98,8 +99,7 @@ class ChunkStore:
         self._chunk_directory = directory / "chunks"
         self._temporary_directory = directory / "incomplete"
         self._quarantine_directory = directory / "corrupt"
-        self._mount_marker_path = directory.with_name(f"{directory.name}.mounted")
-        self._volume_marker_path = directory / "volume"
+        self._volume_directories = (directory.parent, directory)  # A node's ``data`` and ``data/chunks``.
         self._reserved_bytes = reserved_bytes
         self._condition = threading.Condition()
         self._read_locks = ReadLocks(read_stall_seconds)
@@ -117,6 +117,7 @@ class ChunkStore:
         self.write_observers: set[Callable[[ChunkHeader], object]] = set()  # Called on the writing thread.
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         directory.mkdir(parents=True, exist_ok=True)
+        self._mark_volumes()
         if self._is_volume_unmounted():
             self._has_write_failed = True
             return
@@ -321,6 +322,7 @@ class ChunkStore:
             self._deleted_ids.update(object_ids)
             self._condition.wait_for(lambda: object_ids.isdisjoint(self._write_counts))
         errors = []
+        self._mark_volumes()  # Each collection pass calls this, so a volume that is mounted later is marked.
         self._require_volume()
         for directory in (self._chunk_directory, self._quarantine_directory, self._temporary_directory):
             names = [name for name in _list_directory(directory) if name.rpartition(".")[0] in object_ids]
@@ -336,19 +338,15 @@ class ChunkStore:
         self._require_volume()  # An unmount during the loop hides files from its listings.
 
     def _is_volume_unmounted(self) -> bool:
-        """Return whether the directory was a mount point, and now has neither a volume nor a copy of one."""
-        if not os.path.ismount(self._directory.resolve()):
-            return self._mount_marker_path.exists() and not self._volume_marker_path.exists()
-        for path in (self._mount_marker_path, self._volume_marker_path):
-            with suppress(OSError):  # A full disk must not block a deletion.
-                if not path.exists():
-                    write_file_durably(path, b"")
-        return False
+        return any(map(volumes.is_volume_unmounted, self._volume_directories))
+
+    def _mark_volumes(self) -> None:
+        for directory in self._volume_directories:
+            volumes.mark_volume(directory)
 
     def _require_volume(self) -> None:
-        if self._is_volume_unmounted():
-            message = f"the volume is not mounted; mount it, or delete {self._mount_marker_path.name}"
-            raise OSError(errno.ENODEV, message, str(self._directory))
+        for directory in self._volume_directories:
+            volumes.require_volume(directory)
 
     def _unlink_file(self, path: Path) -> None:
         path.unlink(missing_ok=True)
