@@ -1,12 +1,14 @@
 """The node's side of ``task_process.py``: it starts the processes, and answers their requests."""
 
+import logging
 import os
 import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 import numpy as np
 
@@ -22,8 +24,12 @@ from fedmerge.node.executor.process_connection import (
 )
 from fedmerge.storage.chunk_store import ChunkFile
 
+logger = logging.getLogger(__name__)
+
 ChunkOpener = Callable[[ChunkReference], dict[ChunkReference, ChunkFile | memoryview]]
 
+_FORK_TIMEOUT_SECONDS = 30.0
+_SERVER_START_TIMEOUT_SECONDS = 600.0  # With an empty cache, the fork server first compiles the kernels.
 _ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",  # Only one thread survives a fork.
     # glibc would return each temporary array to the kernel, and take a page fault for the next one.
@@ -50,12 +56,22 @@ class ForkServer:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
+        self._connection: socket.socket
+        self._deadlines: list[float] = []  # Of the unacknowledged start and forks, in ascending order.
 
     def start(self) -> None:
-        """Start the server unless it is running."""
+        """Start the server unless it is running. Replace one that has missed a deadline."""
+        if self._process is not None and self._has_missed_deadline():
+            logger.warning("The fork server with pid %d timed out, and is replaced", self._process.pid)
+            self._connection.close()
+            self._process.kill()
+            # A process in uninterruptible sleep does not exit at once.
+            threading.Thread(target=self._process.wait, daemon=True).start()
+            self._process = None
         if self._process is None or self._process.poll() is not None:
             self.close()
             self._connection, child_connection = socket.socketpair()
+            self._deadlines = [time.monotonic() + _SERVER_START_TIMEOUT_SECONDS]
             with child_connection:
                 self._process = subprocess.Popen(
                     [sys.executable, "-P", "-m", f"{__package__}.task_process"],
@@ -63,22 +79,33 @@ class ForkServer:
                     env=os.environ | _ENVIRONMENT,
                 )
 
-    def fork_job_process(self, core_count: int) -> socket.socket:
+    def fork_job_process(self, core_count: int) -> tuple[socket.socket, float]:
+        """Return the connection to the process, and the ``time.monotonic`` deadline of its fork."""
         self.start()
-        return _request_fork(self._connection, core_count)
+        deadline = max([time.monotonic() + _FORK_TIMEOUT_SECONDS, *self._deadlines])
+        self._deadlines.append(deadline)
+        return _request_fork(self._connection, core_count), deadline
 
     def close(self) -> None:
+        self._deadlines.clear()
         if self._process is not None:
             self._connection.close()
             self._process.kill()
             self._process.wait()
+
+    def _has_missed_deadline(self) -> bool:
+        if self._deadlines:
+            with suppress(BlockingIOError, ConnectionError):
+                acknowledgements = self._connection.recv(len(self._deadlines), socket.MSG_DONTWAIT)
+                del self._deadlines[: len(acknowledgements)]
+        return bool(self._deadlines) and time.monotonic() >= self._deadlines[0]
 
 
 class ProcessPool:
     """The task processes of one job. Up to ``core_count + 1`` threads may call ``run_task`` at once."""
 
     def __init__(self, server: ForkServer, core_count: int) -> None:
-        self._job_connection = server.fork_job_process(core_count)
+        self._job_connection, self._fork_deadline = server.fork_job_process(core_count)
         self._lock = threading.Lock()
         self._connections: list[socket.socket] = []
         self._idle_indices = list(range(core_count, -1, -1))
@@ -86,7 +113,7 @@ class ProcessPool:
 
     def send_job(self, document: str) -> None:
         """Send the ``JobDocument`` before any task. A large one blocks until the kernels are loaded."""
-        with suppress(OSError):  # The first task then fails.
+        with suppress(OSError), self._apply_timeout(self._job_connection):  # The first task then fails.
             send_object(self._job_connection, document)
 
     def run_task(
@@ -128,10 +155,24 @@ class ProcessPool:
             connection = _request_fork(self._job_connection, index)
             self._connections.append(connection)
         try:
-            receive_object(connection)
-        except ConnectionError:
+            with self._apply_timeout(connection):
+                receive_object(connection)
+        except (ConnectionError, TimeoutError):
             raise UnavailableError("merge_failed", "A task process did not start.") from None
         return connection
+
+    @contextmanager
+    def _apply_timeout(self, connection: socket.socket) -> Iterator[None]:
+        """Limit the block's waits on ``connection``. After a ``TimeoutError``, later starts fail at once."""
+        connection.settimeout(max(self._fork_deadline - time.monotonic(), _FORK_TIMEOUT_SECONDS))
+        try:
+            yield
+        except TimeoutError:
+            _disconnect_process(connection)
+            _disconnect_process(self._job_connection)
+            raise
+        finally:
+            connection.settimeout(None)
 
 
 def _serve_requests(

@@ -84,10 +84,17 @@ class _NodeClient:
         return receive_object(self._connection)
 
 
-def _serve_forks(connection: socket.socket, run_child: Callable[[socket.socket, Any], None]) -> None:
-    """For each message, fork a child that gets the attached connection and the message's value."""
+def _serve_forks(
+    connection: socket.socket, run_child: Callable[[socket.socket, Any], None], must_acknowledge: bool = False
+) -> None:
+    """For each message, fork a child that gets the attached connection and the message's value.
+
+    With ``must_acknowledge``, send one byte at the start and one after each fork.
+    """
     gc.freeze()  # A collection in a child would copy the pages of every inherited object.
     while True:
+        if must_acknowledge:
+            connection.sendall(b"\0")
         argument, [descriptor] = receive_object(connection)
         with socket.socket(fileno=descriptor) as child_connection:
             if os.fork() == 0:
@@ -160,7 +167,7 @@ def run_fork_server() -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     compilation.compile_kernels()
     with suppress(ConnectionError), socket.socket(fileno=sys.stdin.fileno()) as connection:
-        _serve_forks(connection, _serve_job)
+        _serve_forks(connection, _serve_job, must_acknowledge=True)
 
 
 if __name__ == "__main__":
