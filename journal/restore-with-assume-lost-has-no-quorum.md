@@ -15,7 +15,9 @@ restore needs it too. So the flag also accepts a restored voter for which this n
 
 **Not fixed.** The restart still needs the flag: the lost voter is a member of the new etcd cluster, and the assumption is not
 stored. Creating the cluster without it was considered, but not built. All voters would have to agree on that subset, and
-`KnownVoters` would have to forget a restored voter without forgetting one that is about to join.
+`KnownVoters` would have to forget a restored voter without forgetting one that is about to join. Storing the
+assumption in the data directory was also rejected without a trial: the voter can rejoin and acknowledge writes, and an older copy of
+that directory would then start without its report.
 
 **Test.** tests/cluster/test_restore_with_lost_voters.py, with an xfail test for the restart.
 
