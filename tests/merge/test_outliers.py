@@ -1,5 +1,7 @@
 """The outlier stage, on fabricated members: the base plus noise, with statistics of Gaussian classes."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -64,6 +66,21 @@ def merge_members(updates, spec=SPEC, base_model=BASE, **arguments):
 
 def get_weight_factor(update, peers, **arguments):
     return merge_members([update, *peers], **arguments).input_reports[update.digest].weight_factor
+
+
+def compute_weight_factor_range(update, peers):
+    """Return the minimum and maximum weight factor of ``update`` over all orders of the merge's inputs.
+
+    Distinct sample counts of one size class set the order. Digests would break ties, and depend on the BLAS.
+    """
+    updates, factors = [update, *peers], []
+    for sample_counts in itertools.permutations(range(1000, 1000 + len(updates))):
+        first, *others = (
+            Update(item.arrays, sample_count, item.base_version)
+            for item, sample_count in zip(updates, sample_counts, strict=True)
+        )
+        factors.append(get_weight_factor(first, others, thread_count=1))
+    return min(factors), max(factors)
 
 
 def assert_none_is_discounted(updates, **arguments):
@@ -245,11 +262,11 @@ def test_random_weights_are_rejected_even_if_training_moves_further(scale):
     assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
 
 
-@pytest.mark.parametrize(("step_count", "expected"), [(100, 1 / 256), (1000, 1)])
+@pytest.mark.parametrize(("step_count", "expected"), [(100, (2**-20, 2**-11)), (1000, (1, 1))])
 def test_only_long_training_explains_weights_that_lost_the_base(step_count, expected):
     update = train_member(0, start=OTHER_MODEL, gain=0.2, step_count=step_count, rate=0.1)
     peers = train_peers(2, step=9 * STEP, gain=0.1, step_count=100, rate=0.1)
-    assert get_weight_factor(update, peers) == expected
+    assert compute_weight_factor_range(update, peers) == expected
 
 
 def test_random_matrices_are_unrelated_although_the_normalisation_gains_agree():
@@ -306,11 +323,20 @@ def test_a_deliberately_high_rate_that_replaces_the_base_is_not_rejected(peer_co
     assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 2**-20
 
 
-@pytest.mark.parametrize("peer_count", [2, 5])
+@pytest.mark.parametrize("peer_count", [2, 3, 5])
 def test_another_start_is_discounted_even_if_training_moves_almost_as_far(peer_count):
     options = {"step": 12 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
     update = train_member(0, start=OTHER_MODEL, **options)
-    assert 0 < get_weight_factor(update, train_peers(peer_count, **options)) <= 1 / 16
+    min_factor, max_factor = compute_weight_factor_range(update, train_peers(peer_count, **options))
+    assert 0 < min_factor <= max_factor <= 1 / 16
+
+
+@pytest.mark.xfail(reason="Alignment can give large unrelated weights a base scale of 0.4.", strict=True)
+def test_another_start_is_discounted_if_training_moves_three_base_norms():
+    options = {"step": 20 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
+    update = train_member(0, start=OTHER_MODEL, **options)
+    _, max_factor = compute_weight_factor_range(update, train_peers(2, **options))
+    assert max_factor <= 1 / 16
 
 
 def test_weight_decay_is_not_rejected_as_random_weights_without_a_gain():

@@ -218,10 +218,13 @@ def _list_other_excesses(
     )
     is_lost &= np.square(comparison.length_factors) < parameters.fault_ratio
     scale_ratios = np.maximum(parameters.fault_ratio * measured.base_scales, 1 / _MAX_DISCOUNTED_EXCESS)
+    # Alignment gives unrelated weights a base scale that grows with their norm and depends on the inputs'
+    # order. So the excess rises faster for a large relative change, but is still 1 at a scale ratio of 1.
+    scale_excesses = 1 + (1 / np.square(scale_ratios) - 1) * np.fmax(measured.relative_changes, 1)
     ratios = measured.magnitudes / np.maximum(typical_magnitudes, measured.magnitude_floors[:, None])
     max_ratios = parameters.fault_ratio * comparison.length_factors * comparison.gain_factors
     return [
-        np.maximum(np.square(excesses), is_lost / scale_ratios),
+        np.maximum(np.square(excesses), np.where(is_lost, scale_excesses, 0)),
         np.fmax.reduce(ratios, initial=0) / max_ratios,
         np.square(measured.label_excesses),
         _compute_damage_excesses(measured, parameters),
