@@ -224,6 +224,45 @@ def test_rare_class_gets_noise_if_ranks_may_hold_copies(create_federation, tmp_p
     run_ranks(create_update_of_unseedable_copies, tmp_path, config)
 
 
+def create_reordered_loader(rank, exposes_labels, noise_scale, drop_last=False):
+    """Return all 400 samples in an order that depends on ``rank``."""
+    rows = torch.randperm(400, generator=torch.Generator().manual_seed(rank))
+    dataset = TransformedDataset(lambda inputs: inputs + noise_scale * torch.randn(6), rows)
+    dataset.targets = LABELS[rows] if exposes_labels else None
+    return data.DataLoader(dataset, 32, True, drop_last=drop_last)
+
+
+def create_updates_of_reordered_copies(rank, directory, config):
+    for exposes_labels in (True, False):
+        client = fedmerge.Client(config, state_directory=directory / str(exposes_labels))
+        loader = create_reordered_loader(rank, exposes_labels, 0.1)
+        member = TrainingProcess(client, loader).train_batches(loader).member
+        if rank == 1:
+            with pytest.raises(UploadBlockedError):
+                member.finish_round()
+        else:
+            assert create_unsent_update(member).arrays[KEYS.counts][3] == pytest.approx(2**2 / 5)
+
+
+def test_rare_class_gets_noise_if_ranks_hold_reordered_copies(create_federation, tmp_path):
+    config = CatalogFederation(create_federation, tmp_path).paths[0]
+    run_ranks(create_updates_of_reordered_copies, tmp_path, config)
+
+
+def count_reordered_copies(rank, directory, noise_scale):
+    for exposes_labels, drop_last in itertools.product((False, True), repeat=2):
+        assert count_samples(create_reordered_loader(rank, exposes_labels, noise_scale, drop_last)) == 400
+
+
+def test_reordered_copies_count_once(tmp_path):
+    run_ranks(count_reordered_copies, tmp_path, 0)
+
+
+@pytest.mark.xfail(reason="Under fixed seeds, a sample's augmentation depends on its index.", strict=True)
+def test_reordered_augmented_copies_count_once(tmp_path):
+    run_ranks(count_reordered_copies, tmp_path, 0.1)
+
+
 def test_fixed_seeds_apply_to_reachable_generators_and_restore_them():
     def create_source(seed):
         class Source:

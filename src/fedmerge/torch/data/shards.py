@@ -1,7 +1,7 @@
 """Determines which ranks load the same samples, and which hold shards.
 
 Ranks count as copies only if their reads are equal under fixed seeds. A difference proves that they hold
-shards only if it is reproducible, so each rank reads its samples twice.
+shards only if it is reproducible, so each rank reads its samples twice, and if no reordering explains it.
 """
 
 import sys
@@ -14,6 +14,7 @@ import numpy as np
 import torch
 from torch.utils import data
 
+from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
@@ -30,12 +31,17 @@ FieldReader = Callable[[Any], Iterable[tuple[Hashable, Any]]]
 """Returns the key and the value of each field of a loader's item."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class LoaderFingerprint:
-    """One read of a loader. ``checksums`` has an entry for each field of its items."""
+    """One read of a loader. ``checksums`` has an entry for each field of its items.
+
+    The label checksums cover the labels that the data set exposes, or else those that were read.
+    """
 
     index_checksum: int
     checksums: Counter[Hashable] = field(default_factory=Counter)
+    label_order_checksum: int = field(default=0, compare=False)
+    label_count_checksum: int = 0
 
 
 def compute_loader_fingerprints(
@@ -54,7 +60,8 @@ def compute_loader_fingerprints(
     if indices and has_index_batches(loader) and is_sharded_by_rank(loader):
         return [LoaderFingerprint(len(indices))]
     index_checksum = _compute_index_checksum(loader, indices) if indices else 0
-    if indices and can_rebuild_loader(loader) and (len(indices) >= read_limit or loader.drop_last):
+    exposed_labels = read_dataset_labels(getattr(loader, "dataset", None)) if indices else None
+    if indices and can_rebuild_loader(loader) and len(indices) >= read_limit:
         indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], indices)
     items = LoaderPrefix(
         include_last_batch(loader, indices),
@@ -63,19 +70,25 @@ def compute_loader_fingerprints(
     )
     fingerprints = [LoaderFingerprint(index_checksum) for _ in range(2 if has_known_size else 1)]
     for fingerprint in fingerprints:
+        loaded_labels: list[int] = []
         with use_fixed_seeds(loader, read_fields, *torch.cuda.default_generators):
-            for key, value in (pair for item in items for pair in read_fields(item)):
-                fingerprint.checksums[key] += compute_checksum(value)
+            for item in items:
+                loaded_labels += read_labels(item).tolist()
+                for key, value in read_fields(item):
+                    fingerprint.checksums[key] += compute_checksum(value)
+        labels: Array = np.array(loaded_labels) if exposed_labels is None else exposed_labels
+        fingerprint.label_order_checksum = compute_checksum(labels.tobytes())
+        fingerprint.label_count_checksum = compute_checksum(np.sort(labels).tobytes())
     return fingerprints
 
 
 def _compute_index_checksum(loader: Any, indices: Sequence[Any]) -> int:
-    """Cover the indices, mapped through each ``Subset``, and the labels that the data set exposes."""
-    dataset, labels = loader.dataset, read_dataset_labels(loader.dataset)
+    """Cover the indices, mapped through each ``Subset``."""
+    dataset = loader.dataset
     while isinstance(dataset, data.Subset):
         indices = np.asarray(dataset.indices)[np.asarray(indices)].tolist()
         dataset = dataset.dataset
-    return compute_checksum([repr(sorted(indices)), b"" if labels is None else labels.tobytes()])
+    return compute_checksum(repr(sorted(indices)))
 
 
 def _is_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
@@ -83,8 +96,15 @@ def _is_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerpr
 
 
 def _may_be_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
-    """Return whether the ranks differ only in fields that also differ between two reads of one rank."""
-    return first[0].index_checksum == second[0].index_checksum and all(
+    """Return whether the order of the samples, or randomness within a rank, may explain all differences."""
+    if first[0].index_checksum != second[0].index_checksum:
+        return False
+    if first[0].label_count_checksum == second[0].label_count_checksum:
+        if first[0].label_order_checksum != second[0].label_order_checksum:
+            return True
+    elif all(reads[0].label_count_checksum == reads[-1].label_count_checksum for reads in (first, second)):
+        return False
+    return all(
         first[0].checksums[key] == second[0].checksums[key]
         or any(reads[0].checksums[key] != reads[-1].checksums[key] for reads in (first, second))
         for key in {*first[0].checksums, *second[0].checksums}
