@@ -162,6 +162,23 @@ def test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion(tmp_
     assert list(volume.path.glob("chunks/*/*")) == []
 
 
+@pytest.mark.parametrize("link_name", ["data", "data/chunks"])
+def test_link_into_an_unmounted_volume_confirms_no_deletion(tmp_path, monkeypatch, link_name):
+    volume, link_path = Volume(tmp_path, monkeypatch, "disk"), tmp_path / link_name
+    (volume.path / "node").mkdir()
+    link_path.parent.mkdir(exist_ok=True)
+    link_path.symlink_to(volume.path / "node")
+    store = ChunkStore(tmp_path / "data/chunks", 0)
+    store.write_replica(create_replica(100))
+    volume.unmount_volume()
+    with pytest.raises(OSError, match="not mounted; mount it, or correct the symbolic link"):
+        store.delete_objects({"upload"})
+    volume.mount_volume()
+    assert list(volume.path.rglob("upload.*"))
+    store.delete_objects({"upload"})
+    assert not list(volume.path.rglob("upload.*"))
+
+
 @pytest.mark.parametrize("change", ["replaced", "copied", "abandoned"])
 def test_volume_can_be_replaced_copied_or_abandoned(tmp_path, monkeypatch, change):
     volume = Volume(tmp_path, monkeypatch)

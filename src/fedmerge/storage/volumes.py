@@ -21,7 +21,9 @@ def mark_volume(directory: Path) -> None:
 
 
 def is_volume_unmounted(directory: Path) -> bool:
-    """Return whether ``directory`` was a mount point, and now has neither a volume nor a copy of one."""
+    """Return whether ``directory`` is a dangling link, or a mount point without its volume or a copy."""
+    if _is_dangling_link(directory):
+        return True
     outer_path, inner_path = _get_marker_paths(directory)
     return outer_path.exists() and not inner_path.exists() and not is_mount_point(directory)
 
@@ -30,9 +32,14 @@ def require_volume(directory: Path) -> None:
     """Raise ``OSError`` with ``ENODEV`` if the volume of ``directory`` is unmounted."""
     if is_volume_unmounted(directory):
         outer_path, _ = _get_marker_paths(directory)
-        message = f"the volume is not mounted; mount it, or delete {outer_path.name}"
+        action = "correct the symbolic link" if _is_dangling_link(directory) else f"delete {outer_path.name}"
+        message = f"the volume is not mounted; mount it, or {action}"
         raise OSError(errno.ENODEV, message, str(directory))
 
 
 def _get_marker_paths(directory: Path) -> tuple[Path, Path]:
     return directory.parent / f"{directory.name}.mounted", directory / "volume"
+
+
+def _is_dangling_link(path: Path) -> bool:
+    return path.is_symlink() and not path.exists()
