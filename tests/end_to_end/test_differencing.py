@@ -234,3 +234,44 @@ def test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one(
     known = [run_round(0, 4), run_round(operator.roll_back(0).number, 3), draw_change(repeated_name, 0)[rows]]
     share = recovery.compute_explained_shares(known, [draw_change(repeated_name, 3)[rows]])
     assert share < recovery.MAX_EXPLAINED_SHARE
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("dense_scale", [0, 1], ids=["joint_fit", "tensor_fit"])
+@pytest.mark.parametrize(("widths", "sparse_index"), [((64, 16_000, 4), 0), ((64, 64, 16_000), 1)])
+def test_sparse_change_gets_noise_only_if_it_is_repeated_without_a_member(
+    shared_cluster, tmp_path, widths, sparse_index, dense_scale, is_repeated
+):
+    """Members train 8 of 16,000 rows, with weight decay. ``dense_scale`` scales the other layer's change."""
+    spec = create_mlp_spec(widths)
+    base = create_random_update(spec).tensors
+    write_model_file(tmp_path / "initial", base)
+    options = {"quorum": 3, "initial_model": tmp_path / "initial", "max_rounds_per_week": 100}
+    federation = start_federation(shared_cluster, tmp_path, 4, spec=spec, **options)
+    operator, clients = federation.operator, list(federation.clients.values())
+    sparse_name, dense_name = spec.layers[sparse_index].weight, spec.layers[1 - sparse_index].weight
+
+    def draw_change(shape, *seed):
+        return 0.01 * np.random.default_rng(seed).standard_normal(shape, np.float32)
+
+    def run_round(base_version, member_count):
+        for member, client in enumerate(clients[:member_count]):
+            dense_change = dense_scale * draw_change(base[dense_name].shape, member, base_version, 1)
+            tensors = base | {
+                sparse_name: (1 - 1e-5) * base[sparse_name],
+                dense_name: base[dense_name] + dense_change,
+            }
+            tensors[sparse_name][2::2000] += draw_change(
+                (8, 64), member, 0 if is_repeated else base_version, 2
+            )
+            fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+            receipt = client.upload(
+                Update(Update.from_arrays(tensors, fisher, 100).arrays, 100, base_version)
+            )
+        if member_count < len(clients):
+            operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        return client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+
+    run_round(0, 4)
+    version = run_round(operator.roll_back(0).number, 3 if is_repeated else 4)
+    assert (version.manifest.noise_variance > 0) == is_repeated

@@ -30,6 +30,7 @@ from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES
 from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.rounds import merge_requests
 from fedmerge.rounds.administration import read_version
+from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
 from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
@@ -39,7 +40,6 @@ logger = logging.getLogger(__name__)
 
 _READ_RETRY_SECONDS = 1.0
 _MAX_TENSOR_COUNT = 6
-_MAX_ELEMENTS_PER_TENSOR = 4096
 _MAX_CONCURRENT_READS = 8
 
 
@@ -131,10 +131,18 @@ def _list_weight_digests(descriptor: UpdateDescriptor) -> tuple[str, ...]:
     return tuple(digest for key in keys for digest in descriptor.tensors_by_key[key].block_digests)
 
 
-def _choose_indices(tensor: TensorSpec) -> Array:
-    """Return the flat indices of the sampled elements, which are in the first block of ``tensor``."""
-    size = min(tensor.element_count, BLOCK_BYTES // NUMPY_DTYPES[tensor.dtype].itemsize)
-    return np.random.default_rng(0).choice(size, min(size, _MAX_ELEMENTS_PER_TENSOR), replace=False)
+def _count_sampled_elements(tensor: TensorSpec) -> int:
+    """Return the element count of the first block of ``tensor``."""
+    return min(tensor.element_count, BLOCK_BYTES // NUMPY_DTYPES[tensor.dtype].itemsize)
+
+
+def _copy_rows(values: Array, block: Array, row_starts: Array, row_size: int) -> None:
+    """Set row i of the flat ``values`` to that at ``row_starts[i]`` in ``block``, clipped to both arrays."""
+    for row in np.flatnonzero((row_starts > -row_size) & (row_starts < block.size)).tolist():
+        start = int(row_starts[row])
+        source = block[max(start, 0) : start + row_size]
+        target = values[row * row_size + max(-start, 0) :][: source.size]
+        target[:] = source[: target.size]
 
 
 def _list_block_offsets(spec: ModelSpec, descriptor: UpdateDescriptor) -> dict[str, dict[int, int]]:
@@ -149,7 +157,7 @@ def _list_block_offsets(spec: ModelSpec, descriptor: UpdateDescriptor) -> dict[s
 
 
 class _ChangeSampler:
-    """Samples the same elements of every input. A classifier's rows are in the order of ``spec``."""
+    """A sample is the sketch of a tensor's first block. A classifier's rows are in the order of ``spec``."""
 
     def __init__(
         self, node: NodeContext, federation_name: str, spec: ModelSpec, tensors: Sequence[TensorSpec]
@@ -158,9 +166,9 @@ class _ChangeSampler:
         self._federation_name = federation_name
         self._spec = spec
         self._tensors = tensors
-        self._indices = {tensor.name: _choose_indices(tensor) for tensor in tensors}
-        self.sample_sizes = [indices.size for indices in self._indices.values()]
+        self.sample_sizes = [min(tensor.element_count, MAX_BUCKET_COUNT) for tensor in tensors]
         self._base_samples: dict[int, dict[str, Array]] = {}
+        self._base_classifiers: dict[tuple[int, str], Array] = {}
         self._base_lock = asyncio.Lock()
         self._retry_deadline = math.inf
 
@@ -225,14 +233,20 @@ class _ChangeSampler:
             class_rows = np.array(await asyncio.to_thread(find_rows, self._spec.class_names or (), names))
         changes = [np.empty(0)]
         for tensor in self._tensors:
-            indices, key = self._indices[tensor.name], WEIGHT_PREFIX + tensor.name
-            if class_rows is not None and tensor.name in self._spec.class_tensor_names:
-                row_size = math.prod(tensor.shape[1:])
-                indices = class_rows[indices // row_size] * row_size + indices % row_size
-            size = math.prod(descriptor.tensors_by_key[key].shape) if key in offsets else 0
-            values = await self._read_elements(stored_object, tensor, offsets.get(key, {}), size, indices)
-            change = np.ma.filled(values - base[tensor.name], 0)
-            changes.append(change * math.sqrt(tensor.element_count / indices.size))
+            key, size = WEIGHT_PREFIX + tensor.name, _count_sampled_elements(tensor)
+            if key not in offsets:
+                changes.append(np.zeros_like(base[tensor.name]))
+                continue
+            if tensor.name in self._spec.class_tensor_names:
+                values = self._base_classifiers[item.base_version, tensor.name].copy()
+                rows = (
+                    np.arange(descriptor.tensors_by_key[key].shape[0]) if class_rows is None else class_rows
+                )
+                await self._read_rows(values, stored_object, tensor, offsets[key], rows)
+            else:
+                values = await self._read_elements(stored_object, tensor, offsets[key][0], size)
+            change = await asyncio.to_thread(compute_count_sketch, values) - base[tensor.name]
+            changes.append(change * math.sqrt(tensor.element_count / size))
         return np.concatenate(changes)
 
     async def _sample_base(self, number: int) -> dict[str, Array]:
@@ -242,43 +256,50 @@ class _ChangeSampler:
                 spec = await self._node.get_spec(self._federation_name, version.manifest.spec_digest)
                 model = await self._node.get_file_object(self._federation_name, number, "model")
                 offsets, samples = await read_model_offsets(self._node.storage, model), {}
-                for name, indices in self._indices.items():
-                    tensor = spec.tensors_by_name[name]  # It can have fewer classes than the round's.
-                    samples[name] = await self._read_elements(
-                        model, tensor, {0: offsets[name]}, tensor.element_count, indices
+                for tensor in self._tensors:
+                    name, size = tensor.name, _count_sampled_elements(tensor)
+                    stored = spec.tensors_by_name[name]  # It can have fewer classes than the round's.
+                    values = await self._read_elements(
+                        model, stored, offsets[name], min(size, stored.element_count)
                     )
-                    if (is_added := indices >= tensor.element_count).any():
-                        mean_row = await self._read_mean_row(model, tensor, offsets[name])
-                        samples[name][is_added] = mean_row[indices[is_added] % mean_row.size]
+                    if values.size < size:
+                        mean_row = await self._read_mean_row(model, stored, offsets[name])
+                        values = np.concatenate([values, np.resize(mean_row, size - values.size)])
+                    if name in self._spec.class_tensor_names:
+                        self._base_classifiers[number, name] = values
+                    samples[name] = await asyncio.to_thread(compute_count_sketch, values)
                 self._base_samples[number] = samples
         return self._base_samples[number]
 
     async def _read_mean_row(self, model: StoredObject, tensor: TensorSpec, offset: int) -> Array:
         """Return the row with which ``ModelArrays.select_classes`` starts a class that ``model`` lacks."""
-        dtype = NUMPY_DTYPES[tensor.dtype]
-        content = await self._read_range(model, offset, offset + tensor.element_count * dtype.itemsize)
-        rows = np.frombuffer(content, dtype).reshape(tensor.shape[0], -1)
+        values = await self._read_elements(model, tensor, offset, tensor.element_count)
+        rows = values.reshape(tensor.shape[0], -1)
         mean_row: Array = await asyncio.to_thread(lambda: rows.mean(axis=0, dtype=np.float64))
-        return mean_row.astype(dtype)
+        return mean_row.astype(values.dtype)
 
-    async def _read_elements(
+    async def _read_rows(
         self,
+        values: Array,
         stored_object: StoredObject,
         tensor: TensorSpec,
         block_offsets: Mapping[int, int],
-        size: int,
-        indices: Array,
+        rows: Array,
+    ) -> None:
+        """Overwrite row i of the flat ``values`` with the stored row ``rows[i]``, unless that is -1."""
+        row_size, block_size = math.prod(tensor.shape[1:]), BLOCK_BYTES // values.itemsize
+        for block_index, offset in block_offsets.items():
+            starts = rows[: math.ceil(values.size / row_size)] * row_size - block_index * block_size
+            if stop := int((starts[starts < block_size] + row_size).max(initial=0)):
+                block = await self._read_elements(stored_object, tensor, offset, min(stop, block_size))
+                await asyncio.to_thread(_copy_rows, values, block, starts, row_size)
+
+    async def _read_elements(
+        self, stored_object: StoredObject, tensor: TensorSpec, offset: int, element_count: int
     ) -> Array:
-        """Return the float64 elements at the flat ``indices``. Those outside ``range(size)`` are masked."""
-        dtype, is_stored = NUMPY_DTYPES[tensor.dtype], (indices >= 0) & (indices < size)
-        values = np.zeros(indices.size)
-        block_indices, positions = np.divmod(indices, BLOCK_BYTES // dtype.itemsize)
-        for block_index in np.unique(block_indices[is_stored]).tolist():
-            is_selected, start = is_stored & (block_indices == block_index), block_offsets[block_index]
-            stop = start + (int(positions[is_selected].max()) + 1) * dtype.itemsize
-            block = np.frombuffer(await self._read_range(stored_object, start, stop), dtype)
-            values[is_selected] = block[positions[is_selected]]
-        return np.ma.masked_array(values, ~is_stored)
+        dtype = NUMPY_DTYPES[tensor.dtype]
+        content = await self._read_range(stored_object, offset, offset + element_count * dtype.itemsize)
+        return np.frombuffer(content, dtype)
 
     async def _read_range(self, stored_object: StoredObject, start: int, stop: int) -> bytes:
         pieces = self._node.storage.iterate_range(stored_object, start, stop)
