@@ -444,6 +444,15 @@ def test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_
     assert federation.operator.get_best_version().number == 1
 
 
+def test_approval_of_a_withdrawn_best_version_does_not_replace_a_newer_one(create_federation):
+    federation = create_federation(members=MEMBERS, quorum=3)
+    assert [publish_with_scores(federation, score) for score in (0.8, 0.788, 0.788)] == ["approved"] * 3
+    assert federation.operator.get_best_version().number == 1
+    federation.operator.withdraw_version(1)
+    federation.operator.approve_version(1)
+    assert federation.operator.get_best_version().number == 3
+
+
 def test_new_members_download_a_reference_that_precedes_their_first_version(create_federation):
     federation = create_federation(members="abc", quorum=3)
     assert publish_with_scores(federation, 0.8) == "approved"

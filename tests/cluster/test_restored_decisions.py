@@ -198,10 +198,13 @@ def review_latest_version(federation, scores, refitted_score, refitted_scores=()
 
 def wait_for_recorded_review(cluster, origin):
     """Unlike an operator's command, a report does not wait for the nodes' records."""
+    start_time = time.time()
 
     def has_review(node):
         record = load_record(node.config.revocation_file)
-        return record and any(origin in snapshot.reviews for snapshot in record.federations.values())
+        # An earlier refresh may read the federation before the review's commit, and the reviews after it.
+        is_current = record and record.checked_at.timestamp() >= start_time
+        return is_current and any(origin in snapshot.reviews for snapshot in record.federations.values())
 
     wait_until(lambda: all(map(has_review, cluster.nodes.values())), f"the records of review {origin}")
 
@@ -322,6 +325,38 @@ def test_withdrawal_of_the_deployed_classifier_replaces_the_best_version(cluster
     assert get_deployment(operator) == (operator.get_version(1).model_digest, True)
     operator.withdraw_version(2)
     assert get_deployment(operator) == (latest.model_digest, False)
+
+
+@pytest.mark.parametrize("cause", ["reports", "restore", "rollback"])
+def test_former_best_version_returns_without_the_classifier_that_replaced_it(cluster, tmp_path, cause):
+    """The operator's rollback also withdraws that classifier, but selects the best version itself."""
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    review_latest_version(federation, [0.1], 0.9)
+    first = run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.6], 0.9)
+    expected = (operator.get_version(0).model_digest, True)
+    assert get_deployment(operator) == expected
+    earlier_backup = back_up_metadata(cluster, tmp_path / "earlier")
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.6, 0.575], 0.96, {0: 0.9})
+    assert get_deployment(operator) == (first.model_digest, True)
+
+    if cause == "reports":
+        run_measured_round(federation)
+        review_latest_version(federation, [0.1, 0.6, 0.575, 0.2], 0.2, {0: 0.9, 1: 0.96})
+        assert (get_deployment(operator), operator.get_version(2).status) == (expected, "withdrawn")
+    elif cause == "restore":
+        wait_for_recorded_review(cluster, 2)
+        later_backup = back_up_metadata(cluster, tmp_path / "later")
+        restore_backup(cluster, earlier_backup)
+        assert get_deployment(operator) == expected
+        restore_backup(cluster, later_backup)
+        assert get_deployment(operator) == (first.model_digest, True)
+    else:
+        operator.roll_back(1)
+        restore_backup(cluster, earlier_backup)
+        assert get_deployment(operator) == (first.model_digest, False)
 
 
 def test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdict(cluster, tmp_path):

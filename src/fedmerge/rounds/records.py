@@ -110,6 +110,8 @@ class Federation(StoredRecord):
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
     best_origin: int | None = None
     former_best_origins: tuple[int | None, ...] = ()  # For a recovery that loses best_origin.
+    # By origin: the version with whose refitted classifier that model replaced another best one.
+    best_refit_versions: dict[int, int] = {}  # noqa: RUF012 (pydantic copies the default)
     # The version whose refitted classifier won the initial model its approval, which depends on that one's.
     initial_refit_version: int | None = None
     has_labeled_credentials: bool = False
@@ -149,6 +151,10 @@ class Federation(StoredRecord):
     def replace_best_origin(self, origin: int | None) -> Self:
         changes = {"best_origin": origin, "former_best_origins": self.list_best_origins()}
         return self if origin == self.best_origin else self.model_copy(update=changes)
+
+    def get_required_version(self, best_origin: int) -> int:
+        """Return the newest version without which ``best_origin`` would not have become the best model."""
+        return self.best_refit_versions.get(best_origin, best_origin)
 
     def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
         """Return those of the latest version that ``viewer`` may read."""

@@ -205,7 +205,12 @@ async def _apply_review(
             changed = version_status.assign_status(changed, [best.origin], "approved")
             if best.is_refitted and review.verdict == "approved":
                 changed = changed.model_copy(update={"initial_refit_version": refit_source})
-        changed = changed.replace_best_origin(best.origin)
+        incumbent = federation.get_best_number()
+        is_replacement = incumbent is not None and federation.get_origin(incumbent) != best.origin
+        if best.origin != changed.best_origin:
+            refit_version = origin if is_replacement and best.is_refitted else None
+            changed = version_status.assign_best_origin(changed, best.origin, refit_version)
+    changed = version_status.revert_withdrawn_best_refit(changed)
     version_status.add_status_events(transaction, federation, changed, reason)
     # Also without a change, so that the nodes' snapshots get the review.
     transaction.put_federation(federation, changed)

@@ -125,13 +125,15 @@ def _adopt_version_decisions(
     )
     if pruned_number > stored.pruned_through_version:
         transaction.add_audit_entry("inputs_pruned", stored.name, through_version=pruned_number)
-    kept_origins = {None, *numbers}
+    later, kept_numbers = snapshot.federation, set(numbers)
+    kept_origins = {None, *(n for n in numbers if later.get_required_version(n) in kept_numbers)}
     best_origins = tuple(n for n in snapshot.best_origins if n in kept_origins) or stored.list_best_origins()
     changes = {
         "version_statuses": statuses,
         "initial_refit_version": _select_initial_refit_version(stored, snapshot),
         "best_origin": best_origins[-1],
         "former_best_origins": best_origins[:-1],
+        "best_refit_versions": later.best_refit_versions,
         "pruned_through_version": pruned_number,
     }
     changed = stored.model_copy(update=changes)

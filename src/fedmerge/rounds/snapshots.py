@@ -81,7 +81,11 @@ def _get_pruned_number(federation: Federation, previous: FederationSnapshot | No
 def _list_best_origins(federation: Federation, previous: FederationSnapshot | None) -> tuple[int | None, ...]:
     """Keep the lost origins, unless a restore has undone a change among the surviving ones."""
     current, earlier = federation.list_best_origins(), previous.best_origins if previous else ()
-    kept = tuple(origin for origin in earlier if origin is None or not federation.is_lost_version(origin))
+    kept = tuple(
+        origin
+        for origin in earlier
+        if origin is None or not federation.is_lost_version(federation.get_required_version(origin))
+    )
     return earlier + current[len(kept) :] if current[: len(kept)] == kept else current
 
 

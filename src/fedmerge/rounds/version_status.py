@@ -25,7 +25,23 @@ def assign_status(federation: Federation, numbers: Collection[int], status: Vers
 def assign_best_version(federation: Federation, number: int) -> Federation:
     """Approve version ``number``, and make it the one that members deploy."""
     approved = assign_status(federation, [number], "approved")
-    return approved.replace_best_origin(federation.get_origin(number))
+    return assign_best_origin(approved, federation.get_origin(number))
+
+
+def assign_best_origin(federation: Federation, origin: int, refit_version: int | None = None) -> Federation:
+    """With ``refit_version``, ``origin`` is the best model only until that version is withdrawn or lost."""
+    sources = {key: value for key, value in federation.best_refit_versions.items() if key != origin}
+    if refit_version is not None:
+        sources[origin] = refit_version
+    return federation.replace_best_origin(origin).model_copy(update={"best_refit_versions": sources})
+
+
+def revert_withdrawn_best_refit(federation: Federation) -> Federation:
+    """Return to the last best model that did not win with the classifier of a withdrawn version."""
+    sources = federation.best_refit_versions
+    excluded = {key for key, value in sources.items() if federation.get_version_status(value) == "withdrawn"}
+    origins = (origin for origin in reversed(federation.list_best_origins()) if origin not in excluded)
+    return federation.replace_best_origin(next(origins, None))
 
 
 def apply_rollback(federation: Federation, number: int, restored_number: int) -> Federation:
@@ -105,8 +121,9 @@ async def change_status(
     changed = assign_status(federation, [number], request.status)
     if becomes_best:
         changed = assign_best_version(changed, number)
-    elif request.status == "withdrawn" and origin == await find_deployed_refit(
-        transaction, read_version, federation, federation.best_origin
+    elif request.status == "withdrawn" and origin in (
+        federation.best_origin,
+        await find_deployed_refit(transaction, read_version, federation, federation.best_origin),
     ):
         changed = changed.replace_best_origin(None)
     _add_status_event(
