@@ -1,6 +1,8 @@
 """A node's configuration file. Relative paths in it are relative to the file, so a bundle can be moved."""
 
+import logging
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated, Literal, Self, TypeVar
 
@@ -18,6 +20,8 @@ from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.system import get_core_count, get_memory_scope
+
+logger = logging.getLogger(__name__)
 
 Port = Annotated[int, Field(ge=1, le=65535)]
 _Model = TypeVar("_Model", bound=BaseModel)
@@ -54,6 +58,17 @@ class VoterList(Schema):
 
     voters: tuple[str, ...]
     raft_index: int = 0
+
+
+@lru_cache(1)  # Each call to etcd reads the file, and would repeat the warning.
+def _parse_voter_list(path: Path, content: bytes) -> VoterList | None:
+    with suppress(ValueError):
+        voter_list = VoterList.model_validate_json(content)
+        urls = [URL(voter) for voter in voter_list.voters]
+        if urls and all(url.scheme == "https" and url.host and url.explicit_port for url in urls):
+            return voter_list
+    logger.warning("The voter list %s is damaged, and is ignored", path)
+    return None
 
 
 class NodeConfig(Schema):
@@ -119,12 +134,12 @@ class NodeConfig(Schema):
         return tuple(dict.fromkeys(filter(None, (*self.metadata.voters, self.etcd_url))))
 
     def load_voter_list(self) -> VoterList:
-        """Return the voters that this node last saw, or else those of its bundle."""
+        """Return the voters that this node last saw, or its bundle's if the file is absent or damaged."""
         assert isinstance(self.metadata, EtcdConfig)
-        try:
-            return VoterList.model_validate_json(self.voter_list_path.read_bytes())
-        except FileNotFoundError:
-            return VoterList(voters=self.list_bundle_voters())
+        with suppress(FileNotFoundError):
+            if voter_list := _parse_voter_list(self.voter_list_path, self.voter_list_path.read_bytes()):
+                return voter_list
+        return VoterList(voters=self.list_bundle_voters())
 
     def create_node_record(self) -> NodeRecord:
         """Describe this node, creating its data directory and disk id at the first start."""

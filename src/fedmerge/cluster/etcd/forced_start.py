@@ -22,7 +22,7 @@ def mark_unfinished(config: NodeConfig) -> str:
     path = config.data_directory / _MARKER_NAME
     if not (path.exists() and path.read_bytes().startswith(_UNFINISHED_PREFIX)):
         write_file_durably(path, _UNFINISHED_PREFIX + uuid.uuid4().hex.encode())
-    return path.read_text()
+    return path.read_text(errors="replace")
 
 
 def mark_finished(config: NodeConfig) -> None:

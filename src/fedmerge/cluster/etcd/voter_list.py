@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NoReturn
 
 from fedmerge.cluster.backup import RESTORE_MARKER_KEY
@@ -30,8 +31,10 @@ class VoterListUpdater:
 
     async def update_periodically(self) -> NoReturn:
         source_index = 0
+        voters = list(self._config.list_bundle_voters())
         while True:
-            voters = self.known_voters.list_urls()
+            with suppress(OSError):  # A disk error keeps the previous URLs.
+                voters = self.known_voters.list_urls()
             url = voters[source_index % len(voters)]
             try:
                 members = await self.refresh(url)
