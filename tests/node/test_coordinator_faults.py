@@ -394,3 +394,28 @@ def test_node_that_reaches_no_peer_follows_the_time_of_the_lease(start_cluster, 
     wait_until(lambda: list_live_names() == ["node-3"], "the heartbeats of node-3 to fail")
     cluster.write_control("all.clock-offset", 2 * DAY_SECONDS)
     wait_until(lambda: fetch_document("get_status").get("state") == "delayed", "node-3 to pass the deadline")
+
+
+@pytest.mark.parametrize("offset_seconds", [8 * DAY_SECONDS, -8 * DAY_SECONDS])
+def test_node_that_starts_alone_stores_no_round_time(start_cluster, tmp_path, offset_seconds):
+    cluster = start_cluster()
+    federation = Federation(cluster, tmp_path, max_rounds_per_week=1)
+    federation.upload("a")
+    cluster.kill(*cluster.nodes)
+    cluster.write_control("node-1.clock-offset", offset_seconds)
+    cluster.start("node-1")
+
+    def is_serving():
+        with suppress(urllib3.exceptions.HTTPError):
+            return federation.send("get_status").status == 200
+
+    wait_until(is_serving, "the API of node-1")
+    for route_name, body in ("cancel_round", {"reason": "test"}), ("change_round", {"deadline_seconds": 60}):
+        response = federation.send(route_name, body=body, round=1)
+        assert response.status == 503
+        assert response.json()["error"]["code"] == "clock_unconfirmed"
+    assert federation.send("get_status").json()["state"] == "open"
+    federation.operator.rotate_token("c", tmp_path / "rotated")  # A revocation does not need the clock.
+
+    cluster.restart("node-2", "node-3")
+    assert federation.send("cancel_round", body={"reason": "test"}, round=1).json()["state"] == "scheduled"

@@ -107,9 +107,12 @@ TransactionType = TypeVar("TransactionType", bound=StoreTransaction)
 
 class TransactionRunner(StoreReader, Generic[TransactionType]):
     def __init__(
-        self, store: MetadataStore, get_time: Callable[[], float], transaction_type: type[TransactionType]
+        self,
+        store: MetadataStore,
+        get_time: Callable[[], float],
+        create_transaction: Callable[[StoreReader, float, int], TransactionType],
     ) -> None:
-        self._transaction_type = transaction_type
+        self._create_transaction = create_transaction
         self.store = store
         self.events = EventBus()
         self.on_commit: Callable[[], None] = lambda: None  # Also called if the outcome is unknown.
@@ -135,7 +138,7 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         and then write nothing. With ``is_groupable``, the first attempt may share its revision with others.
         """
         for attempt_index in range(_MAX_ATTEMPT_COUNT):
-            transaction = self._transaction_type(self, self.get_time(), attempt_index)
+            transaction = self._create_transaction(self, self.get_time(), attempt_index)
             result = await prepare(transaction)
             if not (writes := list(transaction.writes.values())):
                 return result

@@ -17,6 +17,8 @@ class ClusterClock:
     reference if that agrees with it. Otherwise it approaches the reference by 1% of the elapsed time. A
     difference above the supported skew means that the wall clocks were set or the host was suspended, and
     the reference is taken. While ``is_isolated``, the node has no current median, and corrects nothing.
+
+    Until ``is_confirmed``, neither a peer's clock nor a renewal of the lease has contributed to the time.
     """
 
     def __init__(
@@ -30,6 +32,7 @@ class ClusterClock:
         self._get_monotonic_time = get_monotonic_time
         self._list_peer_times = list_peer_times
         self._is_isolated = is_isolated
+        self.is_confirmed = False
         self.reset_time()
 
     def reset_time(self) -> None:

@@ -58,7 +58,7 @@ class NodeContext:
         self.clock = ClusterClock(
             list_peer_times=self.membership.list_peer_times, is_isolated=self.membership.is_isolated
         )
-        self.repository = Repository(store, self.clock.get_time)
+        self.repository = Repository(store, self.clock.get_time, lambda: self.clock.is_confirmed)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
         self.revocations = RevocationRecorder(config.revocation_file, self.repository, self.membership, peers)

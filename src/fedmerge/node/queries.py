@@ -35,7 +35,8 @@ async def read_round_status(node: NodeContext, federation: Federation, viewer: s
     activity = None
     if federation.round.seal_id is not None:
         activity = (await read_lease(node.repository)).activities.get(federation.round.seal_id)
-    return status.describe_round(federation, participations, activity, node.clock.get_time(), viewer)
+    now = node.clock.get_time() if node.clock.is_confirmed else (await read_lease(node.repository)).time
+    return status.describe_round(federation, participations, activity, now, viewer)
 
 
 async def read_versions(

@@ -5,7 +5,7 @@ from functools import lru_cache
 
 from pydantic import JsonValue
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.metadata.store import Entry, MetadataStore
 from fedmerge.metadata.transactions import StoreReader, StoreTransaction, TransactionRunner
 from fedmerge.rounds.invariants import check_transition
@@ -19,6 +19,16 @@ _decode_federation: Callable[[bytes], Federation] = lru_cache(32)(Federation.dec
 def _decode_live_federation(entry: Entry | None) -> Federation | None:
     federation = None if entry is None else _decode_federation(entry.value)
     return None if federation is None or federation.is_deleted else federation
+
+
+def _stores_current_time(previous: Federation | None, federation: Federation) -> bool:
+    """Whether the change sets a deadline, a time of the weekly limit, or a manifest's ``published_at``."""
+    return (
+        previous is None
+        or federation.round.deadline not in (None, previous.round.deadline)
+        or federation.open_times != previous.open_times
+        or federation.latest_version != previous.latest_version
+    )
 
 
 class Reader(StoreReader):
@@ -37,6 +47,12 @@ class Reader(StoreReader):
 
 
 class Transaction(StoreTransaction, Reader):
+    def __init__(
+        self, reader: StoreReader, now: float, attempt_index: int, is_clock_confirmed: bool = True
+    ) -> None:
+        super().__init__(reader, now, attempt_index)
+        self._is_clock_confirmed = is_clock_confirmed
+
     def add_event(self, kind: str, federation: str | None, **details: JsonValue) -> None:
         super().add_event(kind, federation and get_public_name(federation), **details)
 
@@ -45,6 +61,12 @@ class Transaction(StoreTransaction, Reader):
 
     def put_federation(self, previous: Federation | None, federation: Federation) -> None:
         check_transition(previous, federation)
+        if not self._is_clock_confirmed and _stores_current_time(previous, federation):
+            raise UnavailableError(
+                "clock_unconfirmed",
+                "The request stores a round's time, but this node has seen no peer and no coordinator "
+                "since its start, so its clock is unconfirmed. Start a second node, or use another node.",
+            )
         counted = federation.model_copy(update={"change_count": federation.change_count + 1})
         self.put_record(FederationKeys(federation.name).federation, counted)
         current = federation.round
@@ -55,8 +77,16 @@ class Transaction(StoreTransaction, Reader):
 
 
 class Repository(TransactionRunner[Transaction], Reader):
-    def __init__(self, store: MetadataStore, get_time: Callable[[], float]) -> None:
-        super().__init__(store, get_time, Transaction)
+    def __init__(
+        self,
+        store: MetadataStore,
+        get_time: Callable[[], float],
+        is_clock_confirmed: Callable[[], bool] = lambda: True,
+    ) -> None:
+        def create_transaction(reader: StoreReader, now: float, attempt_index: int) -> Transaction:
+            return Transaction(reader, now, attempt_index, is_clock_confirmed())
+
+        super().__init__(store, get_time, create_transaction)
 
     async def find_confirmed_federation(self, public_name: str) -> Federation | None:
         """Neither the result nor any later read misses a commit that completed before the call."""

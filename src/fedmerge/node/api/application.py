@@ -27,6 +27,7 @@ from fedmerge.node.api import (
 from fedmerge.node.api.call import Call
 from fedmerge.node.api.throttling import AuthenticationThrottle, MemberThrottle
 from fedmerge.node.context import NodeContext
+from fedmerge.node.coordinator.election import confirm_clock
 from fedmerge.node.dashboard import add_dashboard_routes
 from fedmerge.protocol.messages import (
     DISCOUNT_HEADER,
@@ -96,6 +97,8 @@ class Api:
             if route.access != "public":
                 async with self._authentication_throttle.admit_attempt(request.remote, call.token_hash):
                     await call.authenticate_caller()
+            if route.access not in ("public", "metrics"):
+                await confirm_clock(self._node)
             if route.subjects:
                 await call.assign_request_id()
             result = await handler(call)

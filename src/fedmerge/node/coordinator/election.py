@@ -70,6 +70,25 @@ async def is_lease_renewed(node: NodeContext) -> bool:
     return False
 
 
+async def confirm_clock(node: NodeContext) -> None:
+    """Set ``node.clock.is_confirmed`` if a peer is live, so that a request need not wait for a poll."""
+    if node.clock.is_confirmed or node.membership.is_isolated():
+        return
+    lease = await read_lease(node.repository)
+    if not node.clock.is_confirmed:  # A poll can have synchronized it during the read.
+        _update_clock(node, lease, is_synchronized=False)
+
+
+def _update_clock(node: NodeContext, lease: Lease, is_synchronized: bool) -> None:
+    """``is_synchronized`` means that this process has held the lease or seen a renewal."""
+    if not is_synchronized:
+        node.clock.reset_time()
+    if lease.time > node.clock.get_time():
+        # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
+        node.clock.set_time(lease.time)
+    node.clock.is_confirmed |= is_synchronized or not node.membership.is_isolated()
+
+
 async def is_partially_partitioned(node: NodeContext) -> bool:
     """Whether a peer reaches a node that this one does not."""
     return not all(map(node.membership.is_live, await node.membership.find_reachable_names()))
@@ -140,12 +159,8 @@ class Election:
                 self._node.clock.set_time(lease.time)
                 self._is_clock_synchronized = True
         self._is_clock_synchronized |= is_holder
-        if not self._is_clock_synchronized:
-            self._node.clock.reset_time()
+        _update_clock(self._node, lease, self._is_clock_synchronized)
         self._revision = revision
-        if lease.time > self._node.clock.get_time():
-            # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
-            self._node.clock.set_time(lease.time)
         if not is_holder and self._work is not None:
             self._lease_loss_times.append(time.monotonic())
             await self._stop_work()
