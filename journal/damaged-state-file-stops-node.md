@@ -17,4 +17,5 @@ flipped bit would stop a healthy node.
 
 **Cost.** With a new disk id, the node's disk counts as replaced, and its replicas are repaired.
 
-**Test.** `tests/cluster/test_damaged_state_files.py`.
+**Test.** `tests/cluster/test_damaged_state_files.py`, and `test_voters_with_damaged_lists_wait_for_the_added_voter` in
+`tests/cluster/test_voter_changes.py`.

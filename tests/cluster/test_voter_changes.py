@@ -140,6 +140,19 @@ async def test_four_voters_recover_from_an_outage_with_stored_lists_of_three(clu
     assert await read_keys(cluster, D) == KEYS
 
 
+async def test_voters_with_damaged_lists_wait_for_the_added_voter(cluster):
+    await add_fourth_voter(cluster)
+    await write_keys(cluster)
+    cluster.kill(A, B, C, D)
+    for node in cluster.nodes.values():
+        node.config.voter_list_path.write_text("damaged")
+    start_with_empty_logs(cluster, A, B, C)
+    for name in (A, B, C):
+        wait_for_message(cluster, name, f'no report from {list_urls(cluster, D)[0]}"', unexpected="Resuming")
+    cluster.start(D)
+    assert await read_keys(cluster, D) == KEYS
+
+
 async def test_old_disks_with_stored_lists_of_two_wait_for_the_third_voter(cluster, tmp_path):
     cluster.copy_disk(A, tmp_path / "old")
     cluster.kill(B)
