@@ -33,7 +33,7 @@ FIRST_CASES = {
     "large_sample_size": ["33000-classes-1"],
 }
 """These only shorten the search for a case that depends on the parameter."""
-OUTLIER_DIGEST = "85672eba388d91a4"
+OUTLIER_DIGEST = "6fad7695f26ee315"
 
 
 def draw_measurements(generator, count):

@@ -68,19 +68,25 @@ def get_weight_factor(update, peers, **arguments):
     return merge_members([update, *peers], **arguments).input_reports[update.digest].weight_factor
 
 
-def compute_weight_factor_range(update, peers):
-    """Return the minimum and maximum weight factor of ``update`` over all orders of the merge's inputs.
+def compute_factors_in_all_orders(updates):
+    """Return the weight factors of ``updates``, with one row per order of the merge's inputs.
 
     Distinct sample counts of one size class set the order. Digests would break ties, and depend on the BLAS.
     """
-    updates, factors = [update, *peers], []
+    rows = []
     for sample_counts in itertools.permutations(range(1000, 1000 + len(updates))):
-        first, *others = (
-            Update(item.arrays, sample_count, item.base_version)
-            for item, sample_count in zip(updates, sample_counts, strict=True)
-        )
-        factors.append(get_weight_factor(first, others, thread_count=1))
-    return min(factors), max(factors)
+        inputs = [
+            Update(update.arrays, sample_count, update.base_version)
+            for update, sample_count in zip(updates, sample_counts, strict=True)
+        ]
+        reports = merge_members(inputs, thread_count=1).input_reports
+        rows.append([reports[update.digest].weight_factor for update in inputs])
+    return np.array(rows)
+
+
+def compute_weight_factor_range(update, peers):
+    factors = compute_factors_in_all_orders([update, *peers])[:, 0]
+    return factors.min(), factors.max()
 
 
 def assert_none_is_discounted(updates, **arguments):
@@ -482,7 +488,7 @@ def test_large_changes_of_a_trained_base_that_lose_no_accuracy_are_merged(gain):
 def test_a_round_of_multiples_of_the_base_is_refused_but_one_that_grew_as_much_is_not():
     with pytest.raises(InvalidInputError, match="far larger"):
         merge_members([scale_arrays(update, 30) for update in train_peers(4)])
-    assert_none_is_discounted(train_peers(4, step=200 * STEP))
+    assert (compute_factors_in_all_orders(train_peers(4, step=200 * STEP)) == 1).all()
 
 
 def test_reordered_units_are_measured_after_alignment():

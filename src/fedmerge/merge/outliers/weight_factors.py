@@ -217,6 +217,8 @@ def _list_other_excesses(
         comparison.lacks_base & comparison.has_other_start & _find_orthogonal_inputs(measured, parameters)
     )
     is_lost &= np.square(comparison.length_factors) < parameters.fault_ratio
+    # A change of many base norms can cancel the base by chance.
+    is_lost &= measured.relative_changes < np.square(parameters.fault_ratio)
     scale_ratios = np.maximum(parameters.fault_ratio * measured.base_scales, 1 / _MAX_DISCOUNTED_EXCESS)
     # Alignment gives unrelated weights a base scale that grows with their norm and depends on the inputs'
     # order. So the excess rises faster for a large relative change, but is still 1 at a scale ratio of 1.
