@@ -162,8 +162,9 @@ def test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion(tmp_
     assert list(volume.path.glob("chunks/*/*")) == []
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("link_name", ["data", "data/chunks"])
-def test_link_into_an_unmounted_volume_confirms_no_deletion(tmp_path, monkeypatch, link_name):
+def test_link_into_an_unmounted_volume_confirms_no_deletion(tmp_path, monkeypatch, link_name, is_restarted):
     volume, link_path = Volume(tmp_path, monkeypatch, "disk"), tmp_path / link_name
     (volume.path / "node").mkdir()
     link_path.parent.mkdir(exist_ok=True)
@@ -171,6 +172,8 @@ def test_link_into_an_unmounted_volume_confirms_no_deletion(tmp_path, monkeypatc
     store = ChunkStore(tmp_path / "data/chunks", 0)
     store.write_replica(create_replica(100))
     volume.unmount_volume()
+    if is_restarted:
+        store = ChunkStore(tmp_path / "data/chunks", 0)
     with pytest.raises(OSError, match="not mounted; mount it, or correct the symbolic link"):
         store.delete_objects({"upload"})
     volume.mount_volume()

@@ -116,11 +116,11 @@ class ChunkStore:
         self.corrupt_replica_count = 0
         self.write_observers: set[Callable[[ChunkHeader], object]] = set()  # Called on the writing thread.
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
-        directory.mkdir(parents=True, exist_ok=True)
         self._mark_volumes()
         if self._is_volume_unmounted():
             self._has_write_failed = True
             return
+        directory.mkdir(parents=True, exist_ok=True)
         self._create_directories()
         # The previous process may have died between a rename and the sync of its directory.
         for path in (self._chunk_directory, directory, directory.parent):
