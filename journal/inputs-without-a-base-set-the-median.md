@@ -8,11 +8,13 @@ Both updates that were trained from version 1 were rejected.
 **Cause.** An input without a base had the base scale 1. As the majority, such inputs made it look typical to keep the
 base, so an input that had decayed most of it was compared with no peer at all.
 
-**Fix.** An input without a base has no base scale, and does not enter its median.
+**Fix.** An input without a base gets the median base scale of the others. The first fix left it out of the median. An
+independent test showed that this accepted random weights beside a single honest input with a base.
 
 **Measurement.** With the history test's updates and up to three late inputs, 4 of 280 merges rejected an input before
 the fix, and 0 of 1,400 after it.
 
 **Cost.** Random weights are not recognised if no other input of the round has a base.
 
-**Test.** `test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`.
+**Test.** `test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault` and
+`test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones`.

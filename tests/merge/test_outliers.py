@@ -527,6 +527,13 @@ def test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault(late_count)
     assert_none_is_discounted([*late, *peers], old_bases={0: OldBase(1, None)})
 
 
+@pytest.mark.parametrize("late_count", [1, 3])
+def test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones(late_count):
+    late = [train_member(seed + 1, start=OTHER_MODEL) for seed in range(late_count)]
+    update, peers = train_member(0, start=OTHER_MODEL, base_version=1), train_peers(1, base_version=1)
+    assert get_weight_factor(update, [*late, *peers], old_bases={0: OldBase(1, None)}) == 0
+
+
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
     first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1])
     assert_none_is_discounted(

@@ -374,11 +374,12 @@ def _compute_typical_changes(
 def _compare_inputs(is_valid: Array, measured: Measurements, parameters: OutlierParameters) -> _Comparison:
     ratio, significant = parameters.fault_ratio, parameters.significant_gain
     rates, gains = measured.learning_rates, measured.accuracy_gains
-    # An input without a base does not show how much of a base training keeps.
-    scales = np.where(measured.matrix_base_norms > 0, measured.base_scales, np.nan)
     # The base tells which inputs are typical, even if most are scaled.
     is_reference = is_valid & ~(_find_scaled_inputs(measured, parameters) & (measured.standard_norm > 0))
     is_reference = is_reference if is_reference.any() else is_valid
+    # An input without a base does not show how much of a base training keeps, so it counts as a typical one.
+    has_base, scales = measured.matrix_base_norms > 0, measured.base_scales
+    scales = np.where(has_base, scales, _compute_median(scales[has_base & is_reference]))
     # Weight decay can remove most of the base from most inputs.
     lacks_base = (ratio * scales < 1) & (ratio * _compute_median(scales[is_reference], is_high=False) >= 1)
     is_reference, accuracies = is_reference & ~lacks_base, measured.base_accuracies + gains
