@@ -1,17 +1,30 @@
 """Collective operations in a member's functions, which rank 0 calls without the other ranks."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 
 import pytest
 import torch
 from torch import distributed, nn
+from torch.distributed import _functional_collectives as functional_collectives
+from torch.utils import data
 
 import fedmerge
 import fedmerge.torch
+from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
-from tests.torch.stream_training import BATCH_SIZE, Stream, create_batch, create_model, read_update, run_ranks
+from tests.torch.stream_training import (
+    BATCH_SIZE,
+    CatalogFederation,
+    Stream,
+    TrainingProcess,
+    create_batch,
+    create_model,
+    read_update,
+    run_ranks,
+)
 
 
 def reduce_value(value, operation=distributed.ReduceOp.SUM, group=None):
@@ -20,16 +33,25 @@ def reduce_value(value, operation=distributed.ReduceOp.SUM, group=None):
     return tensor.item()
 
 
+def compute_local_loss(model, batch):
+    return nn.functional.cross_entropy(model(batch[0]), batch[1], reduction="sum")
+
+
 def compute_normalized_loss(model, batch):
-    """Divide by the mean target count of the ranks, as the loss of DETR does."""
-    inputs, labels = batch
-    target_count = len(labels)
-    if distributed.is_initialized():
-        target_count = reduce_value(target_count) / distributed.get_world_size()
-    return nn.functional.cross_entropy(model(inputs), labels, reduction="sum") / target_count
+    """Divide by the mean target count of the ranks, with the code of a loss of transformers."""
+    from transformers.models.mask2former.modeling_mask2former import Mask2FormerLoss
+
+    target_count = Mask2FormerLoss.get_num_masks(None, [batch[1]], "cpu")
+    return compute_local_loss(model, batch) / target_count
 
 
 def train_with_all_reduce(rank, directory, config):
+    from accelerate import PartialState
+
+    os.environ.update(
+        RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2", OMP_NUM_THREADS="1"
+    )
+    assert PartialState(cpu=True).num_processes == 2
     model, batches = create_model(), list(Stream([[0, 1, 2, 3]] * (2 + rank), seed=rank))
     member = fedmerge.torch.Member(
         config, model, batches, validation_loader=batches, loss_function=compute_normalized_loss
@@ -46,15 +68,68 @@ def train_with_all_reduce(rank, directory, config):
     assert read_update(member).sample_count == 5 * BATCH_SIZE
 
 
-def test_round_completes_if_loss_function_calls_all_reduce(create_federation, tmp_path):
+@pytest.fixture
+def federation(create_federation, tmp_path):
     model = create_model()
     fedmerge.torch.save_model(model, tmp_path / "initial")
-    spec = fedmerge.torch.derive_spec(model, create_batch([0, 1], 0), loss_function=compute_normalized_loss)
-    federation = create_federation(3, spec=spec, importance="kronecker", initial_model=tmp_path / "initial")
+    spec = fedmerge.torch.derive_spec(model, create_batch([0, 1], 0), loss_function=compute_local_loss)
+    return create_federation(3, spec=spec, importance="kronecker", initial_model=tmp_path / "initial")
+
+
+def test_round_completes_if_a_loss_of_transformers_calls_all_reduce(federation, tmp_path):
     run_ranks(train_with_all_reduce, tmp_path, federation.config_paths["member-00"])
     assert federation.operator.get_status().accepted_members == ("member-00",)
 
 
+def start_round_with_cached_all_reduce(rank, directory, config):
+    get_total = cache(partial(reduce_value, rank + 1))
+    for loss_function in (
+        lambda model, batch: get_total() * compute_local_loss(model, batch),
+        lambda model, batch: compute_local_loss(model, batch) * get_total(),
+    ):
+        member = fedmerge.torch.Member(
+            config, create_model(), list(Stream([[0, 1]])), loss_function=loss_function
+        )
+        with pytest.raises(fedmerge.InvalidInputError, match="without the other ranks"):
+            member.start_round()
+    assert get_total() == 3
+    member.start_round()
+
+
+def test_all_reduce_in_loss_function_is_refused_before_its_result_is_cached(federation, tmp_path):
+    run_ranks(start_round_with_cached_all_reduce, tmp_path, federation.config_paths["member-00"])
+
+
+def train_with_reducing_sampler(rank, directory, config):
+    class ReducingSampler(data.SequentialSampler):
+        def __iter__(self):
+            return iter(range(reduce_value(len(self), distributed.ReduceOp.MIN)))
+
+    dataset = data.TensorDataset(*create_batch([0, 1, 2, 3], 0))
+    loader = data.DataLoader(dataset, 4, sampler=ReducingSampler(dataset))
+    assert TrainingProcess(config, loader).train_batches(loader).finish_round().sample_count == len(dataset)
+
+
+def test_round_completes_if_the_sampler_calls_all_reduce(create_federation, tmp_path):
+    run_ranks(train_with_reducing_sampler, tmp_path, CatalogFederation(create_federation, tmp_path).paths[0])
+
+
+def call_functional_collectives(rank, directory):
+    def compute_sum(group):
+        return functional_collectives.all_reduce(torch.ones(1), "sum", group).item()
+
+    run_function = RankGroup().run_on_first_rank
+    with pytest.raises(fedmerge.InvalidInputError, match="without the other ranks"):
+        run_function(partial(compute_sum, distributed.group.WORLD))
+    assert run_function(partial(compute_sum, distributed.new_group([0]))) == 1
+    assert compute_sum(distributed.group.WORLD) == 2
+
+
+def test_functional_collectives_on_first_rank_are_refused(tmp_path):
+    run_ranks(call_functional_collectives, tmp_path)
+
+
+@allow_all_reduce()
 def call_collectives_on_first_rank(rank, directory):
     run_function, tensor = RankGroup().run_on_first_rank, torch.ones(1)
     assert run_function(partial(reduce_value, 3)) == 6

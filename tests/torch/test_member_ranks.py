@@ -353,3 +353,31 @@ def destroy_group_before_finish_round(rank, directory, config):
 def test_finish_round_is_refused_after_the_process_group_is_destroyed(federation, tmp_path):
     run_ranks(destroy_group_before_finish_round, tmp_path, federation.paths[0])
     assert federation.operator.get_status().accepted_members == ()
+
+
+def call_member_after_destroying_group(rank, directory, config):
+    from torch.distributed import device_mesh, fsdp
+
+    batches = list(Stream([[2 * rank, 2 * rank + 1]]))
+    member = fedmerge.torch.Member(config, create_model(), batches, class_names=CLASS_NAMES)
+    sharded_process = TrainingProcess(config, batches)
+    fsdp.fully_shard(sharded_process.model, mesh=device_mesh.init_device_mesh("cpu", (2,)))
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+    for function in (
+        partial(member.load_version, personalize=True),
+        member.start_round,
+        sharded_process.member.finish_round,
+        sharded_process.member.load_version,
+    ):
+        with pytest.raises(fedmerge.InvalidInputError, match="before destroy_process_group") as error:
+            function()
+        assert error.value.code == "round_not_started"
+    if rank == 0:
+        assert member.load_version().number == 0
+    # run_ranks ends with a barrier.
+    torch.distributed.init_process_group("gloo", (directory / "new-store").as_uri(), rank=rank, world_size=2)
+
+
+def test_calls_that_need_all_ranks_are_refused_after_the_process_group_is_destroyed(federation, tmp_path):
+    run_ranks(call_member_after_destroying_group, tmp_path, federation.paths[0])

@@ -356,3 +356,66 @@ def count_padded_stream(rank, directory):
 @pytest.mark.xfail(reason="accelerate repeats samples to fill the last batch of each rank.", strict=True)
 def test_padding_of_a_stream_that_accelerate_shards_is_not_counted(tmp_path):
     run_ranks(count_padded_stream, tmp_path)
+
+
+def count_copies_with_unused_generator(rank, directory):
+    generators = [torch.Generator().manual_seed(rank) for _ in range(2 - rank)]
+
+    def add_noise(index, inputs):
+        return inputs + torch.randn(6, generator=generators[index])
+
+    for index in (0, -1):
+        assert count_samples(data.DataLoader(TransformedDataset(partial(add_noise, index)), 32)) == 400
+
+
+def test_copies_count_once_if_one_rank_references_an_unused_generator(tmp_path):
+    run_ranks(count_copies_with_unused_generator, tmp_path)
+
+
+def count_left_padded_sequences(rank, directory, padding_value):
+    def collate_sequences(samples):
+        sequences, labels = zip(*samples, strict=True)
+        return torch.nn.utils.rnn.pad_sequence(sequences, True, padding_value, "left"), torch.stack(labels)
+
+    samples = [(INPUTS[index].repeat(1 + index % 100, 1), LABELS[index]) for index in range(400)]
+    for dataset in (samples[rank::2], samples):
+        random.Random(rank).shuffle(dataset)
+        assert count_samples(data.DataLoader(dataset, 32, collate_fn=collate_sequences)) == 400
+
+
+def test_reordered_sequences_with_left_padding_count_once(tmp_path):
+    run_ranks(count_left_padded_sequences, tmp_path, 0)
+
+
+@pytest.mark.xfail(reason="The hash of a row ignores only zero padding.", strict=True)
+def test_reordered_sequences_with_nonzero_padding_count_once(tmp_path):
+    run_ranks(count_left_padded_sequences, tmp_path, 1)
+
+
+def create_full_batch_loader(rows):
+    def collate_full_batch(samples):
+        assert len(samples) == 32
+        return data.default_collate(samples)
+
+    dataset = data.TensorDataset(INPUTS[rows], LABELS[rows])
+    return data.DataLoader(dataset, 32, drop_last=True, collate_fn=collate_full_batch)
+
+
+def count_samples_in_full_batches(rank, directory):
+    for rows in (slice(rank, None, 2), slice(None)):
+        assert count_samples(create_full_batch_loader(rows)) == 400
+
+
+def test_ranks_are_compared_if_collate_fn_requires_full_batches(tmp_path):
+    run_ranks(count_samples_in_full_batches, tmp_path)
+
+
+@pytest.mark.xfail(
+    reason="create_update reads the samples that drop_last omits as a short batch.", strict=True
+)
+def test_round_on_one_rank_completes_if_collate_fn_requires_full_batches(create_federation, tmp_path):
+    config, loader = (
+        CatalogFederation(create_federation, tmp_path).paths[0],
+        create_full_batch_loader(slice(None)),
+    )
+    assert TrainingProcess(config, loader).train_batches(loader).finish_round().sample_count == 400

@@ -53,12 +53,15 @@ def _sum_row_hashes(rows: Array) -> int:
     return int((((hashes ^ (hashes >> 32)) * _HASH_MULTIPLIER) >> 32).sum())
 
 
-def compute_checksum(item: Any) -> int:
-    """Return a sum over the arrays, strings and numbers in ``item``, whatever their order and batching."""
+def compute_checksum(item: Any, reverses_rows: bool = False) -> int:
+    """Return a sum over the arrays, strings and numbers in ``item``, whatever their order and batching.
+
+    It ignores the trailing zeros of each row, or with ``reverses_rows`` the leading zeros.
+    """
     checksum = 0
     for leaf in _list_leaves(item):
         if _has_rows(leaf):
-            checksum += _sum_row_hashes(_select_bytes(leaf))
+            checksum += _sum_row_hashes(_select_bytes(leaf)[:, :: -1 if reverses_rows else 1])
         elif isinstance(leaf, str | bytes | int | float):
             checksum += zlib.crc32(leaf if isinstance(leaf, bytes) else repr(leaf).encode())
     return checksum

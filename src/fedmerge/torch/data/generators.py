@@ -1,6 +1,7 @@
 """Finds and seeds the random generators of a loader, its sampler, its data set and their transforms."""
 
 import gc
+import pickle
 import random
 import sys
 from collections import deque
@@ -66,6 +67,17 @@ def seed_generators(generators: Iterable[Any]) -> None:
     global_ids, seeds = set(map(id, global_generators)), count(1)
     for generator in generators:
         _seed_generator(generator, 0 if id(generator) in global_ids else next(seeds))
+
+
+def serialize_state(generator: Any) -> bytes:
+    """Return bytes that change if ``generator`` advances. They are empty if it cannot be seeded."""
+    if isinstance(generator, torch.Generator):
+        return generator.get_state().numpy().tobytes()
+    if isinstance(generator, np.random.Generator):
+        return pickle.dumps(generator.bit_generator.state)
+    if isinstance(generator, np.random.RandomState):
+        return pickle.dumps(generator.get_state(legacy=False))
+    return pickle.dumps(generator.getstate()) if type(generator) is random.Random else b""
 
 
 def _seed_generator(generator: Any, seed: int) -> None:

@@ -8,6 +8,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -16,13 +17,16 @@ from torch.utils import data
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
+from fedmerge.torch.data.generators import find_generators, serialize_state
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
+    get_batch_size,
     has_index_batches,
     include_last_batch,
     is_sharded_by_rank,
     list_sample_indices,
     pad_indices,
+    rebuild_loader,
 )
 from fedmerge.torch.data.stratification import read_dataset_labels
 from fedmerge.torch.data.streams import LabelReader, LoaderPrefix
@@ -35,11 +39,13 @@ FieldReader = Callable[[Any], Iterable[tuple[Hashable, Any]]]
 class LoaderFingerprint:
     """One read of a loader. ``checksums`` has an entry for each field of its items.
 
+    ``checksums`` ignores zero padding on the right, and ``reversed_checksums`` on the left.
     The label checksums cover the labels that the data set exposes, or else those that were read.
     """
 
     index_checksum: int
-    checksums: Counter[Hashable] = field(default_factory=Counter)
+    checksums: Counter[Hashable] = field(default_factory=Counter, compare=False)
+    reversed_checksums: Counter[Hashable] = field(default_factory=Counter, compare=False)
     label_order_checksum: int = field(default=0, compare=False)
     label_count_checksum: int = 0
 
@@ -61,25 +67,57 @@ def compute_loader_fingerprints(
         return [LoaderFingerprint(len(indices))]
     index_checksum = _compute_index_checksum(loader, indices) if indices else 0
     exposed_labels = read_dataset_labels(getattr(loader, "dataset", None)) if indices else None
-    if indices and can_rebuild_loader(loader) and len(indices) >= read_limit:
-        indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], indices)
+    if indices and can_rebuild_loader(loader):
+        if len(indices) >= read_limit:
+            indices = pad_indices(loader, indices[:: len(indices) // read_limit + 1], indices)
+        elif _requires_padding(loader, indices, read_fields):
+            indices = pad_indices(loader, indices, indices)
     items = LoaderPrefix(
         include_last_batch(loader, indices),
         read_labels,
         sys.maxsize if isinstance(loader, list | tuple) else read_limit,
     )
+    generators = _order_generators(loader, items, read_fields)
     fingerprints = [LoaderFingerprint(index_checksum) for _ in range(2 if has_known_size else 1)]
     for fingerprint in fingerprints:
         loaded_labels: list[int] = []
-        with use_fixed_seeds(loader, read_fields, *torch.cuda.default_generators):
+        with use_fixed_seeds(*generators, loader, read_fields):
             for item in items:
                 loaded_labels += read_labels(item).tolist()
                 for key, value in read_fields(item):
                     fingerprint.checksums[key] += compute_checksum(value)
+                    fingerprint.reversed_checksums[key] += compute_checksum(value, reverses_rows=True)
         labels: Array = np.array(loaded_labels) if exposed_labels is None else exposed_labels
         fingerprint.label_order_checksum = compute_checksum(labels.tobytes())
         fingerprint.label_count_checksum = compute_checksum(np.sort(labels).tobytes())
     return fingerprints
+
+
+def _requires_padding(loader: data.DataLoader[Any], indices: Sequence[Any], read_fields: FieldReader) -> bool:
+    """Return whether the short last batch raises. Padding makes reordered copies differ."""
+    if not has_index_batches(loader):
+        return False
+    with use_fixed_seeds(loader, read_fields):
+        start_index = len(indices) - len(indices) % get_batch_size(loader)
+        try:
+            for item in rebuild_loader(loader, indices[start_index:]):
+                read_fields(item)
+        except Exception:  # An error with another cause recurs in the padded batch.
+            return True
+    return False
+
+
+def _order_generators(loader: Iterable[Any], items: Iterable[Any], read_fields: FieldReader) -> list[Any]:
+    """Sort the generators that the first of ``items`` advances first, so that unused ones shift no seed.
+
+    Those of ``loader`` come next, because its workers advance only copies of them.
+    """
+    generators = [*find_generators([loader]), *find_generators([read_fields]), *torch.cuda.default_generators]
+    with use_fixed_seeds(*generators):
+        states = {id(generator): serialize_state(generator) for generator in generators}
+        for item in islice(items, 1):
+            read_fields(item)
+        return sorted(generators, key=lambda generator: serialize_state(generator) == states[id(generator)])
 
 
 def _compute_index_checksum(loader: Any, indices: Sequence[Any]) -> int:
@@ -91,8 +129,17 @@ def _compute_index_checksum(loader: Any, indices: Sequence[Any]) -> int:
     return compute_checksum(repr(sorted(indices)))
 
 
+def _list_different_fields(first: LoaderFingerprint, second: LoaderFingerprint) -> list[Hashable]:
+    return [
+        key
+        for key in {*first.checksums, *second.checksums}
+        if first.checksums[key] != second.checksums[key]
+        and first.reversed_checksums[key] != second.reversed_checksums[key]
+    ]
+
+
 def _is_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
-    return first[0] == second[0]
+    return first[0] == second[0] and not _list_different_fields(first[0], second[0])
 
 
 def _may_be_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFingerprint]) -> bool:
@@ -105,9 +152,8 @@ def _may_be_copy(first: Sequence[LoaderFingerprint], second: Sequence[LoaderFing
     elif all(reads[0].label_count_checksum == reads[-1].label_count_checksum for reads in (first, second)):
         return False
     return all(
-        first[0].checksums[key] == second[0].checksums[key]
-        or any(reads[0].checksums[key] != reads[-1].checksums[key] for reads in (first, second))
-        for key in {*first[0].checksums, *second[0].checksums}
+        any(reads[0].checksums[key] != reads[-1].checksums[key] for reads in (first, second))
+        for key in _list_different_fields(first[0], second[0])
     )
 
 

@@ -25,6 +25,7 @@ from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.label_alignment import align_validation_labels
 from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
+from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
@@ -35,7 +36,7 @@ from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
 from fedmerge.torch.member.training import LocalTraining, RoundSettings
 from fedmerge.torch.member.training_data import NamedCounts
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
-from fedmerge.torch.model.sharding import unshard_model
+from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
 from fedmerge.torch.model.state import isolate_model
 from fedmerge.torch.personalization import personalize_model
 
@@ -136,6 +137,7 @@ class Member:
         ``restart`` is true or that base can no longer be merged. Load the checkpoints of the model and the
         optimizer after this call.
         """
+        self._training.refuse_destroyed_group()
         restart, self._created_update = restart or self._has_unfinished_round, None
         with unshard_model(self._model):
             self._inspect_data()
@@ -170,9 +172,12 @@ class Member:
         ``update_options`` go to ``create_update``. After a failure, a repeated call or the next
         ``start_round`` resumes the upload.
         """
+        self._training.check_rank_count()
         with unshard_model(self._model):
             if (create_update := self._training.prepare_update(update_options)) is not None:
-                self._ranks.run_on_first_rank(partial(self._save_update, create_update))
+                # The loader may call all_reduce. start_round has checked the model and loss_function.
+                with allow_all_reduce():
+                    self._ranks.run_on_first_rank(partial(self._save_update, create_update))
                 self._training.complete_round()
                 self._has_unfinished_round = False
         return self._ranks.run_on_first_rank(self._upload_update)
@@ -184,6 +189,8 @@ class Member:
         """
         if self._trainer.loss_function is not None:
             refuse_classifier_options(personalize=personalize)
+        if personalize or any(map(is_sharded_module, self._model.modules())):
+            self._training.refuse_destroyed_group()
         self._training.end_round()
         is_scored = version is None and self._reviewer.validation_loader is not None
         needs_counts = self._source.has_labels and self._source.class_counts is None

@@ -125,6 +125,7 @@ class LocalTraining:
             loader, unpack_batch, self.trainer.class_names, counts, loss_function, check_inputs, is_dispatched
         )
         self._model, self._ranks = model, ranks
+        self._last_rank_count = ranks.size
         self._data: TrainingData
         self._round: _Round | None = None
         self._checkpoint: RoundProgress | None = None
@@ -145,6 +146,7 @@ class LocalTraining:
     def inspect_data(self, spec: ModelSpec, previous_counts: NamedCounts) -> None:
         """Estimate the label counts. It ends a round in progress."""
         self.end_round()
+        self._last_rank_count = self._ranks.size
         self._data = TrainingData(self._model, self.source, spec, self._ranks)
         self._data.add_previous_counts(previous_counts)
 
@@ -257,17 +259,27 @@ class LocalTraining:
         else:
             logits.register_hook(lambda _: self._add_batch(labels))
 
-    def _check_rank_count(self) -> None:
-        if self._round is not None and self._ranks.size != self._round.rank_count:
+    def check_rank_count(self) -> None:
+        if self._round is not None:
+            self._require_rank_count(self._round.rank_count)
+
+    def refuse_destroyed_group(self) -> None:
+        """Without the process group, each rank would act as rank 0, with only its own shard."""
+        if self._ranks.size == 1:
+            self._require_rank_count(self._last_rank_count)
+
+    def _require_rank_count(self, expected_count: int) -> None:
+        if self._ranks.size != expected_count:
             raise InvalidInputError(
                 "round_not_started",
-                f"The world size was {self._round.rank_count} in start_round, but is {self._ranks.size} now. "
+                f"The world size was {expected_count}, but is {self._ranks.size} now. "
                 "Initialize the process group before start_round; TrainingArguments and Accelerator do that. "
-                "Call finish_round before destroy_process_group or Accelerator.end_training.",
+                "Call start_round, finish_round and load_version before destroy_process_group or "
+                "Accelerator.end_training.",
             )
 
     def _add_batch(self, labels: Tensor) -> None:
-        self._check_rank_count()
+        self.check_rank_count()
         self._check_loop_inputs(labels)
         self._data.add_labels(labels)
 
@@ -295,7 +307,7 @@ class LocalTraining:
             raise
 
     def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        self._check_rank_count()
+        self.check_rank_count()
         if self._round is None or has_zero_rates(optimizer):
             return
         self._check_loop_inputs()  # The loop may not call compute_loss.
@@ -433,7 +445,6 @@ class LocalTraining:
         """
         if (current := self._round) is None:
             return None
-        self._check_rank_count()
         answer_step_calls(self._ranks)
         self._ranks.run_on_all_ranks(self._check_loop_inputs)
         self._check_loop_arguments()  # The loop may have a closure, or no attached optimizer.
