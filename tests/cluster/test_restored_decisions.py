@@ -359,6 +359,23 @@ def test_former_best_version_returns_without_the_classifier_that_replaced_it(clu
         assert get_deployment(operator) == (first.model_digest, False)
 
 
+def test_restore_that_loses_a_withdrawn_best_version_returns_to_the_former_one(cluster, tmp_path):
+    federation = start_measured_federation(cluster, tmp_path)
+    operator = federation.operator
+    review_latest_version(federation, [0.1], 0.9)
+    run_measured_round(federation)
+    review_latest_version(federation, [0.1, 0.6], 0.9)
+    backup_path = back_up_metadata(cluster, tmp_path / "backup")
+    second, third = run_measured_round(federation), run_measured_round(federation)
+    operator.approve_version(second.number)
+    operator.approve_version(third.number)
+    run_measured_round(federation)
+    operator.withdraw_version(third.number)
+    assert operator.get_best_version().number == second.number
+    restore_backup(cluster, backup_path)
+    assert get_deployment(operator) == (operator.get_version(0).model_digest, True)
+
+
 def test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdict(cluster, tmp_path):
     federation = start_measured_federation(cluster, tmp_path)
     operator = federation.operator

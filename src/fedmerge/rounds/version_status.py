@@ -125,7 +125,11 @@ async def change_status(
         federation.best_origin,
         await find_deployed_refit(transaction, read_version, federation, federation.best_origin),
     ):
-        changed = changed.replace_best_origin(None)
+        # Unlike None, an origin is dropped by a restore that loses its version.
+        if (successor := changed.get_approved_number()) is None:
+            changed = changed.replace_best_origin(None)
+        else:
+            changed = assign_best_origin(changed, changed.get_origin(successor))
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()
     )
