@@ -79,13 +79,19 @@ class SimulatedEnvironment:
         self._injector.copy_disks()  # An earlier copy belongs to the etcd cluster that was lost.
 
     def _wait_for_revocation_records(self):
-        """A node copies the weekly counts every 2 s. Its second copy from now has read the present state."""
+        """A node copies the weekly counts every 2 s, and sets the file's mtime to its simulated clock.
+
+        One copy changes the mtime at most twice, so the third change from now has read the present state.
+        """
         paths = [node.config.revocation_file for node in self._cluster.nodes.values()]
-        for _ in range(2):
-            now = time.time()
-            wait_until(
-                lambda now=now: all(p.exists() and p.stat().st_mtime > now for p in paths), "the records"
-            )
+        modification_times = {path: set() for path in paths}
+
+        def are_records_current():
+            for path in filter(Path.exists, paths):
+                modification_times[path].add(path.stat().st_mtime_ns)
+            return all(len(times) > 3 for times in modification_times.values())
+
+        wait_until(are_records_current, "the records")
 
     def _run_cluster_command(self, *arguments):
         """Run it through the nodes' wrapper, which gives it the simulated clock."""
