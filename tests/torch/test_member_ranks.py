@@ -381,3 +381,21 @@ def call_member_after_destroying_group(rank, directory, config):
 
 def test_calls_that_need_all_ranks_are_refused_after_the_process_group_is_destroyed(federation, tmp_path):
     run_ranks(call_member_after_destroying_group, tmp_path, federation.paths[0])
+
+
+def personalize_after_loading_without_group(rank, directory, config):
+    batches = list(Stream([[2 * rank, 2 * rank + 1]]))
+    member = fedmerge.torch.Member(
+        config, create_model(), batches, validation_loader=batches, class_names=CLASS_NAMES
+    )
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+    if rank == 0:
+        member.load_version()
+        with pytest.raises(fedmerge.InvalidInputError, match="before destroy_process_group"):
+            member.load_version(personalize=True)
+    torch.distributed.init_process_group("gloo", (directory / "new-store").as_uri(), rank=rank, world_size=2)
+
+
+def test_load_version_does_not_end_the_refusal_after_the_process_group_is_destroyed(federation, tmp_path):
+    run_ranks(personalize_after_loading_without_group, tmp_path, federation.paths[0])

@@ -419,3 +419,20 @@ def test_round_on_one_rank_completes_if_collate_fn_requires_full_batches(create_
         create_full_batch_loader(slice(None)),
     )
     assert TrainingProcess(config, loader).train_batches(loader).finish_round().sample_count == 400
+
+
+def count_copies_after_transient_error(rank, directory):
+    errors = [OSError("The read timed out.")] * rank
+
+    def collate_samples(samples):
+        if len(samples) < 32 and errors:
+            raise errors.pop()
+        return data.default_collate(samples)
+
+    loader = data.DataLoader(data.TensorDataset(INPUTS, LABELS), 32, collate_fn=collate_samples)
+    assert count_samples(loader) == 400
+    assert not errors
+
+
+def test_copies_count_once_after_a_transient_error_in_the_short_batch(tmp_path):
+    run_ranks(count_copies_after_transient_error, tmp_path)

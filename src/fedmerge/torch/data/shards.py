@@ -7,6 +7,7 @@ shards only if it is reproducible, so each rank reads its samples twice, and if 
 import sys
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
@@ -99,12 +100,12 @@ def _requires_padding(loader: data.DataLoader[Any], indices: Sequence[Any], read
         return False
     with use_fixed_seeds(loader, read_fields):
         start_index = len(indices) - len(indices) % get_batch_size(loader)
-        try:
-            for item in rebuild_loader(loader, indices[start_index:]):
-                read_fields(item)
-        except Exception:  # An error with another cause recurs in the padded batch.
-            return True
-    return False
+        for _ in range(2):  # A transient error would make only this rank pad.
+            with suppress(Exception):  # A permanent error with another cause recurs in the padded batch.
+                for item in rebuild_loader(loader, indices[start_index:]):
+                    read_fields(item)
+                return False
+    return True
 
 
 def _order_generators(loader: Iterable[Any], items: Iterable[Any], read_fields: FieldReader) -> list[Any]:

@@ -146,7 +146,7 @@ class LocalTraining:
     def inspect_data(self, spec: ModelSpec, previous_counts: NamedCounts) -> None:
         """Estimate the label counts. It ends a round in progress."""
         self.end_round()
-        self._last_rank_count = self._ranks.size
+        self._last_rank_count = max(self._last_rank_count, self._ranks.size)
         self._data = TrainingData(self._model, self.source, spec, self._ranks)
         self._data.add_previous_counts(previous_counts)
 
