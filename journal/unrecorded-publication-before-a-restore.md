@@ -4,11 +4,12 @@
 
 **Symptom.** Five versions were published in six days. A restore had lost one of them.
 
-**Cause.** All nodes were killed about 2.5 s after that publication, on an overloaded machine, and the restored federation
+**Cause.** All nodes were killed about 0.5 s after that publication, and the restored federation
 behaved as if no revocation record had it. A node refreshes its record every 2 s. The scenario is meant to wait for that, but compared the
 file's mtime, which is in simulated time, with the real time. So it never waited.
 
-**Fix of the test.** It waits until the mtime has changed three times. The checker is unchanged.
+**Fix of the test.** It waits until the mtime has changed three times. The checker is unchanged. An independent review found it as strict,
+but showed that a round could open unseen during the wait. So the scenario reads the status after it.
 
 **Open.** The product keeps that interval; no fix was tried. A publication could wait for every node's record, or every restore
 could count one more publication. The first lets a slow disk delay each version, and the second costs an exchange that rarely happened.

@@ -64,7 +64,6 @@ class SimulatedEnvironment:
                 cluster.copy_disk(name, Path(directory, name), ignore=shutil.ignore_patterns("etcd*"))
             self._run_cluster_command("finish-backup", backup_path)
             yield
-            self._wait_for_revocation_records()
             cluster.kill(*cluster.nodes)
             for name, node in cluster.nodes.items():
                 cluster.restore_disk(name, Path(directory, name))
@@ -78,7 +77,7 @@ class SimulatedEnvironment:
         self._injector.wait_for_recovery()
         self._injector.copy_disks()  # An earlier copy belongs to the etcd cluster that was lost.
 
-    def _wait_for_revocation_records(self):
+    def wait_for_revocation_records(self):
         """A node copies the weekly counts every 2 s, and sets the file's mtime to its simulated clock.
 
         One copy changes the mtime at most twice, so the third change from now has read the present state.

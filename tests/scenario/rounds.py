@@ -47,6 +47,7 @@ class RoundRunner:
         start_time = time.monotonic()
         with self._environment.restore_backup_on_exit():
             yield
+            self._environment.wait_for_revocation_records()
             self._operator.get_status()  # Records whether the next round has opened.
         self._federation.history.record_fact(OPERATOR, "restore_backup", backup_time=start_time)
 
