@@ -199,12 +199,36 @@ def _find_stale_reads(subject, reads, observations):
             yield f"{event.operation} on {node} returned {subject} {number} after {subject} {known} was seen"
 
 
+def _count_inputs_rejected_after_seal(history, manifest):
+    """Count the missing members that the operator rejected after all inputs had been created."""
+    inputs = dict(list_inputs(manifest))
+    creation_times = {e.arguments["digest"]: e.start for e in history.list_answers("create_update")}
+    last_creation_time = max((creation_times.get(digest, 0) for digest in inputs.values()), default=0)
+    requested_members = {
+        event.arguments["member"]
+        for event in history.events
+        if event.operation == "reject_input"
+        and event.arguments["round"] == manifest["round"]
+        and event.end > last_creation_time
+    }
+    rejected_members = {
+        upload["member"]
+        for upload in list_final_uploads(history).values()
+        if (upload["round"], upload["state"]) == (manifest["round"], "rejected")
+        and upload["reason"]["code"] == "rejected_by_operator"
+    }
+    return len((requested_members & rejected_members) - inputs.keys())
+
+
 def _check_quorum(history):
     settings = history.settings
     last_end = max(event.end for event in history.list_answers("wait_for_version", "create_update"))
     is_deadline_unreached = last_end - history.events[0].start < settings["deadline_seconds"] / 2
     for number, manifest in list_manifests(history).items():
-        expected_count = settings["member_count" if is_deadline_unreached else "quorum"]
+        expected_count = settings["quorum"]
+        if is_deadline_unreached:  # A sealed round stays sealed after a rejection that leaves its quorum.
+            rejected_count = _count_inputs_rejected_after_seal(history, manifest)
+            expected_count = max(expected_count, settings["member_count"] - rejected_count)
         if len(manifest["inputs"]) < expected_count:
             yield f"Version {number} has {len(manifest['inputs'])} inputs; expected at least {expected_count}"
 

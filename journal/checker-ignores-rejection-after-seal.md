@@ -1,0 +1,11 @@
+# The history checker took a rejection after the seal for an early seal
+
+**Found by** the random history test with seed 53, in three rounds.
+
+**Symptom.** "Version 4 has 6 inputs; expected at least 7", long before the deadline.
+
+**Cause.** The checker, not the cluster. The nodes' logs show that each round sealed with all seven inputs. The operator then
+rejected one, two or three, which left a quorum, so the round was sealed again without them, as documented.
+
+**Fix.** A member may be missing if the operator rejected its upload after all inputs of that version had been created.
+The quorum is still required. The same saved histories were checked again.
