@@ -13,8 +13,12 @@ is its own clock. The API served and committed meanwhile.
 `put_federation` refuses a change that stores the current time with `clock_unconfirmed`, and the round status uses the lease's
 time. Committing with the lease's time would be wrong too: after an outage it is old, and the deadline would be early.
 
-**Cost.** A node that starts alone answers 503 to `federation create`, `rollback`, a new deadline and most `round cancel`
+That also refused the new deadline in the script `no_coordinator_silent_after_restart`, seconds after a restart. So a wall clock
+within two minutes of the last renewal counts as confirmed. A clock that stood still during a longer outage passes that check too.
+
+**Cost.** A node that starts alone after a longer outage answers 503 to `federation create`, `rollback`, a new deadline and most `round cancel`
 requests until a second node runs. It does not report a deadline that passed after the last renewal. Revocations and node
 changes still work, so their audit entries have the node's own time.
 
-**Test.** `test_node_that_starts_alone_stores_no_round_time` in `tests/node/test_coordinator_faults.py`.
+**Test.** `test_node_that_starts_alone_stores_no_round_time` and
+`test_node_that_starts_alone_sets_a_deadline_if_its_clock_agrees_with_the_lease` in `tests/node/test_coordinator_faults.py`.

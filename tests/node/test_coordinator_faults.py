@@ -419,3 +419,18 @@ def test_node_that_starts_alone_stores_no_round_time(start_cluster, tmp_path, of
 
     cluster.restart("node-2", "node-3")
     assert federation.send("cancel_round", body={"reason": "test"}, round=1).json()["state"] == "scheduled"
+
+
+def test_node_that_starts_alone_sets_a_deadline_if_its_clock_agrees_with_the_lease(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    wait_for_coordinator(federation)
+    cluster.kill(*cluster.nodes)
+    cluster.start("node-1")
+
+    def change_deadline():
+        with suppress(urllib3.exceptions.HTTPError):
+            return federation.send("change_round", body={"deadline_seconds": 600}, round=1).status == 200
+
+    wait_until(change_deadline, "an accepted deadline")
+    assert federation.send("get_status").json()["state"] == "open"

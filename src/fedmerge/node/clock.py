@@ -18,7 +18,7 @@ class ClusterClock:
     difference above the supported skew means that the wall clocks were set or the host was suspended, and
     the reference is taken. While ``is_isolated``, the node has no current median, and corrects nothing.
 
-    Until ``is_confirmed``, neither a peer's clock nor a renewal of the lease has contributed to the time.
+    Until ``is_confirmed``, neither a peer's clock nor a recent renewal of the lease supports the time.
     """
 
     def __init__(

@@ -31,6 +31,7 @@ _MAX_COUNTED_GAP_SECONDS = 0.5
 _STOP_TIMEOUT_SECONDS = 3.0
 _UNREACHABLE_HOLDER_TIMEOUT_SECONDS = 1.5
 _LIVE_HOLDER_TIMEOUT_SECONDS = 4.0
+_MAX_CONFIRMING_LEASE_AGE_SECONDS = 120.0
 _MAX_DOUBLING_COUNT = 4
 _DOUBLING_WINDOW_SECONDS = 120.0
 _RESIGNATION_WINDOW_SECONDS = 600.0
@@ -86,7 +87,8 @@ def _update_clock(node: NodeContext, lease: Lease, is_synchronized: bool) -> Non
     if lease.time > node.clock.get_time():
         # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
         node.clock.set_time(lease.time)
-    node.clock.is_confirmed |= is_synchronized or not node.membership.is_isolated()
+    is_near_lease = abs(time.time() - lease.time) <= _MAX_CONFIRMING_LEASE_AGE_SECONDS
+    node.clock.is_confirmed |= is_synchronized or is_near_lease or not node.membership.is_isolated()
 
 
 async def is_partially_partitioned(node: NodeContext) -> bool:
