@@ -7,5 +7,6 @@
 **Cause.** The checker, not the cluster. The nodes' logs show that each round sealed with all seven inputs. The operator then
 rejected one, two or three, which left a quorum, so the round was sealed again without them, as documented.
 
-**Fix.** A member may be missing if the operator rejected its upload after all inputs of that version had been created.
+**Fix.** A member may be missing if the operator rejected its upload after all inputs of that version had been created,
+and after the last status that showed the round open. An independent review found the first condition alone too weak.
 The quorum is still required. The same saved histories were checked again.

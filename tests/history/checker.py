@@ -200,16 +200,20 @@ def _find_stale_reads(subject, reads, observations):
 
 
 def _count_inputs_rejected_after_seal(history, manifest):
-    """Count the missing members that the operator rejected after all inputs had been created."""
+    """Count the missing members that the operator rejected after the round was last known to be open."""
     inputs = dict(list_inputs(manifest))
     creation_times = {e.arguments["digest"]: e.start for e in history.list_answers("create_update")}
-    last_creation_time = max((creation_times.get(digest, 0) for digest in inputs.values()), default=0)
+    open_times = [creation_times.get(digest, 0) for digest in inputs.values()] + [
+        event.start
+        for event in history.list_answers("get_status")
+        if (event.result["round"], event.result["state"]) == (manifest["round"], "open")
+    ]
     requested_members = {
         event.arguments["member"]
         for event in history.events
         if event.operation == "reject_input"
         and event.arguments["round"] == manifest["round"]
-        and event.end > last_creation_time
+        and event.end > max(open_times, default=0)
     }
     rejected_members = {
         upload["member"]
