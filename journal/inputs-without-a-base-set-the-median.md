@@ -16,5 +16,8 @@ the fix, and 0 of 1,400 after it.
 
 **Cost.** Random weights are not recognised if no other input of the round has a base.
 
+**Open.** Of exactly two inputs with a base, one that decayed it, moved far and reports no gain is still rejected beside a late
+input. The first fix accepted it, together with random weights. `test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` is marked `xfail`.
+
 **Test.** `test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault` and
 `test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones`.

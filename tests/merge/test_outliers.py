@@ -534,6 +534,14 @@ def test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones(
     assert get_weight_factor(update, [*late, *peers], old_bases={0: OldBase(1, None)}) == 0
 
 
+@pytest.mark.xfail(reason="Without a gain, a decayed base resembles random weights.", raises=AssertionError)
+def test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one():
+    decayed_base = {name: array / 10 for name, array in BASE.items()}
+    update = train_member(0, 5 * STEP, start=decayed_base, base_version=1)
+    peers = [train_member(1, start=OTHER_MODEL), *train_peers(1, base_version=1)]
+    assert get_weight_factor(update, peers, old_bases={0: OldBase(1, None)}) > 0
+
+
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
     first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1])
     assert_none_is_discounted(
