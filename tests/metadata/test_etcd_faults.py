@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 
 import pytest
@@ -97,6 +97,23 @@ async def test_burst_of_commits_is_queued(cluster):
             await asyncio.gather(*(store.commit([], [Put(f"key/{index}", b"")]) for index in range(500)))
         )
         assert len((await store.list_prefix(INTERNAL_PREFIX + "slots/")).entries) <= MAX_CONCURRENT_CALLS
+
+
+async def test_call_does_not_time_out_while_the_handshake_queue_advances(cluster, monkeypatch):
+    """32 handshakes of 0.9 s, four at a time, take longer than the call timeout of 6 s."""
+    config = cluster.nodes["node-1"].config
+
+    async def relay_after_delay(reader, writer):
+        await asyncio.sleep(0.9)
+        await cluster.relays.relay_connection(URL(config.etcd_url).port, reader, writer)
+
+    # A hedge could bypass the queue on an idle connection, which a saturated gateway does not have.
+    monkeypatch.setattr("fedmerge.metadata.etcd_gateway._HEDGE_DELAY_SECONDS", 3600)
+    with closing(await asyncio.start_server(relay_after_delay, config.address, 0)) as server:
+        url = f"https://{config.address}:{server.sockets[0].getsockname()[1]}"
+        async with EtcdStore(EtcdGateway(config.tls.create_client_context(), lambda: [url])) as store:
+            commits = (store.commit([], [Put(f"key/{index}", b"")]) for index in range(MAX_CONCURRENT_CALLS))
+            assert all(await asyncio.gather(*commits))
 
 
 async def test_burst_of_calls_starts_few_handshakes_with_a_slow_voter(cluster):

@@ -14,7 +14,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, Self
 
@@ -77,13 +77,36 @@ def _verify_record(item: dict[str, Any]) -> dict[str, Any]:
     return item
 
 
+class _HandshakeQueue:
+    """Limits the concurrent handshakes with one voter."""
+
+    def __init__(self) -> None:
+        self._permits = asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
+        self._queued_timeouts: list[asyncio.Timeout | None] = []
+
+    async def acquire_permit(self, stack: AsyncExitStack, timeout: asyncio.Timeout | None) -> None:
+        self._queued_timeouts.append(timeout)
+        try:
+            await stack.enter_async_context(self._permits)
+        finally:
+            self._queued_timeouts.remove(timeout)
+
+    def restart_timeouts(self) -> None:
+        """Call this after a successful handshake, so that no call times out in a queue that advances."""
+        for timeout in filter(None, self._queued_timeouts):
+            with suppress(RuntimeError):  # The call has timed out, or another attempt has answered it.
+                timeout.reschedule(asyncio.get_running_loop().time() + _CALL_TIMEOUT_SECONDS)
+
+
 def _create_handshake_hooks() -> aiohttp.TraceConfig:
-    """While a request opens a connection, its context's ``stack`` holds one of its ``permits``."""
+    """While a request opens a connection, its context's ``stack`` holds a permit of its ``queue``."""
 
     async def acquire_permit(session: object, context: Any, parameters: object) -> None:
-        await context.trace_request_ctx["stack"].enter_async_context(context.trace_request_ctx["permits"])
+        request = context.trace_request_ctx
+        await request["queue"].acquire_permit(request["stack"], request["timeout"])
 
     async def release_permit(session: object, context: Any, parameters: object) -> None:
+        context.trace_request_ctx["queue"].restart_timeouts()
         await context.trace_request_ctx["stack"].aclose()
 
     hooks = aiohttp.TraceConfig()
@@ -103,9 +126,7 @@ class EtcdGateway:
             timeout=aiohttp.ClientTimeout(),
             trace_configs=[_create_handshake_hooks()],
         )
-        self._handshake_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
-        )
+        self._handshake_queues: defaultdict[str, _HandshakeQueue] = defaultdict(_HandshakeQueue)
         self._get_urls = get_urls
         self._preferred_url = first_url or random.choice(get_urls())  # Spreads the other nodes' load.
         # The start time and the voter of the last attempt that was answered.
@@ -136,9 +157,11 @@ class EtcdGateway:
         last_error, was_sent = "timeout", False
         url = self._preferred_url
         try:
-            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_CALL_TIMEOUT_SECONDS) as timeout:
                 for attempt_index in itertools.count():
-                    finished = await self._add_attempt(attempts, url, path, body)
+                    # If each attempt could restart the timeout, a call without a quorum might never end.
+                    restartable_timeout = timeout if attempt_index == 0 else None
+                    finished = await self._add_attempt(attempts, url, path, body, restartable_timeout)
                     for attempt in finished:
                         attempt_url = attempts.pop(attempt)
                         try:
@@ -166,7 +189,12 @@ class EtcdGateway:
                     attempt.exception()  # Marks it as retrieved, so that asyncio does not log it.
 
     async def _add_attempt(
-        self, attempts: dict[asyncio.Task[Any], str], url: str, path: str, body: bytes
+        self,
+        attempts: dict[asyncio.Task[Any], str],
+        url: str,
+        path: str,
+        body: bytes,
+        timeout: asyncio.Timeout | None,
     ) -> set[asyncio.Task[Any]]:
         """Start an attempt, unless a pending one finishes first. Return the finished ones."""
         wait_for_attempts = partial(asyncio.wait, attempts, return_when=asyncio.FIRST_COMPLETED)
@@ -179,12 +207,12 @@ class EtcdGateway:
         if answered_start_time > wait_start_time:
             url = answered_url
         async with self._hedge_permits if attempts else nullcontext():
-            attempts[asyncio.create_task(self._post_attempt(url, path, body))] = url
+            attempts[asyncio.create_task(self._post_attempt(url, path, body, timeout))] = url
             return (await wait_for_attempts(timeout=_HEDGE_DELAY_SECONDS))[0]
 
-    async def _post_attempt(self, url: str, path: str, body: bytes) -> Any:
+    async def _post_attempt(self, url: str, path: str, body: bytes, timeout: asyncio.Timeout | None) -> Any:
         start_time = time.monotonic()
-        response = await self._post_request(url, path, body)
+        response = await self._post_request(url, path, body, timeout)
         self._last_answer = (start_time, url)
         return response
 
@@ -234,14 +262,20 @@ class EtcdGateway:
     async def __aexit__(self, *exception: object) -> None:
         await self.close()
 
-    async def _post_request(self, url: str, path: str, body: bytes) -> Any:
+    async def _post_request(
+        self, url: str, path: str, body: bytes, timeout: asyncio.Timeout | None = None
+    ) -> Any:
         try:
             async with (
                 AsyncExitStack() as stack,
                 self._session.post(
                     url + path,
                     data=body,
-                    trace_request_ctx={"stack": stack, "permits": self._handshake_permits[url]},
+                    trace_request_ctx={
+                        "stack": stack,
+                        "queue": self._handshake_queues[url],
+                        "timeout": timeout,
+                    },
                 ) as response,
             ):
                 document = json.loads(await response.read(), object_hook=_verify_record)
