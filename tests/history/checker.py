@@ -213,6 +213,7 @@ def _count_inputs_rejected_after_seal(history, manifest):
         for event in history.events
         if event.operation == "reject_input"
         and event.arguments["round"] == manifest["round"]
+        and event.status not in range(400, 500)  # A refused request has rejected nothing.
         and event.end > max(open_times, default=0)
     }
     rejected_members = {
