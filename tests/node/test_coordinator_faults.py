@@ -421,6 +421,33 @@ def test_node_that_starts_alone_stores_no_round_time(start_cluster, tmp_path, of
     assert federation.send("cancel_round", body={"reason": "test"}, round=1).json()["state"] == "scheduled"
 
 
+def test_node_that_starts_alone_stores_no_approval_time(start_cluster, tmp_path):
+    """An approval with a future time would exempt all withdrawals until then from their limit."""
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    first_number, second_number = (federation.publish_round(seed).number for seed in (0, 10))
+    cluster.kill(*cluster.nodes)
+    cluster.write_control("node-1.clock-offset", 8 * DAY_SECONDS)
+    cluster.start("node-1")
+
+    def is_serving():
+        with suppress(urllib3.exceptions.HTTPError):
+            return federation.send("get_status").status == 200
+
+    wait_until(is_serving, "the API of node-1")
+    response = federation.send("change_version_status", body={"status": "approved"}, version=second_number)
+    assert response.status == 503
+    assert response.json()["error"]["code"] == "clock_unconfirmed"
+    response = federation.send("change_version_status", body={"status": "withdrawn"}, version=first_number)
+    assert response.json()["status"] == "withdrawn"
+    scores = {"published_score": 0.65, "own_score": 0.1, "sample_count": 2000}
+    responses = [federation.send("report_evaluation", name, scores, version=second_number) for name in "abc"]
+    assert [response.status for response in responses] == [204, 204, 503]
+
+    cluster.restart("node-2")
+    wait_until(lambda: federation.operator.get_version(second_number).status == "approved", "the review")
+
+
 def test_node_that_starts_alone_sets_a_deadline_if_its_clock_agrees_with_the_lease(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = Federation(cluster, tmp_path)

@@ -59,14 +59,19 @@ class Transaction(StoreTransaction, Reader):
     def add_audit_entry(self, action: str, federation: str | None, **details: JsonValue) -> None:
         super().add_audit_entry(action, federation and get_public_name(federation), **details)
 
-    def put_federation(self, previous: Federation | None, federation: Federation) -> None:
-        check_transition(previous, federation)
-        if not self._is_clock_confirmed and _stores_current_time(previous, federation):
+    def require_confirmed_clock(self) -> None:
+        """Call this before ``now`` is stored where a later decision depends on it."""
+        if not self._is_clock_confirmed:
             raise UnavailableError(
                 "clock_unconfirmed",
-                "The request stores a round's time, but this node has seen no peer and no coordinator "
+                "The request stores the current time, but this node has seen no peer and no coordinator "
                 "since its start, so its clock is unconfirmed. Start a second node, or use another node.",
             )
+
+    def put_federation(self, previous: Federation | None, federation: Federation) -> None:
+        check_transition(previous, federation)
+        if _stores_current_time(previous, federation):
+            self.require_confirmed_clock()
         counted = federation.model_copy(update={"change_count": federation.change_count + 1})
         self.put_record(FederationKeys(federation.name).federation, counted)
         current = federation.round

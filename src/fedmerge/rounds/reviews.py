@@ -101,6 +101,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
         review = Review(time=transaction.now, verdict="approved", report_count=len(reports[origin]))
     else:
         return
+    transaction.require_confirmed_clock()
     if base is not None and is_refit_harmful(scores.pair_scores(Model(base, is_refitted=True), Model(base))):
         review = review.model_copy(update={"is_refit_rejected": True})
     transaction.put_record(keys.get_review_key(origin), review)

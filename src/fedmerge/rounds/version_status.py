@@ -81,6 +81,8 @@ def _add_status_event(
 async def _record_decision(
     transaction: Transaction, name: str, origin: int, status: VersionStatus, reason: str
 ) -> None:
+    if status == "approved":  # The limit on withdrawals counts from this time. A withdrawal must not wait.
+        transaction.require_confirmed_clock()
     key = FederationKeys(name).get_review_key(origin)
     review = await transaction.read_record(key) or Review(time=transaction.now)
     transaction.put_record(
