@@ -1,4 +1,4 @@
-# A recovery does not ask a node that it has never heard of (open)
+# A recovery does not ask a node that it has never heard of (partly fixed)
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,8 +7,14 @@ revocation records. After `force-quorum` on A, the old token worked, although D 
 
 **Cause.** `collect_records` asks the nodes that the store or a fetched record names. Nothing on A has D's address.
 
-**Options considered; none was implemented.** D cannot announce itself, because A does not listen during `force-quorum`. An option
-with further addresses helps only an operator who knows of the gap. Applying D's record when it starts would repeat a
-recovery on a serving cluster, against newer commands. The report's `revocations_known_until` does show A's earlier time.
+**Fix.** A recovery stores the tokens that it kept, and the latest membership position that it saw. A node whose record precedes the
+recovery, but has a later position, revokes those of these tokens that its record lacks, before it overwrites the record. Tokens from
+after the recovery, and all after `--undo-revocations`, stay valid. This also covers a known node that was down during the recovery.
 
-**Test.** `test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later`, which is marked `xfail`.
+**Cost.** One more copy of the token hashes per recovered federation.
+
+**Open.** The token works until D starts, and D's record is ignored if a second recovery knows of the first. Deletions, withdrawals and
+the member list are not repeated, because on a serving cluster that could undo newer commands. D cannot announce itself, because A does
+not listen during `force-quorum`. The report's `revocations_known_until` does show A's earlier time.
+
+**Test.** tests/cluster/test_unknown_revocation_records.py. The case in which D stays down is marked `xfail`.

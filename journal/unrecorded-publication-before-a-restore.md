@@ -1,4 +1,4 @@
-# A publication just before a loss of the metadata is not counted (open)
+# A publication just before a loss of the metadata was not counted
 
 **Found by** the month-long scenario, in seed 51031.
 
@@ -11,7 +11,11 @@ file's mtime, which is in simulated time, with the real time. So it never waited
 **Fix of the test.** It waits until the mtime has changed three times. The checker is unchanged. An independent review found it as strict,
 but showed that a round could open unseen during the wait. So the scenario reads the status after it.
 
-**Open.** The product keeps that interval; no fix was tried. A publication could wait for every node's record, or every restore
-could count one more publication. The first lets a slow disk delay each version, and the second costs an exchange that rarely happened.
+**Fix of the product.** Before the publishing commit, the coordinator makes every live node refresh its record, which then shows the
+sealed round. A recovery whose latest known state is a sealed round counts one publication at its own time, unless the weekly limit
+still prevents one.
 
-**Test.** `test_weekly_limit_counts_a_publication_that_no_node_has_recorded`, which is marked `xfail`.
+**Cost.** Each publication waits for one refresh, for at most 3 s if a node stalls. A sealed round that was never published counts too.
+
+**Test.** tests/cluster/test_unrecorded_publications.py disables the periodic refresh. It replaces an `xfail` test that put back an
+earlier copy of the record, which the operator guide forbids.

@@ -226,6 +226,21 @@ def test_voters_with_an_empty_store_refuse_a_retired_certificate(cluster):
     assert count_open_ports(cluster.nodes[HOSTS[0]].config, retired_context) == 0
 
 
+@pytest.mark.xfail(reason="The revoked serials come from etcd.", raises=AssertionError, strict=True)
+def test_voter_with_an_empty_data_directory_refuses_a_retired_certificate(cluster):
+    retired_context, node = create_context(cluster, HOSTS[2]), cluster.nodes[HOSTS[0]]
+    cluster.kill(HOSTS[2])
+    declare_lost(cluster, HOSTS[2])
+    wait_until_refused(cluster, retired_context)
+    cluster.kill(HOSTS[1])  # Without a quorum, the interval before the first read does not end.
+    cluster.delete_disk(node.name)
+    node.start()
+    wait_until(
+        lambda: count_open_ports(node.config, create_context(cluster, node.name)), "the admission port"
+    )
+    assert count_open_ports(node.config, retired_context) == 0
+
+
 def test_new_credentials_omit_retired_nodes(cluster, tmp_path):
     operator = start_federation(cluster, tmp_path).operator
     cluster.kill(HOSTS[2])

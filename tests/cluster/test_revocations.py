@@ -9,7 +9,6 @@ from fedmerge import AuthenticationError, Client, ConflictError
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster import backup
 from fedmerge.errors import UnavailableError
-from fedmerge.node.revocations import load_record
 from fedmerge.protocol.tokens import hash_token
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.end_to_end.test_deletion import list_stored_ids
@@ -115,25 +114,6 @@ def test_weekly_limit_counts_a_round_whose_uploads_are_all_lost(start_cluster, t
     federation.clients["member-00"].upload(federation.create_update(0, base_version=1))
     restore_backup(cluster, tmp_path / "backup")
     assert federation.operator.get_status().state == "scheduled"
-
-
-@pytest.mark.xfail(reason="A publication does not wait for the nodes' records.", raises=AssertionError)
-def test_weekly_limit_counts_a_publication_that_no_node_has_recorded(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
-    federation, config = start_federation(cluster, tmp_path, 3), cluster.nodes["node-1"].config
-    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    wait_until(lambda: federation.name in config.revocation_file.read_text())
-    earlier_record = config.revocation_file.read_bytes()
-    federation.run_round()
-    cluster.kill(*cluster.nodes)
-    config.revocation_file.write_bytes(earlier_record)
-    restore_backup(cluster, tmp_path / "backup")
-
-    def find_recovered_federation():
-        (recorded,) = load_record(config.revocation_file).list_federations()
-        return recorded if recorded.get_epoch() else None
-
-    assert len(wait_until(find_recovered_federation).publication_times) == 1
 
 
 def test_restore_without_a_record_revokes_all_tokens_unless_the_operator_keeps_them(start_cluster, tmp_path):

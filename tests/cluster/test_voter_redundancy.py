@@ -10,6 +10,7 @@ from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster.administration import NodeAdministration
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.errors import UnavailableError
+from fedmerge.membership.records import NodeRecord, build_record_writes
 from fedmerge.protocol.node_messages import NewNode
 from tests.cluster import test_operations
 from tests.cluster.test_operations import HOSTS, add_voter, run_cluster_command, try_declare_lost
@@ -91,6 +92,26 @@ def test_reuse_of_a_name_without_a_vote_leaves_no_member_in_etcd(cluster):
     unblock_member_removal(cluster)
     create_operator(cluster).transport.send_request("add_node", request, node=LOST_HOST)
     assert lost_url not in asyncio.run(list_member_urls(cluster))
+
+
+async def replace_voter_record(cluster):
+    """Write the record of an earlier release's ``add-node`` without ``--voter`` for a lost voter."""
+    config = cluster.nodes[LOST_HOST].config
+    record = NodeRecord(name=LOST_HOST, host=LOST_HOST, disk_id="", url=config.url, peer_url=config.peer_url)
+    await wait_for_voters(cluster, *HOSTS[:2])
+    async with cluster.nodes[HOSTS[0]].config.create_store() as store:
+        await store.commit([], build_record_writes(record))
+
+
+@pytest.mark.xfail(reason="No node record has the URL of that etcd member.", strict=True)
+def test_member_whose_record_an_earlier_release_replaced_is_removed(cluster):
+    add_voter(cluster, "127.0.0.4")
+    run_cluster_command(cluster, "nodes", "--wait")
+    cluster.kill(LOST_HOST)
+    asyncio.run(replace_voter_record(cluster))
+    lost_url = cluster.nodes[LOST_HOST].config.etcd_url
+    pending_urls = run_cluster_command(cluster, "nodes").get("retired_voter_urls", [])
+    assert lost_url in pending_urls or lost_url not in asyncio.run(list_member_urls(cluster))
 
 
 def test_alert_fires_while_the_cluster_has_two_voters(cluster):

@@ -215,11 +215,13 @@ async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_p
         key = webhooks.get_webhook_key("chat")
         record = webhooks.WebhookRecord(webhook=webhook, position=(revision, ""), failure_count=1)
         await store.commit([], [Put(key.path, key.encode_record(record))])
+        event_ids = [entry.event.id for entry in await webhooks.read_outbox(store)]
         await backup.back_up_metadata(store, tmp_path / "backup")
     async with SqliteStore(tmp_path / "restored") as store:
         await backup.restore_metadata(store, tmp_path / "backup", cluster.nodes["node-1"].config)
         (subscription,) = await webhooks.read_subscriptions(store)
         pending = filter(subscription.is_pending, await webhooks.read_outbox(store))
+        assert [entry.event.id for entry in await webhooks.read_outbox(store)] == event_ids
     assert [entry.event.details["version"] for entry in pending] == list(range(12))
 
 

@@ -9,6 +9,7 @@ import zlib
 
 from fedmerge.errors import IntegrityError
 
+STATE_FILE_KEY = "state-file"  # The key of a node's own JSON files, whose paths can change.
 _RECORD_PREFIXES = (b"{", b"\x78\x01")  # A JSON object, and zlib at level 1. Other values are markers.
 # Half a trailer identifies it, so damage to the other half is a mismatch too.
 _TRAILER_PATTERN = re.compile(rb"\r[ \t]{16}.{17}|.{17}[ \t]{16}\n", re.DOTALL)

@@ -10,11 +10,13 @@ import tomli_w
 from pydantic import BaseModel, Field
 from yarl import URL
 
+from fedmerge.errors import IntegrityError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Digest, Identifier, Schema
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.tls import TlsFiles
+from fedmerge.metadata.checksums import STATE_FILE_KEY, verify_checksum
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
@@ -62,8 +64,8 @@ class VoterList(Schema):
 
 @lru_cache(1)  # Each call to etcd reads the file, and would repeat the warning.
 def _parse_voter_list(path: Path, content: bytes) -> VoterList | None:
-    with suppress(ValueError):
-        voter_list = VoterList.model_validate_json(content)
+    with suppress(IntegrityError, ValueError):
+        voter_list = VoterList.model_validate_json(verify_checksum(STATE_FILE_KEY, content))
         urls = [URL(voter) for voter in voter_list.voters]
         if urls and all(url.scheme == "https" and url.host and url.explicit_port for url in urls):
             return voter_list

@@ -1,7 +1,8 @@
 """The revocation record: each node's copy of what a loss of metadata must not undo.
 
 It is a file beside the node's configuration, because a restore replaces the data directory. Only
-``cluster.recovery`` acts on it. See journal/revocations.md.
+``cluster.recovery`` acts on it, except for the revoked tokens that a recovery missed.
+See journal/revocations.md.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -18,12 +20,13 @@ from aiohttp import web
 from pydantic import ValidationError
 
 from fedmerge.concurrency import cancel_tasks, repeat_step
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.errors import FedmergeError, IntegrityError, UnavailableError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
+from fedmerge.metadata.checksums import STATE_FILE_KEY, append_checksum, verify_checksum
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node.monitoring.webhooks import read_subscriptions, read_webhook_history
 from fedmerge.protocol.monitoring_messages import Webhook
@@ -32,6 +35,7 @@ from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.recovery import list_missing_federations, select_recoveries
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.revocations import revoke_missed_tokens
 from fedmerge.rounds.snapshots import FederationSnapshot, read_snapshot
 
 logger = logging.getLogger(__name__)
@@ -80,10 +84,11 @@ def select_undo_ids(audit_entries: Mapping[str, AuditEntry]) -> frozenset[str]:
 def load_record(path: Path) -> RevocationRecord | None:
     try:
         checked_at = datetime.fromtimestamp(path.stat().st_mtime, UTC)
-        return RevocationRecord.decode_stored(path.read_bytes()).model_copy(update={"checked_at": checked_at})
+        content = verify_checksum(STATE_FILE_KEY, path.read_bytes())
+        return RevocationRecord.decode_stored(content).model_copy(update={"checked_at": checked_at})
     except FileNotFoundError:
         return None
-    except ValidationError:
+    except (IntegrityError, ValidationError):
         logger.warning("The revocation record %s is damaged, and is ignored", path)
         return None
 
@@ -141,10 +146,18 @@ class RevocationRecorder:
             webhooks = {item.name: item.record.webhook for item in subscriptions}
             stored = (await self._repository.list_records(FEDERATION_PREFIX, Federation)).values()
             live = {federation.id: federation for federation in stored if not federation.is_deleted}
+            await self._revoke_missed_tokens(live)
             record = await self._read_record(live, webhooks)
             self._checked_time = start_time
             await asyncio.to_thread(self._save_record, record)
             self._record, self._webhooks = record, webhooks
+
+    async def _revoke_missed_tokens(self, live: Mapping[str, Federation]) -> None:
+        """Call this before ``live`` replaces the snapshots: a recovery may not have read this record."""
+        for federation_id, federation in live.items():
+            snapshot = self._record.federations.get(federation_id)
+            if snapshot and snapshot.federation.get_epoch() < federation.get_epoch():
+                await self._repository.run_transaction(partial(revoke_missed_tokens, snapshot=snapshot))
 
     async def _read_record(
         self, live: Mapping[str, Federation], webhooks: dict[str, Webhook]
@@ -196,7 +209,8 @@ class RevocationRecorder:
         try:
             if is_changed or not (self._is_saved and self._path.exists()):
                 self._is_saved = False
-                write_file_durably(self._path, record.model_dump_json().encode())
+                content = append_checksum(STATE_FILE_KEY, record.model_dump_json().encode())
+                write_file_durably(self._path, content)
                 self._is_saved = True
             os.utime(self._path, (self._checked_time, self._checked_time))
         except OSError as error:

@@ -293,6 +293,14 @@ def publish_round(
     return end_round(published, last_acceptance_time, now)
 
 
+def count_lost_publication(federation: Federation, now: float) -> Federation:
+    """Count a publication that may have happened by ``now``, unless the weekly limit has prevented it."""
+    if now < get_earliest_publication_time(federation):
+        return federation
+    publication_times = _record_event(federation.publication_times, now)
+    return federation.model_copy(update={"publication_times": publication_times})
+
+
 def restore_version(federation: Federation, manifest: Manifest) -> Federation:
     """Append a rollback. It merges no update, so the weekly publication limit does not apply."""
     return append_version(federation, manifest).model_copy(

@@ -352,11 +352,18 @@ class Deletion(StoredRecord):
 
 
 class RecoveryProgress(StoredRecord):
-    """A federation's last recovery. ``initial_position`` is ``snapshots.get_position`` before its writes."""
+    """A federation's last recovery. ``initial_position`` is ``snapshots.get_position`` before its writes.
+
+    ``token_hashes`` are the tokens that it kept, because they were valid at ``known_position``, the latest
+    ``snapshots.get_membership_position`` that it saw. With ``--undo-revocations``, there are none.
+    """
 
     recovery_id: str
     initial_position: tuple[int, int, int]
+    has_counted_publication: bool = False
     has_ended_round: bool = False
+    known_position: tuple[int, int] = (0, 0)
+    token_hashes: frozenset[str] = frozenset()
 
 
 class LostDeletions(StoredRecord):

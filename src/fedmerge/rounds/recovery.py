@@ -91,19 +91,26 @@ async def recover_federations(
         # number, and a later recovery gets a higher one, even from the same backup.
         age_seconds = math.ceil(repository.get_time() - creation_time.timestamp())
         next_number = max(federation.max_rounds_per_week + age_seconds + 1, min_numbers.get(federation.id, 0))
-        await _recover_federation(repository, federation, next_number, snapshots.get(federation.id))
+        snapshot, undo_revocations = snapshots.get(federation.id), bool(details.get("undo_revocations"))
+        await _recover_federation(repository, federation, next_number, snapshot, undo_revocations)
 
 
 async def _recover_federation(
-    repository: Repository, federation: Federation, next_number: int, snapshot: FederationSnapshot | None
+    repository: Repository,
+    federation: Federation,
+    next_number: int,
+    snapshot: FederationSnapshot | None,
+    undo_revocations: bool,
 ) -> None:
     name, round_number = federation.name, federation.round.number
     progress_key, numbers = FederationKeys(name).recovery_progress, federation.list_version_numbers()
     progress = await repository.read_record(progress_key)
     assert progress is not None
     origins: frozenset[int] = frozenset()
+    known_position, known_round = progress.initial_position, federation.round
     if snapshot and get_position(snapshot.federation) >= progress.initial_position:
         origins = snapshot.withdrawn_origins.intersection(numbers)
+        known_position, known_round = get_position(snapshot.federation), snapshot.federation.round
     get_status = version_status.assign_status(federation, origins, "withdrawn").get_version_status
     usable_numbers = [number for number in numbers if get_status(number) != "withdrawn"]
 
@@ -115,8 +122,23 @@ async def _recover_federation(
             transaction.put_federation(current, changed)
             transaction.add_audit_entry("versions_skipped", name, first_version=first, last_version=stop - 1)
 
+    async def count_publication(transaction: Transaction) -> None:
+        if (stored := await transaction.read_record(progress_key)) and stored.has_counted_publication:
+            return
+        current = await transaction.read_federation(name)
+        transaction.put_federation(current, lifecycle.count_lost_publication(current, transaction.now))
+        transaction.put_record(progress_key, progress.model_copy(update={"has_counted_publication": True}))
+
     async def end_round(transaction: Transaction) -> None:
-        transaction.put_record(progress_key, progress.model_copy(update={"has_ended_round": True}))
+        if not progress.has_ended_round:
+            tokens = await administration.read_token_table(transaction, name)
+            changes = {
+                "has_counted_publication": True,
+                "has_ended_round": True,
+                "known_position": known_position[:2],
+                "token_hashes": frozenset(() if undo_revocations else tokens.members_by_token_hash),
+            }
+            transaction.put_record(progress_key, progress.model_copy(update=changes))
         if not numbers:
             await administration.cancel_round(transaction, name, round_number, _REASON)
             return
@@ -132,6 +154,9 @@ async def _recover_federation(
         version_status.add_status_events(transaction, current, changed, RECOVERED_STATUS_REASON)
         transaction.put_federation(current, changed)
 
+    # The nodes record a seal before its publication, but the publication only at their next poll.
+    if known_round.seal_id:
+        await repository.run_transaction(count_publication)
     # A repeated call can have more snapshots, which show a later recovery or withdraw the restored model.
     has_later_epoch = snapshot is not None and snapshot.federation.get_epoch() >= federation.get_epoch()
     is_latest_withdrawn = bool(usable_numbers) and usable_numbers[-1] != numbers[-1]

@@ -11,7 +11,7 @@ from fedmerge.rounds import administration, catalog, deletion, lifecycle, versio
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.rounds.snapshots import FederationSnapshot, get_position
+from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
 
 RECOVERED_STATUS_REASON = "It had this status before the loss of metadata."
 
@@ -85,6 +85,30 @@ async def revoke_tokens_and_approvals(transaction: Transaction, name: str) -> No
             federation, changed.model_copy(update={"token_generation": table.generation})
         )
         transaction.add_audit_entry("tokens_revoked", name, unapproved_versions=[*origins])
+
+
+async def revoke_missed_tokens(transaction: Transaction, snapshot: FederationSnapshot) -> None:
+    """Revoke the tokens that the last recovery kept only because it lacked ``snapshot``, which precedes it.
+
+    Unlike the other transactions, this runs while nodes serve, so it changes only those tokens.
+    """
+    name, keys = snapshot.federation.name, FederationKeys(snapshot.federation.name)
+    federation = await transaction.find_federation(name)
+    progress = await transaction.read_record(keys.recovery_progress)
+    if federation is None or progress is None:
+        return
+    if get_membership_position(snapshot.federation) <= progress.known_position:
+        return
+    table = await administration.read_token_table(transaction, name)
+    owners = dict(table.members_by_token_hash)
+    revoked_hashes = (owners.keys() & progress.token_hashes) - snapshot.tokens.members_by_token_hash.keys()
+    if members := sorted(owners.pop(token_hash) for token_hash in revoked_hashes):
+        table = table.model_copy(update={"generation": table.generation + 1, "members_by_token_hash": owners})
+        transaction.put_record(keys.tokens, table)
+        transaction.put_federation(
+            federation, federation.model_copy(update={"token_generation": table.generation})
+        )
+        transaction.add_audit_entry("tokens_revoked", name, members=[*members])
 
 
 async def _adopt_review(transaction: Transaction, name: str, origin: int, review: Review) -> None:

@@ -24,8 +24,9 @@ def ensure_crl_file(config: NodeConfig) -> Path:
     """Without a valid file, etcd refuses every connection."""
     path = config.data_directory / _FILE_NAME
     try:
-        x509.load_der_x509_crl(path.read_bytes())
-    except (FileNotFoundError, ValueError):
+        # cryptography parses the issuer only on access, but etcd refuses a list with a malformed one.
+        x509.load_der_x509_crl(path.read_bytes()).issuer.rfc4514_string()
+    except (FileNotFoundError, KeyError, TypeError, ValueError, x509.InvalidVersion):
         config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_revoked_serials(config, ())
     return path

@@ -5,6 +5,7 @@ must not, because they may have rejoined and acknowledged writes since. The fing
 after a reboot, in a copy of the files, and once another voter has joined.
 """
 
+import re
 import uuid
 from pathlib import Path
 
@@ -14,6 +15,8 @@ from fedmerge.node.config import NodeConfig
 
 _MARKER_NAME = "etcd-forced"
 _UNFINISHED_PREFIX = b"unfinished-"
+# The prefix or the id identifies it, in case the other is damaged. An earlier release left it empty.
+_UNFINISHED_PATTERN = re.compile(rb"(%b.*|.*[0-9a-f]{32})?" % _UNFINISHED_PREFIX, re.DOTALL)
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -32,8 +35,7 @@ def mark_finished(config: NodeConfig) -> None:
 def check_finished(config: NodeConfig) -> None:
     """Before the federations are recovered, the survivor would publish lost version numbers again."""
     path = config.data_directory / _MARKER_NAME
-    # The unfinished marker of an earlier release is empty.
-    if path.exists() and (not (content := path.read_bytes()) or content.startswith(_UNFINISHED_PREFIX)):
+    if path.exists() and _UNFINISHED_PATTERN.fullmatch(path.read_bytes()):
         raise ConflictError(
             "force_quorum_unfinished",
             f"`fedmerge cluster force-quorum` did not finish on node {config.name}. Run it again.",

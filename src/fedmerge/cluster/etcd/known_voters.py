@@ -9,8 +9,10 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from pydantic import TypeAdapter, ValidationError
 
+from fedmerge.errors import IntegrityError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.records import NodeRecord
+from fedmerge.metadata.checksums import STATE_FILE_KEY, append_checksum, verify_checksum
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.revocations import load_record
 
@@ -27,10 +29,11 @@ class KnownVoters:
         self._path = config.data_directory / "etcd-known-voters.json"
         self._stored_counts: dict[str, int] = {}
         try:
-            self._stored_counts = _CHANGE_COUNTS.validate_json(self._path.read_bytes())
+            content = verify_checksum(STATE_FILE_KEY, self._path.read_bytes())
+            self._stored_counts = _CHANGE_COUNTS.validate_json(content)
         except FileNotFoundError:
             pass
-        except ValidationError:
+        except (IntegrityError, ValidationError):
             logger.warning("The list of known voters %s is damaged, and is ignored", self._path)
         record = load_record(config.revocation_file)
         self._recorded_nodes = list(record.nodes.values()) if record else []
@@ -67,7 +70,7 @@ class KnownVoters:
 
     def _save_counts(self, counts: dict[str, int]) -> None:
         if counts != self._stored_counts:
-            write_file_durably(self._path, _CHANGE_COUNTS.dump_json(counts))
+            write_file_durably(self._path, append_checksum(STATE_FILE_KEY, _CHANGE_COUNTS.dump_json(counts)))
         self._counts = self._stored_counts = counts
 
 

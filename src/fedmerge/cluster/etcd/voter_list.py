@@ -13,6 +13,7 @@ from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.records import NodeRecord, list_retired_urls, read_node_records
+from fedmerge.metadata.checksums import STATE_FILE_KEY, append_checksum
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.config import NodeConfig, VoterList
 
@@ -56,8 +57,8 @@ class VoterListUpdater:
         stored = self._config.load_voter_list()
         # The stored index can be higher, if it is from before a restore or a forced quorum.
         if voters != stored.voters or stored.raft_index == 0:
-            voter_list = VoterList(voters=voters, raft_index=raft_index)
-            write_file_durably(self._config.voter_list_path, voter_list.model_dump_json().encode())
+            content = VoterList(voters=voters, raft_index=raft_index).model_dump_json().encode()
+            write_file_durably(self._config.voter_list_path, append_checksum(STATE_FILE_KEY, content))
         return members
 
     async def _read_confirmed_nodes(self) -> list[NodeRecord] | None:
