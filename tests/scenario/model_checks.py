@@ -10,8 +10,8 @@ _MIN_FIRST_MERGE_ACCURACY = 0.2  # Three times that of the initial model, which 
 _MAX_APPROVED_ACCURACY_LOSS = 0.2
 
 
-def _list_scores(history):
-    return {event.arguments["version"]: event.result for event in history.list_answers("evaluate_version")}
+def _list_scores(history, operation="evaluate_version"):
+    return {event.arguments["version"]: event.result for event in history.list_answers(operation)}
 
 
 def _compute_accuracy(scores, class_names):
@@ -62,6 +62,28 @@ def check_retirement(history):
             yield f"{event.operation} of version {number} predicts the retired classes {predicted_names}"
 
 
+def _compute_minimum_accuracy(history, number, class_names):
+    """Return the accuracy on ``class_names`` that a deployment of version ``number`` must reach.
+
+    Adapters on a random backbone can need three rounds to reach ``_MIN_DEPLOYED_ACCURACY``. If the weighted
+    mean of a second merge's inputs improves on the base, the merge therefore need not exceed that mean.
+    """
+    manifests = list_manifests(history)
+    manifest, initial_digest = find_source_manifest(manifests, number), manifests[0]["model_digest"]
+    if manifest["base_digest"] == initial_digest:
+        return _MIN_FIRST_MERGE_ACCURACY
+    base_version = manifest["base_version"]
+    if base_version is None or find_source_manifest(manifests, base_version)["base_digest"] != initial_digest:
+        return _MIN_DEPLOYED_ACCURACY
+    mean_scores = _list_scores(history, "evaluate_input_mean")[manifest["version"]]
+    mean_accuracy = _compute_accuracy(mean_scores, class_names)
+    base_accuracy = _compute_accuracy(_list_scores(history)[base_version], class_names)
+    is_learning_slowly = (
+        max(base_accuracy, _MIN_FIRST_MERGE_ACCURACY) < mean_accuracy < _MIN_DEPLOYED_ACCURACY
+    )
+    return mean_accuracy if is_learning_slowly else _MIN_DEPLOYED_ACCURACY
+
+
 def check_deployment(history):
     """``load_version`` loads a published model that is trained, and about as good as any approved one."""
     scores, class_names, manifests = (
@@ -72,11 +94,9 @@ def check_deployment(history):
     refits = history.list_answers("evaluate_refitted_model")
     for event in history.list_answers("load_version"):
         loaded, number = event.result, event.result["version"]
-        accuracy = _compute_accuracy(loaded, class_names.intersection(event.arguments["own_classes"]))
-        is_first_merge = (
-            find_source_manifest(manifests, number)["base_digest"] == manifests[0]["model_digest"]
-        )
-        minimum = _MIN_FIRST_MERGE_ACCURACY if is_first_merge else _MIN_DEPLOYED_ACCURACY
+        own_classes = class_names.intersection(event.arguments["own_classes"])
+        accuracy = _compute_accuracy(loaded, own_classes)
+        minimum = _compute_minimum_accuracy(history, number, own_classes)
         if loaded["status"] == "withdrawn" or accuracy < minimum:
             yield f"load_version gave the {loaded['status']} version {number}, accuracy {accuracy:.2f}"
         if event.arguments["personalize"]:

@@ -2,8 +2,11 @@
 
 from collections import Counter
 
+import numpy as np
+
 import fedmerge.torch
 from fedmerge import Update
+from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.rounds.in_memory import merge_round
@@ -18,18 +21,41 @@ def _find_exposed_tensors(result, updates, earlier_models):
     """Return the matrices in which a published row is, bit for bit, one that only one member has trained.
 
     A unit without gradient gets the same momentum and weight decay in all members, which reveals nothing.
+    Neither does the initial row of an added class, which every member computes from an earlier model.
     """
+    known_models = list(earlier_models)
+    if class_names := result.tensors.class_names:
+        known_models += [model.select_classes(class_names) for model in known_models]
 
     def count_rows(models, name):
         return Counter(row.tobytes() for model in models for row in model.get(name, ()))
 
     def is_exposed(name):
         published = count_rows([result.tensors, result.refitted_classifier or {}], name).keys()
-        known = count_rows(earlier_models, name).keys()
+        known = count_rows(known_models, name).keys()
         uploaded = count_rows((update.tensors for update in updates), name)
         return any(uploaded[row] == 1 for row in published - known)
 
     return [name for name, array in result.tensors.items() if array.ndim == 2 and is_exposed(name)]
+
+
+def _compute_weighted_mean(spec, updates, models):
+    """Return the mean of ``updates``, weighted by sample count. Bases supply omitted tensors and rows."""
+
+    def complete_model(update):
+        base = models[update.base_version].arrange_classes(None, spec)
+        tensors = {**base, **update.tensors}
+        for name in update.tensors.keys() & base.class_tensor_names:
+            tensors[name] = base[name].copy()
+            tensors[name][find_rows(update.class_names, base.class_names)] = update.tensors[name]
+        return tensors
+
+    inputs, weights = list(map(complete_model, updates)), [update.sample_count for update in updates]
+    means = {
+        name: np.asarray(np.average([item[name] for item in inputs], axis=0, weights=weights), array.dtype)
+        for name, array in inputs[0].items()
+    }
+    return ModelArrays(means).apply_catalog(spec)
 
 
 class ReferenceChain:
@@ -79,6 +105,8 @@ class ReferenceChain:
         self._history.record_fact(
             OPERATOR, "find_exposed_tensors", exposed_names, version=manifest["version"]
         )
+        mean = _compute_weighted_mean(spec, updates[: len(manifest["inputs"])], self._models)
+        self._record_scores("evaluate_input_mean", mean, version=manifest["version"])
         if result.refitted_classifier:
             refitted_model = result.refitted_classifier.apply_to(parent)
             self._record_scores(
