@@ -75,7 +75,8 @@ def _compute_minimum_accuracy(history, number, class_names):
     base_version = manifest["base_version"]
     if base_version is None or find_source_manifest(manifests, base_version)["base_digest"] != initial_digest:
         return _MIN_DEPLOYED_ACCURACY
-    mean_scores = _list_scores(history, "evaluate_input_mean")[manifest["version"]]
+    if (mean_scores := _list_scores(history, "evaluate_input_mean").get(manifest["version"])) is None:
+        return _MIN_DEPLOYED_ACCURACY
     mean_accuracy = _compute_accuracy(mean_scores, class_names)
     base_accuracy = _compute_accuracy(_list_scores(history)[base_version], class_names)
     is_learning_slowly = (
