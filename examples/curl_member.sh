@@ -10,7 +10,7 @@ if [ $# -ne 3 ]; then
     exit 2
 fi
 update_path=$2 model_path=$3
-config=$(tr -d '\r' <"$1")
+config=$(tr -s '\r' '\n' <"$1")
 work_directory=$(mktemp -d)
 trap 'rm -r "$work_directory"' EXIT
 response_path=$work_directory/response

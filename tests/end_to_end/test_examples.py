@@ -5,6 +5,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from fedmerge import ModelSpec
 from fedmerge.formats.digest import compute_file_digest
 
@@ -32,9 +34,11 @@ def test_numpy_members_gain_from_the_published_model(create_federation, tmp_path
     assert first_summary.mean_published_score > first_summary.mean_own_score
 
 
-def test_curl_member_takes_part_in_a_round(create_federation, tmp_path):
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"], ids=["lf", "crlf", "cr"])
+def test_curl_member_takes_part_in_a_round(create_federation, tmp_path, newline):
     federation = create_federation()
     config_path = federation.config_paths["member-00"]
+    config_path.write_text(config_path.read_text(), newline=newline)
     command = (EXAMPLES_DIRECTORY / "curl_member.sh", config_path, tmp_path / "update", tmp_path / "model")
     federation.clients["member-01"].upload(federation.create_update(1))
 
