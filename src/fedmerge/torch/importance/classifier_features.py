@@ -57,15 +57,14 @@ class FeatureCollector:
         omitted_names: Collection[str] = (),
     ) -> None:
         self._model, self._class_count = model, spec.class_count
-        self._weight_name, self._classifier_names = spec.class_tensor_names[0], spec.class_tensor_names
-        self._classifier = [tensors[name].detach() for name in spec.class_tensor_names]
+        self._classifier_names = spec.layers_by_name[str(spec.classifier)].tensor_names  # Without aliases.
+        self._weight_name = self._classifier_names[0]
+        self._classifier = [tensors[name].detach() for name in self._classifier_names]
         self._weight = tensors[self._weight_name]
         self._log_prior = 0 if log_prior is None else torch.from_numpy(log_prior).to(self._weight.device)
         changed = {name: tensor for name, tensor in tensors.items() if name not in omitted_names}
         self._base = None if base_arrays is None else load_substitutes(changed, base_arrays)
-        self._has_base_backbone = changed.keys() <= set(
-            spec.layers_by_name[str(spec.classifier)].tensor_names
-        )
+        self._has_base_backbone = changed.keys() <= set(self._classifier_names)
         self._rows: list[tuple[Array, ...]] = []
         self._model_bytes = sum(tensor.nbytes for tensor in tensors.values())
         self._curve = OverconfidenceCurve(spec.class_count)
