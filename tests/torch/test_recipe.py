@@ -5,6 +5,7 @@ from torch import nn
 
 import fedmerge
 import fedmerge.torch
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.torch import recipe
 from tests.support.federations import SMALL_SPEC
@@ -53,6 +54,23 @@ def test_extrapolation_moves_trainable_parameters_once_and_nothing_else():
             np.testing.assert_array_equal(array, current[name])
         else:
             np.testing.assert_allclose(array, 1.5 * current[name] - 0.5 * previous[name], atol=1e-6)
+
+
+@pytest.mark.parametrize("row_names", ["abcd", "db", "cad"])
+def test_extrapolation_keeps_the_rows_that_either_model_has_retired(row_names):
+    def create_version(seed, retired_name):
+        torch.manual_seed(seed)
+        return ModelArrays(copy_arrays(nn.Linear(3, 4)), tuple("abcd"), ("weight", "bias"), (retired_name,))
+
+    model, previous = nn.Linear(3, 4), create_version(0, "b")
+    fedmerge.torch.load_model(model, create_version(1, "c"), class_names=list(row_names))
+    current = copy_arrays(model)
+    recipe.extrapolate_model(model, previous)
+    for name, array in copy_arrays(model).items():
+        for row, class_name in enumerate(row_names):
+            step = current[name][row] - previous[name]["abcd".index(class_name)]
+            momentum = 0 if class_name in "bc" else 0.5
+            np.testing.assert_allclose(array[row], current[name][row] + momentum * step, atol=1e-6)
 
 
 def test_previous_model_of_another_architecture_changes_nothing():

@@ -22,9 +22,10 @@ from torch import Tensor, nn
 
 from fedmerge import importance
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.classifier_rows import get_recorded_classes, get_retired_classes
 from fedmerge.torch.model.inference import convert_class_counts
 from fedmerge.torch.model.modes import use_training_mode
 from fedmerge.torch.model.state import (
@@ -140,13 +141,21 @@ def extrapolate_model(
 ) -> None:
     """Replace each trainable parameter θ by θ + ``momentum`` (θ - θ_previous), in place.
 
-    Buffers keep their values: an extrapolated running variance could be negative.
+    Buffers keep their values: an extrapolated running variance could be negative. So does the row of a class
+    that either model has retired: its difference is the retirement's offset, and no training step.
     """
     with unwrap_model(model) as root, use_training_mode(root), torch.no_grad():
-        arrays = read_model_arrays(previous_model, get_state_tensors(root), get_recorded_classes(root)[0])
+        row_names, class_tensor_names = get_recorded_classes(root)
+        arrays = read_model_arrays(previous_model, get_state_tensors(root), row_names)
+        retired_names = (*get_retired_classes(root), *arrays.retired_class_names)
+        rows = [row for row, index in enumerate(find_rows(row_names or (), retired_names)) if index >= 0]
         for name, parameter in root.named_parameters():
             if parameter.requires_grad:
-                parameter.lerp_(convert_to_tensor(arrays[name]).to(parameter), -momentum)
+                previous = convert_to_tensor(arrays[name]).to(parameter)
+                if rows and name in class_tensor_names:
+                    previous = previous.clone()
+                    previous[rows] = parameter[rows]
+                parameter.lerp_(previous, -momentum)
 
 
 def load_start_model(

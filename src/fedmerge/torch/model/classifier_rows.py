@@ -13,11 +13,13 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.torch.model.sharding import is_gathered_parameter
 
 _ATTRIBUTE = "_fedmerge_classes"  # It holds plain tuples, so that it survives deepcopy and pickle.
+_RETIRED_ATTRIBUTE = "_fedmerge_retired_classes"
 
 
 def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
     if arrays.class_names is not None:
         setattr(root, _ATTRIBUTE, (arrays.class_names, arrays.class_tensor_names))
+        setattr(root, _RETIRED_ATTRIBUTE, arrays.retired_class_names)
         _update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
     elif hasattr(root, _ATTRIBUTE):
         delattr(root, _ATTRIBUTE)
@@ -43,6 +45,11 @@ def get_recorded_classes(root: nn.Module) -> tuple[RowNames | None, tuple[str, .
         name in parameters and len(parameters[name]) == len(names or ()) for name in tensor_names
     )
     return (names, tensor_names) if is_current else (None, ())
+
+
+def get_retired_classes(root: nn.Module) -> tuple[str, ...]:
+    """Return the classes that were retired in the last loaded model with class names."""
+    return getattr(root, _RETIRED_ATTRIBUTE, ())
 
 
 def pad_row_names(names: RowNames, row_count: int) -> RowNames:

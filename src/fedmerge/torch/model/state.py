@@ -229,7 +229,7 @@ def read_model_arrays(
     tensors: Mapping[str, Tensor],
     row_names: RowNames | None = None,
     spec: ModelSpec | None = None,
-) -> Mapping[str, Array]:
+) -> ModelArrays:
     """Return the arrays of ``source``; raise unless they have the names and shapes of ``tensors``.
 
     If ``source`` or ``spec`` names the classes, the classifier gets the rows ``row_names``.
