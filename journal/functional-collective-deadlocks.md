@@ -11,3 +11,4 @@
 **Cost.** torch's private `OpOverloadPacket.__call__` is wrapped while one rank runs alone. A direct call of an overload is not intercepted.
 
 **Test.** `test_functional_collectives_on_first_rank_are_refused` in tests/torch/test_member_collectives.py.
+`test_overload_of_a_collective_on_an_isolated_rank_is_refused` (xfail) shows the open part.

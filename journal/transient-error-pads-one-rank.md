@@ -6,6 +6,6 @@
 
 **Cause.** One rank's read of the short last batch failed once. Only that rank padded the batch, so the ranks' checksums differed.
 
-**Fix.** A rank pads the batch only if two reads of it fail. An error that lasts for exactly those two reads still has the effect.
+**Fix.** A rank pads the batch only if two reads of it fail and a read of the padded batch between them succeeds. An error in that read is raised on all ranks.
 
-**Test.** `test_copies_count_once_after_a_transient_error_in_the_short_batch`.
+**Test.** `test_copies_count_once_after_a_transient_error_in_the_short_batch` and `test_consecutive_read_errors_in_the_short_batch_are_raised_on_all_ranks`.

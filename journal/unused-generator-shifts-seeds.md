@@ -11,3 +11,4 @@
 **Cost.** Each rank reads one more batch. A generator that only workers or later batches use still depends on the order of discovery.
 
 **Test.** `test_copies_count_once_if_one_rank_references_an_unused_generator` in tests/torch/test_member_shards.py.
+`test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) shows the open part.

@@ -12,7 +12,7 @@ from torch.utils import data
 
 import fedmerge
 import fedmerge.torch
-from fedmerge.torch.member.collectives import allow_all_reduce
+from fedmerge.torch.member.collectives import allow_all_reduce, isolate_rank
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from tests.torch.stream_training import (
@@ -127,6 +127,20 @@ def call_functional_collectives(rank, directory):
 
 def test_functional_collectives_on_first_rank_are_refused(tmp_path):
     run_ranks(call_functional_collectives, tmp_path)
+
+
+def call_collective_overload(rank, directory):
+    def compute_sum():
+        operators, group_name = torch.ops._c10d_functional, distributed.group.WORLD.group_name
+        return operators.wait_tensor(operators.all_reduce.default(torch.ones(1), "sum", group_name)).item()
+
+    with pytest.raises(fedmerge.InvalidInputError, match="without the other ranks"), isolate_rank():
+        compute_sum()  # Both ranks call it, so that the test cannot deadlock.
+
+
+@pytest.mark.xfail(reason="OpOverload.__call__ is not intercepted.", strict=True)
+def test_overload_of_a_collective_on_an_isolated_rank_is_refused(tmp_path):
+    run_ranks(call_collective_overload, tmp_path)
 
 
 @allow_all_reduce()

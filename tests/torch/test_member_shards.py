@@ -436,3 +436,40 @@ def count_copies_after_transient_error(rank, directory):
 
 def test_copies_count_once_after_a_transient_error_in_the_short_batch(tmp_path):
     run_ranks(count_copies_after_transient_error, tmp_path)
+
+
+def count_copies_after_consecutive_errors(rank, directory):
+    errors = [OSError("The read timed out.")] * 2 * rank
+
+    def collate_samples(samples):
+        """Fail for the first short batch, and for the next batch of any size."""
+        if errors and (len(samples) < 32 or len(errors) == 1):
+            raise errors.pop()
+        return data.default_collate(samples)
+
+    loader = data.DataLoader(data.TensorDataset(INPUTS, LABELS), 32, collate_fn=collate_samples)
+    with pytest.raises(OSError, match="The read timed out"):
+        count_samples(loader)
+    assert count_samples(loader) == 400
+
+
+def test_consecutive_read_errors_in_the_short_batch_are_raised_on_all_ranks(tmp_path):
+    run_ranks(count_copies_after_consecutive_errors, tmp_path)
+
+
+def count_copies_with_generator_in_workers(rank, directory):
+    generators = [torch.Generator().manual_seed(rank) for _ in range(2 - rank)]
+
+    def add_noise(index, inputs):
+        return inputs + torch.randn(6, generator=generators[index])
+
+    for index in (0, -1):
+        dataset = TransformedDataset(partial(add_noise, index))
+        assert (
+            count_samples(data.DataLoader(dataset, 32, num_workers=1, multiprocessing_context="fork")) == 400
+        )
+
+
+@pytest.mark.xfail(reason="Workers advance copies, so an unused generator shifts the seeds.", strict=True)
+def test_copies_count_once_if_workers_use_one_of_several_generators(tmp_path):
+    run_ranks(count_copies_with_generator_in_workers, tmp_path)

@@ -98,13 +98,19 @@ def _requires_padding(loader: data.DataLoader[Any], indices: Sequence[Any], read
     """Return whether the short last batch raises. Padding makes reordered copies differ."""
     if not has_index_batches(loader):
         return False
+
+    def read_samples(sample_indices: Sequence[Any]) -> None:
+        for item in rebuild_loader(loader, sample_indices):
+            read_fields(item)
+
     with use_fixed_seeds(loader, read_fields):
         start_index = len(indices) - len(indices) % get_batch_size(loader)
         for _ in range(2):  # A transient error would make only this rank pad.
-            with suppress(Exception):  # A permanent error with another cause recurs in the padded batch.
-                for item in rebuild_loader(loader, indices[start_index:]):
-                    read_fields(item)
+            with suppress(Exception):
+                read_samples(indices[start_index:])
                 return False
+            # This raises an error that does not depend on the batch size.
+            read_samples(pad_indices(loader, indices, indices)[start_index:])
     return True
 
 
