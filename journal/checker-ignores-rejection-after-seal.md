@@ -10,3 +10,5 @@ rejected one, two or three, which left a quorum, so the round was sealed again w
 **Fix.** A member may be missing if the operator rejected its upload after all inputs of that version had been created,
 and after the last status that showed the round open. An independent review found the first condition alone too weak.
 The quorum is still required. The same saved histories were checked again.
+
+**Test.** `tests/history/test_quorum_check.py`.

@@ -14,8 +14,8 @@ of those updates is rejected now.
 **Cost.** Some random weights get the factor 2⁻²⁰ instead of a rejection: those of a lone classifier at three times the base's
 norm, and some in a network of 8 inputs, where alignment finds a cosine above 0.37. Beside a small base they are only discounted too.
 
-**Open.** Those members still get factors down to 2⁻²⁰. One that moves more than 10 limits from an ordinary base is rejected, because
-nothing in a diagonal update tells it from divergence.
+**Open.** Those members still get factors down to 2⁻²⁰. One that moves more than 10 limits from an ordinary base was rejected until
+[a later fix](rejection-needs-evidence.md).
 
 **Tests.** In `tests/merge/test_outliers.py`, the two that end in `without_a_gain` and the one on a lone classifier. In `tests/properties`,
 `test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`.

@@ -25,8 +25,8 @@ feature map of its only holder, which the merged backbone does not follow if tha
 [docs/influence.md](../docs/influence.md#measurements) has the figures. A discounted input counts toward the quorum. On seed 100 of
 `benchmarks.class_retention`, classes with one holder score 58.9% instead of 62.8% in version 2, and 76.1% instead of 72.6% in version 4.
 
-**Open.** On seed 5116, two of three honest members lose over 20 points on their own samples and are rejected as diverged, although
-their merge would score 79%. Ten times the rate has shown the same gain and change.
+**Fixed later.** On seed 5116, two of three honest members lost over 20 points on their own samples and were
+[rejected as diverged](rejection-needs-evidence.md), although their merge would have scored 79%.
 
 **Tests.** `tests/properties`, and in `tests/merge/test_outliers.py` those on weight decay, a small base, a late input's features
 and small changes that lose accuracy.
