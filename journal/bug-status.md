@@ -5,8 +5,8 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 195 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 34 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 197 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 35 |
 | Open | It has no fix. | 6 | 7 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 1 |
@@ -147,6 +147,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` (xfail) |
 | [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` (xfail) |
 | [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` No xfail test for a new node id. |
+| [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused`<br>`tests/torch/test_member_collectives.py::test_overload_of_a_collective_on_an_isolated_rank_is_refused` (xfail) |
 | [An honest diagonal update was rejected as random weights](honest-diagonal-update-rejected.md) | `tests/properties/test_honest_federations.py::test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [The discount of another start depended on the inputs' order](input-order-changes-discount.md) | `tests/merge/test_outliers.py::test_only_long_training_explains_weights_that_lost_the_base`<br>`tests/merge/test_outliers.py::test_another_start_is_discounted_if_training_moves_three_base_norms` (xfail) |
 | [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail) |
@@ -170,10 +171,10 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
 | [The comparison of ranks gave `collate_fn` a short batch](short-batch-in-rank-comparison.md) | `tests/torch/test_member_shards.py::test_ranks_are_compared_if_collate_fn_requires_full_batches`<br>`tests/torch/test_member_shards.py::test_round_on_one_rank_completes_if_collate_fn_requires_full_batches` (xfail) |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
-| [A transient read error doubled a member's weight](transient-error-pads-one-rank.md) | `tests/torch/test_member_shards.py::test_copies_count_once_after_a_transient_error_in_the_short_batch` No xfail test for an error in exactly two reads. |
 | [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/cluster/test_repeated_recoveries.py::test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_with_only_outdated_records_keeps_a_federation_whose_deletion_was_undone` (xfail) |
 | [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) |
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
+| [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator`<br>`tests/torch/test_member_shards.py::test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) |
 
 ### Fixed
 
@@ -188,6 +189,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A version stayed the best one without the classifier with which it won](best-version-without-its-refit.md) | `tests/cluster/test_restored_decisions.py::test_former_best_version_returns_without_the_classifier_that_replaced_it` |
 | [A loss cached an emulated `all_reduce`](cached-emulated-all-reduce.md) | `tests/torch/test_member_collectives.py::test_all_reduce_in_loss_function_is_refused_before_its_result_is_cached` |
 | [A checkpoint after a failed `finish_round` lacked the round's progress](checkpoint-after-failed-save.md) | `tests/torch/test_member_failed_save.py::test_checkpoint_after_a_failed_save_holds_the_progress` |
+| [A classifier with two names failed `finish_round`](classifier-with-two-names.md) | `tests/torch/test_member_aliases.py::test_round_publishes_if_the_classifier_has_two_names` |
 | [One clock that was ahead expired a backup's hold](clock-ahead-expires-hold.md) | `tests/cluster/test_overlapping_backups.py::test_hold_outlasts_a_clock_that_is_ahead_by_a_supported_skew` |
 | [A closed standard output gave a traceback](closed-standard-stream.md) | `tests/cli/test_frame.py::test_closed_standard_stream_discards_its_output` |
 | [A collective operation in `loss_function` deadlocked the ranks](collective-in-loss-function-deadlocks.md) | `tests/torch/test_member_collectives.py::test_round_completes_if_a_loss_of_transformers_calls_all_reduce` |
@@ -195,6 +197,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Concurrent calls were refused although they did not conflict](concurrent-calls-refused.md) | `tests/api/test_request_ids.py::test_overtaken_commands_succeed_unless_they_conflict` |
 | [A corrupt replica was counted before it was moved](corrupt-replica-counted-early.md) | `tests/storage/test_repair.py::test_the_scrub_replaces_a_corrupt_replica_that_nobody_reads` |
 | [A kill inside `finish_round` changed the resumed round](crash-replaces-drift-state.md) | `tests/torch/test_member_checkpoints.py::test_crash_while_the_update_is_saved_gives_the_uninterrupted_state` |
+| [`curl_member.sh` failed on credentials with CR line endings](curl-member-carriage-returns.md) | `tests/end_to_end/test_examples.py::test_curl_member_takes_part_in_a_round` |
 | [A recovery ignored a current revocation record](current-record-ignored-after-undo.md) | `tests/cluster/test_repeated_recoveries.py::test_record_that_began_after_undo_revocations_repeats_its_deletion` |
 | [Copying a batch failed for some batch classes](custom-batch-copies.md) | `tests/torch/test_member_arguments.py::test_batch_with_custom_construction_or_attribute_access_is_copied` |
 | [A flipped bit in a record's checksum was not detected](damaged-checksum-is-not-detected.md) | `tests/metadata/test_integrity.py::test_no_flipped_bit_changes_a_record_and_earlier_releases_stay_compatible` |
@@ -227,7 +230,6 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The first step did not check the loop's arguments](first-step-skips-argument-check.md) | `tests/torch/test_member_arguments.py::test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_first_step` |
 | [A complete float16 checkpoint was refused](float16-checkpoint-refused.md) | `tests/torch/test_member_checkpoints.py::test_16_bit_checkpoint_may_round_a_parameter_to_its_starting_value` |
 | [The guide's remedy for `etcd_cluster_differs` was refused](force-quorum-beside-second-cluster.md) | None; only the guide changed. |
-| [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused` |
 | [Equal seeds made rejection sampling loop forever](generators-share-one-seed.md) | `tests/torch/test_member_shards.py::test_fixed_seeds_give_each_generator_a_distinct_sequence` |
 | [A group named `classes/<another group>` got honest inputs rejected](group-name-collides-with-result-key.md) | `tests/merge/test_group_names.py::test_a_group_may_be_named_like_a_result_key_of_another_group` |
 | [A call to etcd timed out in the client's own handshake queue](handshake-queue-counts-toward-timeout.md) | `tests/metadata/test_etcd_faults.py::test_call_does_not_time_out_while_the_handshake_queue_advances` |
@@ -265,6 +267,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [`merge_failing` ended at each change of coordinator](merge-error-lost-at-takeover.md) | `tests/node/test_coordinator_faults.py::test_successor_reports_the_last_error_until_its_own_merge_ends` |
 | [A mixture of SDKs spoiled the classifier](mixed-sdks-classifier.md) | `tests/merge/test_trained_networks.py::test_no_mixture_of_sdks_is_worse_than_the_earlier_sdk_alone` |
 | [One mixup batch deleted all recorded samples](mixup-deletes-samples.md) | `tests/torch/test_member_streams.py::test_one_mixed_batch_keeps_the_other_samples` |
+| [The round momentum continued the restoration of a retired class](momentum-after-a-restored-class.md) | `tests/torch/test_recipe.py::test_extrapolation_keeps_the_rows_that_either_model_has_retired` |
 | [The round momentum corrupted a frozen weight](momentum-with-folded-adapter.md) | `tests/torch/test_model_isolation.py::test_round_momentum_keeps_the_frozen_weight_of_an_adapter_that_is_folded` |
 | [The copy of a named tuple lacked its instance attributes](named-tuple-copy-lacks-attributes.md) | `tests/torch/test_member_arguments.py::test_copy_of_a_named_tuple_has_its_instance_attributes` |
 | [A round of honest updates failed with `merge_overflow`](nearly-equal-class-means.md) | `tests/properties/test_honest_federations.py::test_a_base_with_nearly_constant_features_gives_a_finite_classifier` |
@@ -349,6 +352,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A stopped fork server stalled a round](stopped-fork-server-stalls-a-round.md) | `tests/node/test_fork_timeouts.py::test_round_publishes_although_all_fork_servers_are_stopped` |
 | [No update could name a stored class that is not in NFC](stored-catalog-not-in-nfc.md) | `tests/end_to_end/test_unusual_documents.py::test_update_can_name_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd` |
 | [A corrupt input was reported as `merge_failed`](task-error-loses-its-code.md) | `tests/node/test_coordinator_faults.py::test_input_that_a_task_finds_corrupt_is_the_delay_reason` |
+| [A transient read error doubled a member's weight](transient-error-pads-one-rank.md) | `tests/torch/test_member_shards.py::test_copies_count_once_after_a_transient_error_in_the_short_batch` |
 | [`cluster nodes --wait` missed one truncated replica among many](truncated-replica-among-many.md) | `tests/storage/test_chunk_store.py::test_check_compares_all_sizes_while_time_remains` |
 | [Two restores removed a webhook that had replaced another](two-restores-remove-a-replaced-webhook.md) | `tests/cluster/test_restored_webhooks.py::test_restores_remove_exactly_the_removed_webhooks` |
 | [A cluster with two voters raised no alert](two-voters-raise-no-alert.md) | `tests/cluster/test_voter_redundancy.py::test_alert_fires_while_the_cluster_has_two_voters` |
@@ -359,7 +363,6 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded` |
 | [An upload was rejected while a stopped node had its intact replica](unrecorded-replica-counts-as-absent.md) | `tests/storage/test_replica_counts.py::test_absence_is_confirmed_only_after_every_member_has_answered` |
 | [Every update of a `loralib` model was refused](untrained-adapter-spec.md) | `tests/torch/test_model_isolation.py::test_folding_adapter_has_the_same_spec_before_and_after_training` |
-| [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator` |
 | [With `loss_function`, an unused string made copies count once per rank](unused-strings-distinguish-ranks.md) | `tests/torch/test_member_shards.py::test_strings_distinguish_ranks_only_if_loss_function_reads_them` |
 | [A full disk under standard output gave a traceback](unwritable-standard-output.md) | `tests/cli/test_frame.py::test_unwritable_standard_output_gives_no_traceback` |
 | [The output check misread safetensors headers](update-check-misreads-headers.md) | `tests/cli/test_local_files.py::test_update_of_another_writer_is_not_replaced` |
