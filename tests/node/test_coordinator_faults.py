@@ -461,3 +461,43 @@ def test_node_that_starts_alone_sets_a_deadline_if_its_clock_agrees_with_the_lea
 
     wait_until(change_deadline, "an accepted deadline")
     assert federation.send("get_status").json()["state"] == "open"
+
+
+def test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    wait_for_coordinator(federation)
+    cluster.kill(*cluster.nodes)
+    cluster.write_control("node-1.clock-offset", -1800)
+    cluster.start("node-1")
+
+    def change_deadline():
+        with suppress(urllib3.exceptions.HTTPError):
+            response = federation.send("change_round", body={"deadline_seconds": 600}, round=1)
+            return response.json().get("error", {}).get("code")
+
+    wait_until(lambda: change_deadline() == "clock_unconfirmed", "the API of node-1")
+    cluster.write_control("node-1.clock-offset", 0)  # The wall time of node-1 after 1,800 s alone.
+    for _ in range(10):  # The election compares the clock with the lease every 0.25 s.
+        time.sleep(0.25)
+        assert change_deadline() == "clock_unconfirmed"
+
+
+@pytest.mark.xfail(reason="The node cannot distinguish this from an immediate restart.", strict=False)
+def test_clock_that_stood_still_during_an_outage_sets_no_past_deadline(start_cluster, tmp_path):
+    cluster = start_cluster()
+    federation = Federation(cluster, tmp_path)
+    wait_for_coordinator(federation)
+    cluster.kill(*cluster.nodes)
+    for name in "node-2", "node-3":  # Only their clocks advance during the outage.
+        cluster.write_control(f"{name}.clock-offset", 2 * DAY_SECONDS)
+    cluster.start("node-1")
+
+    def is_serving():
+        with suppress(urllib3.exceptions.HTTPError):
+            return federation.send("get_status").status == 200
+
+    wait_until(is_serving, "the API of node-1")
+    response = federation.send("change_round", body={"deadline_seconds": 600}, round=1)
+    cluster.restart("node-2", "node-3")
+    assert response.status == 503 or federation.send("get_status", node=1).json()["state"] == "open"

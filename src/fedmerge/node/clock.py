@@ -33,6 +33,7 @@ class ClusterClock:
         self._list_peer_times = list_peer_times
         self._is_isolated = is_isolated
         self.is_confirmed = False
+        self.start_wall_time = get_wall_time()
         self.reset_time()
 
     def reset_time(self) -> None:
