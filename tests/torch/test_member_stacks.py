@@ -187,6 +187,31 @@ def test_validation_set_with_other_class_directories_is_renumbered(create_federa
     assert (report.published_score, report.sample_count) == (1, 160)
 
 
+@pytest.mark.parametrize(
+    ("training_classes", "validation_classes", "labels", "rows"),
+    [
+        pytest.param([0, 1, 3], [0, 3], [0, 3], [0, 3], id="labels-of-fewer-classes"),
+        pytest.param([0, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], id="labels-of-more-classes"),
+        pytest.param([1, 2, 3, 4], [1, 2, 4], [0, 1, 2], [0, 1, 3], id="indices-of-integer-names"),
+    ],
+)
+def test_integer_classes_are_renumbered_unless_they_are_the_labels(
+    create_federation, tmp_path, training_classes, validation_classes, labels, rows
+):
+    model = nn.Linear(6, 4)
+    model.load_state_dict({"weight": CENTERS[:4], "bias": -CENTERS[:4].square().sum(dim=1) / 2})
+    fedmerge.torch.save_model(model, tmp_path / "initial")
+    spec = fedmerge.torch.derive_spec(model, CENTERS)
+    client = create_federation(spec=spec, initial_model=tmp_path / "initial").clients["member-00"]
+    training_set = data.TensorDataset(*create_batch([0, 3], 0))
+    validation_set = data.TensorDataset(CENTERS[rows * 40], torch.tensor(labels * 40))
+    training_set.classes, validation_set.classes = training_classes, validation_classes
+    loader, validation_loader = (data.DataLoader(dataset, 32) for dataset in (training_set, validation_set))
+    Member(client, model, loader, validation_loader=validation_loader).start_round()
+    report = client.list_evaluations()[0].own
+    assert (report.published_score, report.sample_count) == (1, len(validation_set))
+
+
 def test_samples_of_a_retired_class_are_ignored(federation, monkeypatch):
     spec = federation.operator.get_spec().replace_retired_classes(["salt"])
     monkeypatch.setattr(fedmerge.Client, "get_spec", lambda *_: spec)
