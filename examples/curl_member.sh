@@ -65,7 +65,10 @@ version=$(read_field version)
 
 send_request "versions/$version/manifest"
 model_digest=$(read_field model_digest)
-send_request "versions/$version/model"
+send_request "versions/$version/model" --dump-header "$work_directory/response-headers"
 sha256sum --check --quiet <<<"$model_digest  $response_path"
 mv -- "$response_path" "$model_path"
 echo "Version $version is in $model_path."
+if grep -qi '^Fedmerge-Version-Status: *withdrawn' "$work_directory/response-headers"; then
+    echo "Version $version is withdrawn. Do not deploy it or train from it." >&2
+fi

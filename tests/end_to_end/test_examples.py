@@ -53,3 +53,19 @@ def test_curl_member_takes_part_in_a_round(create_federation, tmp_path, newline)
     version = federation.operator.get_latest_version()
     assert compute_file_digest(tmp_path / "model") == version.model_digest
     assert version.manifest.inputs[0].digest == update.digest
+
+
+def test_curl_member_warns_about_a_withdrawn_version(create_federation, tmp_path):
+    federation = create_federation()
+    config_path = federation.config_paths["member-00"]
+    command = (EXAMPLES_DIRECTORY / "curl_member.sh", config_path, tmp_path / "update", tmp_path / "model")
+    for base_version in (0, 1):
+        federation.clients["member-01"].upload(federation.create_update(1, base_version=base_version))
+        federation.create_update(0, base_version=base_version).save(tmp_path / "update")
+        result = run_program(*command)
+        assert (result.returncode, "withdrawn" in result.stderr) == (0, False), result.stderr
+
+    federation.operator.roll_back(1, round_number=3)
+    result = run_program(*command)
+    assert (result.returncode, "Version 2 is withdrawn." in result.stderr) == (0, True), result.stderr
+    assert compute_file_digest(tmp_path / "model") == federation.operator.get_version(2).model_digest
