@@ -14,7 +14,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import compute_log_prior
-from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches
+from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, merge_single_samples
 from fedmerge.torch.data.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.importance.classification import validate_targets
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
@@ -132,7 +132,7 @@ def _count_correct(
 ) -> Array:
     """Return int64 (1 + models x priors, classes): each class's samples, then its correct predictions."""
     counts: Any = 0
-    for batch in batches:
+    for batch in merge_single_samples(root, batches):
         labels = batch.get_class_indices()
         selections = [labels]
         for substitutes in models:

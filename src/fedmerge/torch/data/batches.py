@@ -167,6 +167,31 @@ def merge_batches(batches: Iterable[Batch], batch_size: int) -> Iterator[Batch]:
         yield _concatenate_batches(pending)
 
 
+def merge_single_samples(model: nn.Module, batches: Iterable[Batch]) -> Iterator[Batch]:
+    """Append each batch of one sample to the previous batch, if ``model`` uses batch statistics in eval mode.
+
+    A BatchNorm with ``track_running_stats=False`` raises if it gets one value per channel.
+    """
+    if not any(
+        isinstance(module, nn.modules.batchnorm._BatchNorm) and module.running_mean is None
+        for module in model.modules()
+    ):
+        yield from batches
+        return
+    pending: list[Batch] = []
+    for batch in batches:
+        if len(batch) == 1 and pending and batch.get_sample_shapes() == pending[0].get_sample_shapes():
+            yield _concatenate_batches([pending.pop(), batch])
+            continue
+        if pending:
+            yield pending.pop()
+        if len(batch) == 1:
+            yield batch
+        else:
+            pending.append(_concatenate_batches([batch]))  # A copy, because the loader may reuse its tensors.
+    yield from pending
+
+
 def check_label_set(labels: Set[float]) -> None:
     """Refuse the distinct ``labels`` of a loader if none is usable, or if they encode two classes as ±1."""
     if not any(label >= 0 for label in labels):

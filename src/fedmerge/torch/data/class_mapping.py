@@ -21,7 +21,7 @@ from fedmerge.formats.catalog import RowNames, check_known_classes, find_rows, p
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.torch.data.batches import Batch, BatchUnpacker, sample_loader
+from fedmerge.torch.data.batches import Batch, BatchUnpacker, merge_single_samples, sample_loader
 from fedmerge.torch.model.classifier_rows import get_recorded_classes, pad_row_names
 from fedmerge.torch.model.inference import compute_logits, convert_class_counts
 from fedmerge.torch.model.state import unwrap_model
@@ -244,7 +244,7 @@ def predict_samples(
     sample = sample_loader(root, loader, unpack_batch, _PROBE_SAMPLE_COUNT, np.random.default_rng(0))
     pairs = [
         (batch.get_class_indices(), compute_logits(root, batch).argmax(dim=1).cpu().numpy())
-        for batch in sample.batches
+        for batch in merge_single_samples(root, sample.batches)
     ]
     labels, predictions = map(np.concatenate, zip(*pairs, strict=True))
     return labels[labels >= 0], predictions[labels >= 0]

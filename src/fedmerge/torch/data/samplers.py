@@ -3,7 +3,8 @@
 import copy
 import sys
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain, islice
 from typing import Any, TypeGuard
 
@@ -179,7 +180,7 @@ def can_rebuild_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
 
 
 def _overrides_iter(loader: data.DataLoader[Any]) -> bool:
-    return type(loader).__iter__ is not data.DataLoader.__iter__
+    return type(loader).__iter__ not in (data.DataLoader.__iter__, _FilteredLoader.__iter__)
 
 
 def _may_oversample(loader: data.DataLoader[Any]) -> bool:
@@ -247,6 +248,22 @@ class _SubclassLoader(data.DataLoader[Any]):
             batches = batches[item_count:] if item_count else []
 
 
+class _FilteredLoader(data.DataLoader[Any]):
+    """Skips a batch whose samples are all None, which a ``collate_fn`` that drops None cannot collate."""
+
+    def __init__(self, dataset: Any, collate_fn: Callable[[Any], Any], **options: Any) -> None:
+        super().__init__(dataset, collate_fn=partial(_collate_samples, collate_fn), **options)
+
+    def __iter__(self) -> Any:
+        return (item for item in super().__iter__() if item is not None)
+
+
+def _collate_samples(collate_fn: Callable[[Any], Any], samples: Any) -> Any:
+    if isinstance(samples, list) and all(sample is None for sample in samples):
+        return None
+    return collate_fn(samples)
+
+
 def _copy_loader(loader: data.DataLoader[Any], **attributes: Any) -> data.DataLoader[Any]:
     """``DataLoader.__setattr__`` refuses a new sampler. The copy shares no worker with ``loader``."""
     copied = copy.copy(loader)
@@ -268,7 +285,7 @@ def rebuild_loader(loader: data.DataLoader[Any], indices: Sequence[Any] | None) 
             if loader.batch_sampler is None
             else {"batch_sampler": batches}
         )
-    return create_loader(loader, **options)
+    return create_loader(loader, _FilteredLoader, **options)
 
 
 def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> Iterable[Any]:
@@ -278,11 +295,13 @@ def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> 
     return loader
 
 
-def create_loader(loader: data.DataLoader[Any], **options: Any) -> data.DataLoader[Any]:
+def create_loader(
+    loader: data.DataLoader[Any], loader_class: type[data.DataLoader[Any]] = data.DataLoader, **options: Any
+) -> data.DataLoader[Any]:
     """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
     if _overrides_iter(loader):  # Its __iter__ may transform the batches.
         return _SubclassLoader(loader, **options)
-    return data.DataLoader(
+    return loader_class(
         loader.dataset,
         collate_fn=loader.collate_fn,
         num_workers=loader.num_workers,

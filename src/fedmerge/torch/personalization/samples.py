@@ -13,7 +13,14 @@ from rich.progress import track
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
-from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, merge_batches, sample_loader
+from fedmerge.torch.data.batches import (
+    Batch,
+    BatchUnpacker,
+    LabeledBatches,
+    merge_batches,
+    merge_single_samples,
+    sample_loader,
+)
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.fingerprints import compute_sample_keys
 from fedmerge.torch.data.samplers import (
@@ -120,9 +127,8 @@ class MemberData:
         return held_out
 
     def _prepare_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
-        return merge_batches(
-            self._mapping.map_batches(batches) if self._mapping else batches, self.batch_size
-        )
+        batches = self._mapping.map_batches(batches) if self._mapping else batches
+        return merge_single_samples(self.root, merge_batches(batches, self.batch_size))
 
     def draw_batches(self, sample_limit: int, loader: Iterable[Any] | None = None) -> Iterator[Batch]:
         """Yield a uniform sample of ``loader``, by default the training loader."""
