@@ -5,8 +5,8 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 197 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 35 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 198 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 37 |
 | Open | It has no fix. | 6 | 7 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 1 |
@@ -169,6 +169,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` (one case xfail) |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` (one case xfail) |
 | [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
+| [A batch of only unreadable samples ended `finish_round`](batch-of-unreadable-samples.md) | `tests/torch/test_short_batches.py::test_round_completes_if_the_sample_that_drop_last_omits_is_none`<br>`tests/torch/test_short_batches.py::test_update_skips_a_batch_whose_inputs_are_all_none` (xfail) |
+| [A BatchNorm without running statistics got a batch of one sample](batch-norm-single-sample.md) | `tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_a_remainder_of_one_sample`<br>`tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_one_held_out_sample` (xfail) |
 | [The comparison of ranks gave `collate_fn` a short batch](short-batch-in-rank-comparison.md) | `tests/torch/test_member_shards.py::test_ranks_are_compared_if_collate_fn_requires_full_batches`<br>`tests/torch/test_member_shards.py::test_round_on_one_rank_completes_if_collate_fn_requires_full_batches` (xfail) |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
 | [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/cluster/test_repeated_recoveries.py::test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_with_only_outdated_records_keeps_a_federation_whose_deletion_was_undone` (xfail) |
@@ -197,6 +199,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Concurrent calls were refused although they did not conflict](concurrent-calls-refused.md) | `tests/api/test_request_ids.py::test_overtaken_commands_succeed_unless_they_conflict` |
 | [A corrupt replica was counted before it was moved](corrupt-replica-counted-early.md) | `tests/storage/test_repair.py::test_the_scrub_replaces_a_corrupt_replica_that_nobody_reads` |
 | [A kill inside `finish_round` changed the resumed round](crash-replaces-drift-state.md) | `tests/torch/test_member_checkpoints.py::test_crash_while_the_update_is_saved_gives_the_uninterrupted_state` |
+| [`curl_member.sh` wrote a withdrawn model without a warning](curl-member-withdrawn-version.md) | `tests/end_to_end/test_examples.py::test_curl_member_warns_about_a_withdrawn_version` |
 | [`curl_member.sh` failed on credentials with CR line endings](curl-member-carriage-returns.md) | `tests/end_to_end/test_examples.py::test_curl_member_takes_part_in_a_round` |
 | [A recovery ignored a current revocation record](current-record-ignored-after-undo.md) | `tests/cluster/test_repeated_recoveries.py::test_record_that_began_after_undo_revocations_repeats_its_deletion` |
 | [Copying a batch failed for some batch classes](custom-batch-copies.md) | `tests/torch/test_member_arguments.py::test_batch_with_custom_construction_or_attribute_access_is_copied` |
