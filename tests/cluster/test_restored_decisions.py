@@ -403,6 +403,18 @@ def test_prune_outlasts_the_restore_of_an_earlier_and_then_a_later_backup(cluste
         federation.operator.export_version(2, tmp_path / "export")
 
 
+@pytest.mark.xfail(reason="A restore repeats the prune.", raises=ConflictError, strict=True)
+def test_latest_version_of_a_backup_replays_after_a_later_prune(cluster, tmp_path):
+    federation = start_federation(cluster, tmp_path, max_rounds_per_week=20)
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")  # Its hold keeps the chunks.
+    federation.run_round()
+    federation.operator.prune_inputs(1)
+    restore_backup(cluster, tmp_path / "backup")
+    federation.operator.export_version(1, tmp_path / "export")
+    assert any((tmp_path / "export").iterdir())
+
+
 def test_empty_store_does_not_advance_the_time_until_which_revocations_are_known(cluster, tmp_path):
     start_federation(cluster, tmp_path)
     paths = [node.config.revocation_file for node in cluster.nodes.values()]
