@@ -6,6 +6,7 @@ import pytest
 from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import find_common_permutations
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.federations import IMPORTANCE_KINDS
@@ -58,6 +59,36 @@ def test_permuted_members_give_the_same_model_and_mean_step(importance, unchange
     expected, result = merge_arrays(base, members), merge_arrays(base, map(permute_units, members, seeds))
     assert (result.model_digest, result.objective) == (expected.model_digest, expected.objective)
     assert result.mean_step.digest == expected.mean_step.digest
+
+
+def merge_late_input(base, old_base, arrays):
+    return merge_updates(
+        SPEC, [Update(arrays, 500)], base_model=base, old_bases={0: OldBase(1, old_base)}, thread_count=1
+    )
+
+
+def merge_single_input(base, arrays):
+    return ModelArrays(merge_arrays(base, [arrays]).tensors, CATALOG, SPEC.class_tensor_names)
+
+
+@pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
+@pytest.mark.parametrize("unchanged", ["none", "bias", "weight"])
+@pytest.mark.parametrize("has_own_base", [True, False])
+def test_single_late_input_gives_the_same_model_in_any_unit_order(importance, unchanged, has_own_base):
+    old_base, (first, late, *_) = create_round(importance, UNCHANGED_NAMES[unchanged])
+    base, own_base = merge_single_input(old_base, first), old_base if has_own_base else None
+    expected, result = (merge_late_input(base, own_base, permute_units(late, seed)) for seed in (0, 1))
+    assert result.model_digest == expected.model_digest
+
+
+@pytest.mark.xfail(
+    reason="A single current input is published in its own unit order.", raises=AssertionError, strict=True
+)
+def test_late_input_is_rebased_onto_a_version_of_one_permuted_input():
+    old_base, (first, late, *_) = create_round("diagonal", UNCHANGED_NAMES["none"])
+    bases = (merge_single_input(old_base, permute_units(first, seed)) for seed in (0, 1))
+    expected, actual = (merge_late_input(base, old_base, late).tensors[HIDDEN_BIAS] for base in bases)
+    np.testing.assert_allclose(np.sort(actual), np.sort(expected), atol=1e-6)
 
 
 @pytest.mark.parametrize(("unchanged", "shares"), [("bias", SHARES), ("bias-of-most", np.full(5, 0.2))])

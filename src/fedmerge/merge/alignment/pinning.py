@@ -119,7 +119,9 @@ def _add_distances(plan: MergePlan, tensor: TensorSpec, context: TaskContext, re
 
 
 def _is_frozen(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
-    arrays = (context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in range(len(plan.inputs)))
+    """Return whether all inputs hold the same tensor. A single input is compared with the anchor."""
+    indices = range(len(plan.inputs)) if len(plan.inputs) > 1 else (0, get_anchor_index(plan))
+    arrays = (context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in indices)
     first = next(arrays)
     return all(_is_equal(first, array) for array in arrays)
 

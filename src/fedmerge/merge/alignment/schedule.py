@@ -78,16 +78,20 @@ class Alignment:
 
 
 def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: AlignmentParameters) -> Alignment:
-    """Return the tasks that align every input; none if there is only one input or no group."""
+    """Return the tasks that align every input; none without a group, or for a single input that is not late.
+
+    A late input is combined with the base, so it needs the base's unit order even if it is the only one.
+    """
     forward_steps, refinement_steps = list_steps(plan.spec)
     input_count = len(plan.inputs)
-    if input_count < 2 or not refinement_steps:
+    is_rebased = plan.has_base and parameters.match_all_to_base and any(item.age for item in plan.inputs)
+    if (input_count < 2 and not is_rebased) or not refinement_steps:
         return Alignment((), {})
     schedule = _Schedule(plan, shares, refinement_steps)
     schedule.add_pinning(refinement_steps, parameters)
 
     # A refinement step waits for later groups. Without them, each group runs through the stages on its own.
-    sweep_count = plan.settings.realignment_count
+    sweep_count = plan.settings.realignment_count if input_count > 1 else 0
     is_deferred = parameters.defer_refinement and sweep_count > 0 and not plan.has_base
     steps = forward_steps if is_deferred else forward_steps + refinement_steps
     if plan.has_base and parameters.match_all_to_base:
