@@ -19,6 +19,7 @@ from examples.flower_app import task
 from fedmerge.client.noise_seed import derive_noise_seed
 from fedmerge.flower import Member, MergeStrategy, records
 from fedmerge.formats.mean_step import MeanStep
+from fedmerge.merge.permutation import permute_tensor
 from fedmerge.torch.member.drift import DriftState
 
 
@@ -176,6 +177,26 @@ def test_drift_correction_is_applied_only_after_a_merged_update(monkeypatch):
         (number, node_id) for number in (1, 2) for node_id in range(5) if (number, node_id) != (2, 4)
     ]
     assert sorted(completed_digests) == sorted(grid.updates[key].digest for key in merged_keys)
+
+
+def test_aligned_merge_resets_the_drift_correction(monkeypatch):
+    grid, mean_steps, train_model = LocalGrid(), [], task.train_model
+
+    def train_and_permute_first_model(model, *arguments):
+        train_model(model, *arguments)
+        orders = {group: np.arange(size)[::-1] for group, size in grid.spec.group_sizes.items()}
+        for tensor in () if grid.updates else grid.spec.tensors:
+            array = model.state_dict()[tensor.name].numpy()
+            array[...] = permute_tensor(array, tensor, orders)
+
+    def record_mean_step(state, mean_step):
+        mean_steps.append(mean_step)
+        return DriftState()
+
+    monkeypatch.setattr(task, "train_model", train_and_permute_first_model)
+    monkeypatch.setattr(DriftState, "add_mean_step", record_mean_step)
+    grid.run_rounds(2)
+    assert mean_steps == [None] * 4
 
 
 @pytest.mark.parametrize(

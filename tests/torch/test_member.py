@@ -16,6 +16,7 @@ import fedmerge.torch
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.torch import Member
 from fedmerge.torch.recipe import ROUND_MOMENTUM
+from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.stream_training import read_update, train_batches
 
@@ -112,6 +113,21 @@ def test_rounds_start_with_momentum_and_corrections_that_sum_to_zero(alliance):
     assert np.abs(corrections.mean(axis=0)).max() < np.abs(corrections).max() / 100
 
 
+def test_aligned_merge_resets_the_corrections(alliance):
+    member, model = alliance.create_member(3)
+    member.start_round()
+    train_model(member, model, create_batches(3))
+    with torch.no_grad():
+        for parameter, axis in ((model[0].weight, 0), (model[0].bias, 0), (model[2].weight, 1)):
+            parameter.copy_(parameter.flip(axis))
+    receipt = member.finish_round()
+    for index in range(3):
+        alliance.upload(index)
+    manifest = member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).manifest
+    assert manifest.aligned and manifest.mean_step_digest
+    assert not any(alliance.measure_correction(index).any() for index in range(4))
+
+
 def test_correction_is_halved_by_one_absence_and_reset_by_a_rollback(alliance):
     alliance.run_round()
     correction = alliance.measure_correction(3)
@@ -144,6 +160,28 @@ def test_late_member_moves_its_change_onto_the_latest_version(alliance):
     for index in range(3):
         alliance.upload(index)
     assert member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number == 3
+
+
+def test_update_that_was_saved_during_an_outage_is_rebased_by_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    alliance = Alliance(partial(start_federation, cluster, tmp_path), tmp_path, quorum=1)
+    model, batches = create_model(), create_batches(3)
+    member = Member(alliance.paths[3], model, batches)
+    member.start_round()
+    train_model(member, model, batches)
+    cluster.kill(*cluster.nodes)
+    member.client.transport.retry_timeout_seconds = 0.1
+    with pytest.raises(fedmerge.UnavailableError):
+        member.finish_round()
+    cluster.restart(*cluster.nodes)
+    for _ in range(2):
+        alliance.run_round(range(3))
+    receipt = alliance.create_member(3)[0].finish_round()
+    assert read_update(member).base_version == 0
+    alliance.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+    version = alliance.clients[3].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+    expected = alliance.read_weight(2) + (model[0].weight.detach().numpy() - alliance.read_weight(0)) / 3
+    np.testing.assert_allclose(alliance.read_weight(version), expected, atol=1e-6)
 
 
 def test_change_from_before_a_rollback_is_not_moved(alliance):

@@ -26,7 +26,7 @@ logger = logging.getLogger("flwr")  # Flower streams this logger to `flwr run` a
 
 
 class _MergedUpdate(NamedTuple):
-    """A node's last merged update, with the mean step of that merge."""
+    """A node's last merged update, with the mean step of that merge unless it was aligned."""
 
     digest: str
     weight_factor: float
@@ -159,7 +159,7 @@ class MergeStrategy(FedAvg):
         self._mean_step = outcome.result.mean_step
         for key, report in accepted.items():
             self._merged_updates[key] = _MergedUpdate(
-                updates[key].digest, report.weight_factor, self._mean_step
+                updates[key].digest, report.weight_factor, None if outcome.result.aligned else self._mean_step
             )
         classifier = outcome.result.refitted_classifier
         self.refitted_arrays = self._encode_model(classifier.apply_to(base_model)) if classifier else None

@@ -18,7 +18,7 @@ Model = Mapping[str, Array]
 
 @dataclass(frozen=True)
 class MergedUpdate:
-    """A member's last merged update, with its base and the mean step of the version that merged it."""
+    """A member's last merged update, with its base and the mean step that completes its correction."""
 
     update: Update
     base_model: Model | None
@@ -91,5 +91,6 @@ def merge_round(
         reports[member] = report = result.input_reports[update.digest]
         if not report.rejection_code:
             base_model = bases.get(update.base_version)
-            carriable[member] = MergedUpdate(update, base_model, result.mean_step, report.weight_factor)
+            mean_step = None if result.aligned else result.mean_step
+            carriable[member] = MergedUpdate(update, base_model, mean_step, report.weight_factor)
     return MergedRound(result, reports, carriable)

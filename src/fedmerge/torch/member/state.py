@@ -234,7 +234,8 @@ class MemberState:
         if (record := self.read_record()).is_pending:
             drift = self._read_file(self._drift_path, DriftState.load)
             with translate_state_errors():
-                if version is None or weight_factor <= LARGE_DISCOUNT:
+                # An aligned merge's mean step is not the mean of the changes that the members subtract.
+                if version is None or version.manifest.aligned or weight_factor <= LARGE_DISCOUNT:
                     self._drift_path.unlink(missing_ok=True)
                 elif drift is not None and drift.pending_digest == record.update_digest:
                     drift.add_mean_step(self.read_mean_step(version)).save(self._drift_path)
