@@ -5,11 +5,11 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 198 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 37 |
-| Open | It has no fix. | 6 | 7 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 198 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 39 |
+| Open | It has no fix. | 6 | 8 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
-| Not a bug | No promise is broken. | | 1 |
+| Not a bug | No promise is broken. | | 2 |
 
 New bugs are counted by journal file, without those that only a design note such as [scenario-test.md](scenario-test.md) mentions.
 Several rows can share one remaining case. `pytest --collect-only` lists every test below.
@@ -48,7 +48,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K28 | Pauses and restarts counted as crashes | Fixed | `tests/node/test_coordinator_faults.py::test_pauses_of_the_coordinator_are_no_crashes`<br>`tests/node/test_coordinator_faults.py::test_rolling_restart_delays_no_merge_and_fails_no_replay` | [k28-restarts-count-as-crashes](k28-restarts-count-as-crashes.md) | |
 | K29 | A cancellation reached the next round | Fixed | `tests/cli/test_named_rounds.py::test_action_applies_only_to_the_current_round` | [k29-action-reaches-next-round](k29-action-reaches-next-round.md) | Five minutes after a round opens, a command without `--round` means that round. |
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
-| K31 | A voter can forget its vote | Open | `tests/cluster/test_voter_changes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` (xfail) | [k31-forgotten-vote](k31-forgotten-vote.md) | No fix was tried. No run has shown a loss. |
+| K31 | A voter can forget its vote | Open | `tests/cluster/test_voter_changes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` (xfail) | [k31-forgotten-vote](k31-forgotten-vote.md) | Three fixes were analysed, and none was built. No run has shown a loss. |
 | K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_blinding.py::test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
 | K33 | A recovery undid revocations and erasures | Partly fixed | `tests/cluster/test_revocations.py::test_restore_repeats_what_was_revoked_after_the_backup`<br>`tests/cluster/test_revocations.py::test_weekly_limit_counts_the_lost_rounds`<br>`tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded`<br>`tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_is_revoked` (xfail)<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate` (xfail)<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signs_is_refused` (xfail) | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
@@ -58,7 +58,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K38 | Changing tokens had no rate limit; the browser's CA had no constraints | Fixed | `tests/api/test_rate_limits.py::test_changing_invalid_tokens_are_limited_and_valid_ones_of_that_address_are_not`<br>`tests/monitoring/test_dashboard_ca.py::test_browser_refuses_a_certificate_of_the_cluster_for_another_address` | [k38-invalid-tokens-and-browser-ca](k38-invalid-tokens-and-browser-ca.md) | |
 | K39 | A backup of 0.1.0 approved a version | Fixed | `tests/cluster/test_conversion.py::test_restored_backup_of_release_0_1_0_approves_no_version` | [k39-old-backup-approves-version](k39-old-backup-approves-version.md) | |
 | K40 | A withdrawal used up an exchange | Fixed | `tests/api/test_version_status.py::test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit` | [k40-withdrawal-spends-exchange](k40-withdrawal-spends-exchange.md) | |
-| K41 | Any rejection excused a dropped receipt | Fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt` | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
+| K41 | Any rejection excused a dropped receipt | Partly fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt`<br>`tests/end_to_end/test_evidence.py::test_rejection_without_digests_excuses_no_other_receipt` (xfail) | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
 | K42 | Each forward pass visited all class names | Fixed | `tests/torch/test_model_isolation.py::test_isolation_visits_no_class_name` | [k42-class-names-slow-passes](k42-class-names-slow-passes.md) | |
 | K43 | A restart with one of three voters down stops service | Open | `tests/cluster/test_admission_histories.py::test_two_intact_voters_of_three_start_without_the_third` (xfail) | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | Nothing was built: starting that pair can lose writes if one disk is old. |
 | K44 | Voters diverged after `force-quorum` | Fixed | `tests/cluster/test_safe_return.py::test_voters_agree_after_a_forced_quorum_whose_log_lacked_the_last_commit_index` | [k44-forced-quorum-diverges](k44-forced-quorum-diverges.md) | |
@@ -135,6 +135,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | None; it was kept as a cost of the extrapolation. |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
+| [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` (xfail) |
 
 ### Partly fixed
 
@@ -150,7 +151,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused`<br>`tests/torch/test_member_collectives.py::test_overload_of_a_collective_on_an_isolated_rank_is_refused` (xfail) |
 | [An honest diagonal update was rejected as random weights](honest-diagonal-update-rejected.md) | `tests/properties/test_honest_federations.py::test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [The discount of another start depended on the inputs' order](input-order-changes-discount.md) | `tests/merge/test_outliers.py::test_only_long_training_explains_weights_that_lost_the_base`<br>`tests/merge/test_outliers.py::test_another_start_is_discounted_if_training_moves_three_base_norms` (xfail) |
-| [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail) |
+| [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [Reordered copies with left padding counted as shards](left-padded-copies-count-as-shards.md) | `tests/torch/test_member_shards.py::test_reordered_sequences_with_left_padding_count_once`<br>`tests/torch/test_member_shards.py::test_reordered_sequences_with_nonzero_padding_count_once` (xfail) |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | `tests/cluster/test_reused_node_names.py::test_node_of_an_earlier_release_adds_no_retired_name`<br>`tests/cluster/test_reused_node_names.py::test_revocation_record_adopts_a_name_that_an_earlier_release_added_again` (xfail) |
@@ -164,7 +165,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` (xfail) |
 | [Copies in another order counted as shards](reordered-copies-get-no-noise.md) | `tests/torch/test_member_shards.py::test_rare_class_gets_noise_if_ranks_hold_reordered_copies`<br>`tests/torch/test_member_shards.py::test_reordered_augmented_copies_count_once` (xfail) |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
-| [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name` No xfail test for two lost voters, whose lists the operator must edit. |
+| [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_admission.py::test_empty_voters_create_a_cluster_after_two_were_replaced_under_their_names` (xfail) |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` (xfail) |
 | [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` (one case xfail) |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` (one case xfail) |
@@ -177,6 +178,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) |
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator`<br>`tests/torch/test_member_shards.py::test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) |
+| [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs`<br>`tests/torch/test_member_arguments.py::test_argument_of_the_loop_that_changes_only_later_batches_is_refused` (xfail) |
+| [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
 
 ### Fixed
 
@@ -379,7 +382,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Waits missed cancelled and lost uploads](waits-miss-cancelled-and-lost-uploads.md) | `tests/client/test_waits.py::test_upload_that_a_restore_lost_is_reported_as_rejected` |
 | [Withdrawing an unused version replaced the best one](withdrawal-replaces-unrelated-best.md) | `tests/api/test_version_status.py::test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version` |
 | [A coordinator sent tasks to workers with another task graph](workers-of-another-release.md) | `tests/node/test_task_graph_version.py::test_worker_refuses_the_channel_of_an_earlier_release` |
-| [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs` |
+| [The drift correction was wrong after an aligned merge](drift-correction-after-alignment.md) | `tests/torch/test_member.py::test_aligned_merge_resets_the_corrections` |
 
 ### Fixed in the tests
 
@@ -398,6 +401,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | Bug | Test |
 | --- | --- |
 | [Three delays on degraded peer links break no promise](delays-on-degraded-peer-links.md) | None |
+| [An update that was saved during an outage keeps its base](update-saved-during-an-outage.md) | `tests/torch/test_member.py::test_update_that_was_saved_during_an_outage_is_rebased_by_the_cluster` |
 
 ## Leads
 
@@ -410,26 +414,26 @@ attempt to reproduce the lead.
 | A resumed coordinator of 0.1.0 does not exit during an upgrade | Not examined. |
 | A deletion after K69 takes etcd to 9 GB | The purge uses [K69's smaller pages](k69-large-pages.md). No new measurement is recorded. |
 | With weight decay, an absent member's classes vanish despite its carried update | Not examined as such. Updates are no longer carried; K19 has the remaining loss. |
-| A single input is not aligned to its base | Reproduced in a local merge, and unchanged: the input is published in its own unit order. A related bug was fixed: [single-late-input](single-late-input.md). |
+| A single input is not aligned to its base | Reproduced, and fixed for a late input: [single-late-input-not-aligned](single-late-input-not-aligned.md). |
 | A group named `classes/<another group>` causes rejections | Reproduced and fixed: [group-name-collides-with-result-key](group-name-collides-with-result-key.md). |
 | Shifted labels pass in round 2 | Algorithm 3 rejects them: `tests/properties/test_honest_federations.py::test_shifted_labels_in_round_2_are_rejected`. |
 | Flower accepts a round's only update, scaled by 10¹⁷ | Flower requires three updates (K32), and the merge rejects that one: `tests/properties/test_honest_federations.py::test_the_only_update_of_a_round_is_rejected_if_it_is_scaled`. |
 | A training-only head has no axes in the spec | Fixed with K85, which freezes the units that it reads: `tests/torch/test_derive_spec.py::test_channels_that_a_training_only_head_flattens_keep_their_order`. |
-| Drift correction ignores alignment | Not examined. |
+| Drift correction ignores alignment | Reproduced and fixed: [drift-correction-after-alignment](drift-correction-after-alignment.md). |
 | Personalisation adds no prior to a classifier without a bias | Not examined in a run. `fit_classifier` adds the prior to the weight of such a classifier. |
 | A paused etcd member raises no alert | Reproduced and fixed: [failing-voter-raises-no-alert](failing-voter-raises-no-alert.md). |
 | Abandoned long polls block their member | Reproduced and fixed: [abandoned-long-polls](abandoned-long-polls.md). |
 | `If-Range` is ignored | Fixed with K99: `tests/api/test_transfer_limits.py::test_range_applies_only_if_the_validator_matches`. |
 | An export's directory has mode 0755 | Fixed with K91: `tests/cli/test_local_files.py::test_every_file_is_synced_before_its_rename_and_its_directory_after`. |
 | `--json` prints nothing at exit status 2 or 130 | Fixed, without a journal file: `tests/cli/test_local_files.py::test_json_document_is_printed_for_a_usage_error_and_an_interrupt`. |
-| etcd writes lines that are not JSON to the node's log | Not examined. etcd still inherits the node's standard error. |
+| etcd writes lines that are not JSON to the node's log | Reproduced, and open: [etcd-plain-text-log-lines](etcd-plain-text-log-lines.md). |
 | K44 may give two manifests one number | Not examined separately. K44 is fixed, and K48's fix refuses to overwrite a version. |
 | A full disk may prolong K46's stale list | Not examined separately. Quorums now come from the logs, not from that list. |
 | A learner that never joins blocks other voters | Fixed with K45: `tests/cluster/test_voter_changes.py::test_learner_whose_etcd_does_not_run_does_not_block_a_voter`. |
 | `drain-node` counts dead nodes as hosts | Fixed with K51: `tests/cluster/test_node_retirement.py::test_drain_does_not_count_a_host_that_is_down`. |
 | `declare-lost` uses one node's view | Fixed with K51: `tests/membership/test_membership.py::test_node_that_only_a_peer_reaches_counts_as_reachable`. |
 | K53 also affects `webhook remove` and `declare-lost` | Fixed with K53, whose test covers both routes. |
-| An update that was saved during an outage is never rebased | Not examined. |
+| An update that was saved during an outage is never rebased | Not a bug: [update-saved-during-an-outage](update-saved-during-an-outage.md). |
 | Replacing the CA abandons a saved update | Reproduced and fixed: [new-authority-abandons-update](new-authority-abandons-update.md). |
 | Batches of large descriptors may time out | [K69's fix](k69-large-pages.md) limits a batch to 20. Its test covers only specs. |
 | Spooled bodies ignore the disk reserve | Fixed: [spooled-bodies-ignore-disk-reserve](spooled-bodies-ignore-disk-reserve.md). |

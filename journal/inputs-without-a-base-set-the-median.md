@@ -15,6 +15,7 @@ independent test showed that this accepted random weights beside a single honest
 the fix, and 0 of 1,400 after it.
 
 **Cost.** Random weights are not recognised if no other input of the round has a base.
+`test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` is marked `xfail`.
 
 **Open.** Of exactly two inputs with a base, one that decayed it, moved far and reports no gain is still rejected beside a late
 input. The first fix accepted it, together with random weights. `test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` is marked `xfail`.

@@ -9,6 +9,7 @@
 **Fix.** Its [signed statement](rejection-breaks-first-sdk.md) has `digests`, one per rejected receipt.
 
 **Cost.** A rejection that an earlier release recorded has none, and still counts for all of the member's receipts of
-its round.
+its round. Without that rule, honest rejections of that release would be reported as violations.
+`test_rejection_without_digests_excuses_no_other_receipt` is marked `xfail`.
 
 **Test.** `test_only_a_rejection_of_the_same_upload_excuses_a_receipt` in `tests/end_to_end/test_evidence.py`.

@@ -13,6 +13,7 @@ the shorter list. If the lists still differ, or name a retired voter, the log na
 
 **Not fixed.** If two of five voters are lost at once, the first replacement's list lacks the second. The guide has the operator
 edit the lists, as after any other change of the voters.
+`test_empty_voters_create_a_cluster_after_two_were_replaced_under_their_names` is marked `xfail`.
 
 **Test.** `test_restore_keeps_a_voter_that_reuses_a_lost_name` and `test_voters_with_different_lists_create_no_etcd_cluster`.
 

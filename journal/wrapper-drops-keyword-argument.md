@@ -12,7 +12,8 @@ any tensor that only the loop or only the loader passes, if it changes the logit
 would refuse constant `token_type_ids` and the arguments of a training-only augmentation.
 
 **Cost.** Two collective calls per round, and up to four forward passes if the arguments differ. Only the first batch is
-compared, so a mask that is all ones in that batch passes.
+compared, so a mask that is all ones in that batch passes. A comparison in every step would add those forward passes to each.
+`test_argument_of_the_loop_that_changes_only_later_batches_is_refused` is marked `xfail`.
 
 **Tests.** `test_dictionary_batch_reaches_a_wrapped_model_through_kwargs` and
 `test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_first_step` in tests/torch/test_member_arguments.py.

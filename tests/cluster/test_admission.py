@@ -72,3 +72,11 @@ def test_report_has_the_json_keys_of_released_voters():
         '"founder_run_ids":["a"]}'
     )
     assert VoterReport.model_validate_json(text).model_dump_json() == text
+
+
+@pytest.mark.xfail(reason="Empty voters need equal lists.", raises=AssertionError, strict=True)
+def test_empty_voters_create_a_cluster_after_two_were_replaced_under_their_names():
+    """``add-node`` wrote the bundle of d while e was retired."""
+    reports = create_reports([None] * 5, raft_index=0)
+    reports["d"] = create_reports([None] * 4, raft_index=0)["d"]
+    assert list_admitted(reports)

@@ -247,6 +247,21 @@ def test_only_a_rejection_of_the_same_upload_excuses_a_receipt(shared_cluster, t
     assert list_dropped_digests(earlier, inputs=()) == set()
 
 
+@pytest.mark.xfail(
+    reason="An earlier release's rejection names no update.", raises=AssertionError, strict=True
+)
+def test_rejection_without_digests_excuses_no_other_receipt(create_federation, tmp_path):
+    federation = create_federation(1)
+    client = federation.clients["member-00"]
+    with pytest.raises(UploadRejectedError, match="base_version"):
+        client.upload(federation.create_update(0, base_version=9))
+    federation.run_round()
+    statement, receipt = read_subjects([export_evidence(client, tmp_path)], client.credentials.ca_certificate)
+    manifest = statement.manifest.model_copy(update={"inputs": ()})
+    earlier = statement.model_copy(update={"manifest": manifest, "rejected_receipts": ()})
+    assert list_outcomes(compare_statements([earlier, receipt])) == [(1, "dropped")]
+
+
 def test_later_refusals_do_not_evict_the_rejection_of_an_accepted_upload():
     participation = Participation(member="a").add_rejection(ErrorDetail(code="first", message=""), "0" * 64)
     for code in ("first", *map(str, range(20))):

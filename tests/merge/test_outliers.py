@@ -542,6 +542,15 @@ def test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one():
     assert get_weight_factor(update, peers, old_bases={0: OldBase(1, None)}) > 0
 
 
+@pytest.mark.xfail(
+    reason="No peer shows how much of the base training keeps.", raises=AssertionError, strict=True
+)
+def test_random_weights_are_rejected_beside_only_late_inputs_without_a_base():
+    late = [train_member(seed + 1, start=OTHER_MODEL) for seed in range(3)]
+    update = train_member(0, start=OTHER_MODEL, base_version=1)
+    assert get_weight_factor(update, late, old_bases={0: OldBase(1, None)}) == 0
+
+
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
     first = train_member(0, classes=range(8), class_means=CLASS_MEANS[::-1])
     assert_none_is_discounted(

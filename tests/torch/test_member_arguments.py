@@ -139,6 +139,17 @@ def test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_fir
             call()
 
 
+@pytest.mark.xfail(reason="Only the first batch is compared.", raises=pytest.fail.Exception, strict=True)
+def test_argument_of_the_loop_that_changes_only_later_batches_is_refused(create_federation, tmp_path):
+    member, model, optimizer = start_member(create_federation, tmp_path, BATCHES)
+    with pytest.raises(fedmerge.InvalidInputError, match=r"Only the training loop .*\['offsets'\]"):
+        for index, (inputs, labels) in enumerate(BATCHES):
+            logits = model(inputs, offsets=torch.full_like(inputs, index * OFFSET))
+            member.compute_loss(logits, labels).backward()
+            optimizer.step()
+        member.finish_round()
+
+
 @pytest.mark.parametrize("batch_type", [dict, UserDict, SimpleNamespace, SlottedBatch])
 @pytest.mark.parametrize("parameter_name", ["unpack_batch", "loss_function"])
 def test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one(batch_type, parameter_name):
