@@ -153,13 +153,14 @@ def test_replies_omit_a_frozen_layer_from_the_first_round_on(class_names):
     np.testing.assert_array_equal(grid.models[2]["0.weight"], grid.models[0]["0.weight"])
 
 
-def test_members_without_a_mean_step_extrapolate_the_previous_model():
+@pytest.mark.parametrize(("importance", "momentum"), [("diagonal", 0.5), ("kronecker", 0)])
+def test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge(importance, momentum):
     grid = LocalGrid(node_count=3)
-    grid.run_rounds(2)
+    grid.run_rounds(2, importance=importance)
     initial, merged, start = (
         m["0.weight"] for m in (grid.models[0], grid.models[1], grid.starting_points[2, 0])
     )
-    np.testing.assert_allclose(start - merged, 0.5 * (merged - initial), atol=1e-6)
+    np.testing.assert_allclose(start - merged, momentum * (merged - initial), atol=1e-6)
 
 
 def test_drift_correction_is_applied_only_after_a_merged_update(monkeypatch):

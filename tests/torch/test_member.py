@@ -196,7 +196,8 @@ def test_change_from_before_a_rollback_is_not_moved(alliance):
     assert member.start_round().number == 2
 
 
-def test_without_a_mean_step_a_round_starts_with_the_step_between_versions(alliance):
+def test_without_a_mean_step_a_round_starts_with_the_step_between_versions(create_federation, tmp_path):
+    alliance = Alliance(create_federation, tmp_path, importance="diagonal", quorum=3)
     version = alliance.run_round(range(3))
     assert version.manifest.mean_step_digest is None
     member, model = alliance.create_member(0)

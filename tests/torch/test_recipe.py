@@ -9,6 +9,7 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.torch import recipe
 from tests.support.federations import SMALL_SPEC
+from tests.torch.test_member import Alliance
 
 
 def create_batch_norm_model(seed):
@@ -102,3 +103,19 @@ def test_momentum_starts_with_the_second_version_and_resets_after_a_rollback(cre
     np.testing.assert_array_equal(start, first)
     fourth, start = load_weights(federation.run_round())
     np.testing.assert_allclose(start, fourth + 0.5 * (fourth - first), atol=1e-6)
+
+
+@pytest.mark.parametrize(("importance", "momentum"), [("diagonal", 0.5), ("kronecker", 0)])
+def test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated(
+    create_federation, tmp_path, importance, momentum
+):
+    alliance = Alliance(create_federation, tmp_path, importance=importance, quorum=3)
+    version = alliance.run_round(range(3))
+    assert version.manifest.mean_step_digest is None
+    initial, merged = alliance.read_weight(0), alliance.read_weight(version)
+    expected = merged + momentum * (merged - initial)
+    member, model = alliance.create_member(0)
+    member.start_round()
+    np.testing.assert_allclose(copy_arrays(model)["0.weight"], expected, atol=1e-6)
+    recipe.load_start_model(model, member.client, version)
+    np.testing.assert_allclose(copy_arrays(model)["0.weight"], expected, atol=1e-6)

@@ -13,7 +13,12 @@ from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.flower import records
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
-from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind, MergeSettings
+from fedmerge.formats.settings import (
+    DEFAULT_IMPORTANCE,
+    ImportanceKind,
+    MergeSettings,
+    is_extrapolating_merge,
+)
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import ArraysWithMetadata, compute_model_digest, write_tensor_file
 from fedmerge.formats.update import Update
@@ -102,9 +107,10 @@ class MergeStrategy(FedAvg):
             return encoded_files[id(tensors)]
 
         common_files = {records.SPEC_KEY: records.encode_file(self.spec.save)}
+        previous_model = self._models.get(self._base_version - 1)
         if self._mean_step is not None:
             common_files[records.MEAN_STEP_KEY] = encode_tensors(self._mean_step)
-        elif (previous_model := self._models.get(self._base_version - 1)) is not None:
+        elif previous_model is not None and not is_extrapolating_merge(self.importance):
             common_files[records.PREVIOUS_MODEL_KEY] = encode_tensors(previous_model)
         for message in messages:
             files, merged = dict(common_files), self._merged_updates.get(message.metadata.dst_node_id)

@@ -24,6 +24,7 @@ from fedmerge import importance
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.settings import is_extrapolating_merge
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.torch.model.classifier_rows import get_recorded_classes, get_retired_classes
 from fedmerge.torch.model.inference import convert_class_counts
@@ -143,6 +144,7 @@ def extrapolate_model(
 
     Buffers keep their values: an extrapolated running variance could be negative. So does the row of a class
     that either model has retired: its difference is the retirement's offset, and no training step.
+    This is for versions with diagonal importance; see ``is_extrapolating_merge``.
     """
     with unwrap_model(model) as root, use_training_mode(root), torch.no_grad():
         row_names, class_tensor_names = get_recorded_classes(root)
@@ -170,6 +172,7 @@ def load_start_model(
 
     Return the path of ``version``, the ``base_model`` of ``create_update``; without a version, return None
     and leave ``model`` unchanged. After a rollback there is no step to continue, so the momentum resets.
+    A version with Kronecker importance gets no momentum, because its merge has already extrapolated.
     With a catalog, the classifier gets the rows ``class_names``, or else those of the current catalog.
     """
     if version is None:
@@ -177,7 +180,8 @@ def load_start_model(
     manifest = version.manifest
     path = client.download_model(manifest.version)
     previous_path = None
-    if manifest.base_version is not None and manifest.restores_version is None and momentum:
+    has_momentum = momentum != 0 and not is_extrapolating_merge(manifest.settings.importance)
+    if manifest.base_version is not None and manifest.restores_version is None and has_momentum:
         previous_path = client.download_model(manifest.base_version)
     spec = client.get_spec()
     load_model(model, path, class_names=class_names, spec=spec)

@@ -15,7 +15,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames, match_class_names, parse_class_names
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import LOGIT_SCALE_KEY, MOMENTUM_KEY, MeanStep
-from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
+from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind, is_extrapolating_merge
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import (
@@ -53,7 +53,8 @@ LARGE_DISCOUNT = 0.25
 class StartingPoint:
     """The version that a round starts from. Without ``model``, the member keeps its own initial weights.
 
-    ``previous_model`` is the model that the version was merged from. It replaces a missing ``mean_step``.
+    ``previous_model`` is the model that the version was merged from. With diagonal importance, it replaces
+    a missing ``mean_step``.
     """
 
     spec: ModelSpec
@@ -170,7 +171,7 @@ class RoundTrainer:
                     if parameter.requires_grad and (step := start.mean_step.read_change(name)) is not None:
                         change = convert_to_tensor(arrange_classes(name, step, start.mean_step.class_names))
                         parameter.add_(change.to(parameter.device), alpha=momentum)
-        elif start.previous_model is not None:
+        elif start.previous_model is not None and not is_extrapolating_merge(importance):
             previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
             extrapolate_model(self.model, previous_model, self.recipe.round_momentum)
 

@@ -1,0 +1,11 @@
+# Three members with diagonal importance lose untrained classes
+
+**Found by** the measurements for [the round momentum](momentum-erases-untrained-classes.md). **Open.**
+
+**Symptom.** Two of 12 classes that no member trains for seven rounds fall from about 98% to between 60 and 67%. With four members they keep 85% (one seed).
+
+**Cause.** Not isolated. A diagonal merge does not refit their rows when the features move, and three members have no drift correction.
+
+**Tried.** No momentum on the classifier, and no momentum at all. Both end between 41 and 53%.
+
+**Test.** The `diagonal` case in tests/torch/test_untrained_classes.py, marked `xfail`.
