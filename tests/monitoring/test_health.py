@@ -106,6 +106,21 @@ def test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator(start_clust
     wait_until(lambda: operator.get_cluster_status().coordinator)
 
 
+def test_voter_with_an_unreadable_revocation_list_raises_an_alert(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    monitoring = MonitoringClient(Federation(cluster, tmp_path).operator)
+
+    def list_subjects():
+        return [alert.subject for alert in monitoring.get_report().alerts if "etcd member" in alert.message]
+
+    crl_path = cluster.nodes["node-3"].config.data_directory / "etcd-revoked.crl"
+    (tmp_path / "link").symlink_to(tmp_path)
+    (tmp_path / "link").replace(crl_path)  # Each read raises EISDIR, also for root.
+    wait_until(lambda: list_subjects() == ["node-3"])
+    crl_path.unlink()
+    wait_until(lambda: not list_subjects())
+
+
 def test_paused_etcd_member_of_a_live_node_raises_an_alert(start_cluster, tmp_path):
     cluster = start_cluster(metadata="etcd")
     monitoring = MonitoringClient(Federation(cluster, tmp_path).operator)

@@ -130,6 +130,10 @@ class NodeConfig(Schema):
     def voter_list_path(self) -> Path:
         return self.data_directory / "etcd-voters.json"
 
+    @property
+    def crl_path(self) -> Path:
+        return self.data_directory / "etcd-revoked.crl"
+
     def list_bundle_voters(self) -> tuple[str, ...]:
         """Return ``metadata.voters`` and this node's ``etcd_url``, which ``cluster add-node`` omits there."""
         assert isinstance(self.metadata, EtcdConfig)

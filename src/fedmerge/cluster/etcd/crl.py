@@ -17,12 +17,10 @@ from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.tls import format_serial
 from fedmerge.node.config import NodeConfig
 
-_FILE_NAME = "etcd-revoked.crl"
-
 
 def ensure_crl_file(config: NodeConfig) -> Path:
     """Without a valid file, etcd refuses every connection."""
-    path = config.data_directory / _FILE_NAME
+    path = config.crl_path
     try:
         # cryptography parses the issuer only on access, but etcd refuses a list with a malformed one.
         x509.load_der_x509_crl(path.read_bytes()).issuer.rfc4514_string()
@@ -42,4 +40,4 @@ def write_revoked_serials(config: NodeConfig, serials: Collection[str]) -> None:
     entries = [x509.RevokedCertificateBuilder(int(serial, 16), now).build() for serial in serials]
     builder = x509.CertificateRevocationListBuilder(signer.certificate.subject, now, now, [], entries)
     content = builder.sign(signer.key, hashes.SHA256()).public_bytes(Encoding.DER)
-    write_file_durably(config.data_directory / _FILE_NAME, content)
+    write_file_durably(config.crl_path, content)

@@ -1,5 +1,7 @@
 """Checks the node's own etcd member. Requests fail over to the other voters, which hides its failure."""
 
+from pathlib import Path
+
 from fedmerge.concurrency import repeat_step
 from fedmerge.node.context import NodeContext
 
@@ -14,8 +16,19 @@ async def monitor_voter(node: NodeContext) -> None:
 
     async def check_voter() -> None:
         nonlocal has_failed
-        had_failed, has_failed = has_failed, not await gateway.find_current_members([url])
+        had_failed = has_failed
+        # Without its revocation list, etcd refuses new connections but still serves the gateway's open one.
+        has_failed = _has_read_error(node.config.crl_path) or not await gateway.find_current_members([url])
         node.membership.is_voter_failing = had_failed and has_failed
 
     async with node.config.create_etcd_gateway() as gateway:
         await repeat_step(check_voter, _CHECK_INTERVAL_SECONDS)
+
+
+def _has_read_error(crl_path: Path) -> bool:
+    """A missing file does not count, because the node replaces it."""
+    try:
+        crl_path.read_bytes()
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+    return False
