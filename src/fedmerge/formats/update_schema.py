@@ -174,6 +174,15 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
                 yield key, ExpectedTensor(statistic_shape, is_required=False)
 
 
+def can_fit_classifier(spec: ModelSpec) -> bool:
+    """Return whether ``spec`` has a classifier whose rows a merge can fit to class statistics."""
+    if spec.classifier is None:
+        return False
+    weight = spec.tensors_by_name[spec.class_tensor_names[0]]
+    has_spectral_norm = any(norm.weight == weight.name for norm in spec.spectral_norms)
+    return weight.shape[1] <= MAX_FEATURE_COUNT and not has_spectral_norm
+
+
 def list_class_statistics(
     spec: ModelSpec, row_count: int, rank: int, has_feature_map: bool = True
 ) -> dict[str, ExpectedTensor]:

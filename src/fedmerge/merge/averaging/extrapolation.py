@@ -95,13 +95,15 @@ class ExtrapolatedLayer(KroneckerLayer):
         """Return ``plain``, moved toward the members' mean if it is further from it than they are apart.
 
         J approximates a member's loss only near that member's weights. A part of such an offset is kept only
-        with a BatchNorm, whose activation scale restores the outputs. See journal/k23-approximate-minimum.md.
+        with a BatchNorm, whose activation scale restores the outputs, or in a model without a linear
+        classifier. See journal/k23-approximate-minimum.md and journal/shrinkage-without-discriminant.md.
         """
         offset = subtract_matrices(plain, self._elementwise_mean)
         # The mean squared distance between two members is twice their variance.
         norm, limit = self._objective.compute_elementwise_norm(offset), 2 * self._objective.member_variance
         if norm > limit:
-            offset *= np.float32(limit / norm if self._batch_norm else 0)
+            keeps_offset = self._batch_norm is not None or self._inputs.plan.spec.classifier is None
+            offset *= np.float32(limit / norm if keeps_offset else 0)
         offset += self._elementwise_mean
         return offset
 

@@ -9,10 +9,10 @@ from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import (
     FEATURE_MAP_KEYS,
-    MAX_FEATURE_COUNT,
     OVERCONFIDENCE_KEY,
     SCALES_LOGITS_KEY,
     WEIGHT_PREFIX,
+    can_fit_classifier,
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
@@ -37,12 +37,9 @@ _MIN_CURRENT_INPUT_COUNT = 3
 
 def supports_discriminant(plan: MergePlan, component: Component) -> bool:
     """Return whether ``component`` is a plain linear classifier with class statistics."""
-    if len(component.layers) != 1 or component.spectral_norms:
+    if len(component.layers) != 1 or not list_classifier_reads(plan, component.layers[0]):
         return False
-    layer = component.layers[0]
-    if not list_classifier_reads(plan, layer):
-        return False
-    return plan.spec.tensors_by_name[str(layer.weight)].shape[1] <= MAX_FEATURE_COUNT
+    return can_fit_classifier(plan.spec)
 
 
 def list_discriminant_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:

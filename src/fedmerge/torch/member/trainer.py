@@ -23,6 +23,7 @@ from fedmerge.formats.update_schema import (
     LEARNING_RATE_KEY,
     SCALES_LOGITS_KEY,
     STEP_COUNT_KEY,
+    can_fit_classifier,
     require_class_names,
 )
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
@@ -175,17 +176,19 @@ class RoundTrainer:
             previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
             extrapolate_model(self.model, previous_model, self.recipe.round_momentum)
 
+        number: Any = getattr(start.version, "number", start.version)
         corrections = {}
         if start.model is not None and self.state.pending_digest is None:
-            number: Any = getattr(start.version, "number", start.version)
             age_factor = self.state.compute_age_factor(number or 0)
             for name, array in self.state.corrections.items():
                 correction = arrange_classes(name, array, self.state.corrections.class_names)
                 if name in parameters and parameters[name].shape == correction.shape:
                     corrections[name] = np.asarray(age_factor * correction)
         schedule = self.hooks.schedule = CorrectionSchedule(corrections, self.state.rate_sums)
-        # A diagonal merge averages the trained rows of the classifier, and a Kronecker merge fits new ones.
-        self._round = _Round(start, mapping, corrections, schedule, importance == "diagonal")
+        # These merges average the classifier's trained rows. With Kronecker importance, freezing them already
+        # in the initial model lowers the accuracy of version 1; see journal/averaged-classifier-rows.md.
+        freezes_rows = importance == "diagonal" or (bool(number) and not can_fit_classifier(start.spec))
+        self._round = _Round(start, mapping, corrections, schedule, freezes_rows)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the step hooks, once for each optimizer. They serve every later round."""
