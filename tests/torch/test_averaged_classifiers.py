@@ -76,7 +76,13 @@ def test_first_version_is_accurate_without_batch_norm(kind, min_accuracy):
     assert accuracies[0] > min_accuracy
 
 
-@pytest.mark.parametrize("kind", ["batch_norm", "weight_norm"])
-def test_exclusive_classes_keep_most_of_their_accuracy_in_two_missed_rounds(kind):
+ABSENCE_MARK = pytest.mark.xfail(raises=AssertionError, reason="journal/averaged-classifier-rows.md")
+
+
+@pytest.mark.parametrize(
+    ("kind", "min_accuracy"),
+    [("batch_norm", 0.6), ("weight_norm", 0.6), pytest.param("weight_norm", 0.9, marks=ABSENCE_MARK)],
+)
+def test_exclusive_classes_keep_most_of_their_accuracy_in_two_missed_rounds(kind, min_accuracy):
     _, exclusive_accuracies = measure_accuracies(kind, 3)
-    assert exclusive_accuracies.min() > 0.6
+    assert exclusive_accuracies.min() > min_accuracy
