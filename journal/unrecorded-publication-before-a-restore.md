@@ -19,3 +19,5 @@ still prevents one.
 
 **Test.** tests/cluster/test_unrecorded_publications.py disables the periodic refresh. It replaces an `xfail` test that put back an
 earlier copy of the record, which the operator guide forbids.
+
+**Still open.** A recovery cannot count a round during which every node that it asks was down. `test_weekly_limit_counts_a_publication_that_the_restoring_node_missed` (xfail) shows that.

@@ -87,3 +87,25 @@ def test_node_that_the_restore_did_not_ask_repeats_only_its_revocations(
         assert details == [{"members": ["member-00", "member-01"]}]
     for client in valid_clients:
         client.get_status()
+
+
+def test_record_of_an_abandoned_restore_revokes_no_token(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until(lambda: federation.name in cluster.nodes["node-1"].config.revocation_file.read_text())
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    delete_metadata(cluster)
+    record_path = cluster.nodes["node-3"].config.revocation_file
+    record_path.unlink(missing_ok=True)  # So the first restore revokes all tokens.
+    config_path = cluster.bundles.get_config_path("node-3")
+    run_json_command("cluster", "restore", tmp_path / "backup", "--config", config_path)
+    cluster.restart("node-3", "node-4")
+    wait_until(lambda: record_path.exists() and federation.name in record_path.read_text())
+
+    delete_metadata(cluster)
+    abandoned_epoch = load_record(record_path).list_federations()[0].get_epoch()
+    run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.restart(*cluster.nodes)
+    wait_until(lambda: load_record(record_path).list_federations()[0].get_epoch() > abandoned_epoch)
+    for client in federation.clients.values():
+        assert client.get_status().federation == federation.name

@@ -9,6 +9,7 @@ from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.node import test_coordinator_faults
 from tests.support.federations import start_federation
+from tests.support.waiting import wait_until
 
 start_cluster = test_coordinator_faults.start_cluster
 
@@ -34,3 +35,17 @@ def test_weekly_limit_counts_a_publication_that_no_node_has_recorded(start_clust
         publication_times = asyncio.run(read_publication_times(cluster, federation.name))
         assert len(publication_times) == 1
         assert publication_times[0] >= version.manifest.published_at.timestamp()
+
+
+@pytest.mark.xfail(
+    reason="No record that the restore reads has the round.", raises=AssertionError, strict=True
+)
+def test_weekly_limit_counts_a_publication_that_the_restoring_node_missed(start_cluster, tmp_path):
+    cluster = start_cluster()
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until(lambda: federation.name in cluster.nodes["node-1"].config.revocation_file.read_text())
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    cluster.kill("node-1")
+    federation.run_round()
+    restore_backup(cluster, tmp_path / "backup")
+    assert len(asyncio.run(read_publication_times(cluster, federation.name))) == 1
