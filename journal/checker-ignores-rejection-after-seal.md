@@ -11,4 +11,7 @@ rejected one, two or three, which left a quorum, so the round was sealed again w
 and after the last status that showed the round open. An independent review found the first condition alone too weak.
 The quorum is still required. The same saved histories were checked again.
 
+A second review found that a repeated request, answered with 200 after the seal, excused a rejection that had committed before it.
+A request that follows a successful one for the same member and round now counts only if that member uploaded in between.
+
 **Test.** `tests/history/test_quorum_check.py`.

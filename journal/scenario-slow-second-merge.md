@@ -19,8 +19,10 @@
 Version 2 beats its base and both means, so the merge and the approval were right.
 
 **Fix.** For a second merge only, the minimum falls to the accuracy of the inputs' weighted mean, if that exceeds both 20% and
-the base's accuracy. All other minimums are unchanged, and so is the product.
+the base's accuracy. An independent review showed that this alone accepts a gain of one point, with any tuning method. The exception
+therefore also requires adapters, a gain of 10 points over the base, and a later merge with 50% on the same classes.
+All other minimums are unchanged, and so is the product.
 
-**Cost.** A bug that only slows the members' training is detected from the third merge on, not the second.
+**Cost.** With adapters, a bug that only slows the members' training, but leaves that gain, is detected from the third merge on.
 
 **Test.** tests/scenario/test_model_checks.py.

@@ -199,6 +199,24 @@ def _find_stale_reads(subject, reads, observations):
             yield f"{event.operation} on {node} returned {subject} {number} after {subject} {known} was seen"
 
 
+def _is_repeated_rejection(history, request):
+    """Whether ``request`` follows a successful one for its member and round, with no upload in between."""
+    member, round_number = request.arguments["member"], request.arguments["round"]
+    start_times = [
+        event.start
+        for event in history.list_answers("reject_input")
+        if (event.arguments["member"], event.arguments["round"]) == (member, round_number)
+        and event.end < request.start
+    ]
+    return bool(start_times) and not any(
+        event.end > max(start_times) and event.start < request.end
+        for event in history.events
+        if event.actor == member
+        and event.operation in ("sdk_upload", "commit_upload", "upload_file")
+        and event.status not in range(400, 500)
+    )
+
+
 def _count_inputs_rejected_after_seal(history, manifest):
     """Count the missing members that the operator rejected after the round was last known to be open."""
     inputs = dict(list_inputs(manifest))
@@ -215,6 +233,7 @@ def _count_inputs_rejected_after_seal(history, manifest):
         and event.arguments["round"] == manifest["round"]
         and event.status not in range(400, 500)  # A refused request has rejected nothing.
         and event.end > max(open_times, default=0)
+        and not _is_repeated_rejection(history, event)
     }
     rejected_members = {
         upload["member"]

@@ -20,6 +20,10 @@ def create_final_upload(member="d", code="rejected_by_operator", round_number=RO
     return Event(member, "get_upload", PUBLICATION_TIME, PUBLICATION_TIME, {"is_final": True}, result=upload)
 
 
+def create_upload(start_time, member="d", status=200):
+    return Event(member, "commit_upload", start_time, start_time + 1, status=status)
+
+
 def create_status(start_time, state="open", round_number=ROUND_NUMBER):
     return Event(
         "a", "get_status", start_time, start_time + 2, result={"round": round_number, "state": state}
@@ -41,6 +45,7 @@ def list_violations(events, input_members="abc", quorum=2):
 
 REJECTION, FINAL_UPLOAD = create_rejection(), create_final_upload()
 EARLY_REJECTION = create_rejection(start_time=CREATION_TIME - 2.5)
+REPEATED_REJECTION_EVENTS = [EARLY_REJECTION, REJECTION, FINAL_UPLOAD]
 
 VALID_EVENTS = {
     "answered": [REJECTION, FINAL_UPLOAD],
@@ -49,9 +54,17 @@ VALID_EVENTS = {
     "concurrent_open_status": [REJECTION, create_status(REJECTION_TIME + 1), FINAL_UPLOAD],
     "later_sealed_status": [REJECTION, create_status(REJECTION_TIME + 3, "sealed"), FINAL_UPLOAD],
     "next_round_open": [REJECTION, create_status(PUBLICATION_TIME, round_number=3), FINAL_UPLOAD],
-    "rejected_before_and_after_the_seal": [EARLY_REJECTION, REJECTION, FINAL_UPLOAD],
+    "rejected_before_and_after_the_seal": [*REPEATED_REJECTION_EVENTS, create_upload(CREATION_TIME)],
+    "unanswered_second_upload": [*REPEATED_REJECTION_EVENTS, create_upload(CREATION_TIME, status=0)],
+    "retry_of_an_unanswered_rejection": [create_rejection(start_time=0, status=0), REJECTION, FINAL_UPLOAD],
+    "both_requests_after_the_seal": [REJECTION, create_rejection("d", REJECTION_TIME + 3), FINAL_UPLOAD],
 }
 INVALID_EVENTS = {
+    "repetition_without_an_upload": REPEATED_REJECTION_EVENTS,
+    "upload_before_both_rejections": [*REPEATED_REJECTION_EVENTS, create_upload(0)],
+    "upload_after_both_rejections": [*REPEATED_REJECTION_EVENTS, create_upload(PUBLICATION_TIME)],
+    "refused_second_upload": [*REPEATED_REJECTION_EVENTS, create_upload(CREATION_TIME, status=409)],
+    "upload_of_another_member": [*REPEATED_REJECTION_EVENTS, create_upload(CREATION_TIME, "a")],
     "no_rejection": [],
     "no_request": [FINAL_UPLOAD],
     "no_upload": [REJECTION],

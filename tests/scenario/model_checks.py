@@ -7,6 +7,7 @@ from tests.scenario.queries import find_source_manifest, list_merges
 
 _MIN_DEPLOYED_ACCURACY = 0.5
 _MIN_FIRST_MERGE_ACCURACY = 0.2  # Three times that of the initial model, which is random.
+_MIN_SECOND_MERGE_ACCURACY_GAIN = 0.1
 _MAX_APPROVED_ACCURACY_LOSS = 0.2
 
 
@@ -66,23 +67,33 @@ def _compute_minimum_accuracy(history, number, class_names):
     """Return the accuracy on ``class_names`` that a deployment of version ``number`` must reach.
 
     Adapters on a random backbone can need three rounds to reach ``_MIN_DEPLOYED_ACCURACY``. If the weighted
-    mean of a second merge's inputs improves on the base, the merge therefore need not exceed that mean.
+    mean of a second merge's inputs improves on the base and a later merge reaches that minimum, the second
+    needs only that mean's accuracy and a gain of ``_MIN_SECOND_MERGE_ACCURACY_GAIN`` over the base.
     """
     manifests = list_manifests(history)
     manifest, initial_digest = find_source_manifest(manifests, number), manifests[0]["model_digest"]
     if manifest["base_digest"] == initial_digest:
         return _MIN_FIRST_MERGE_ACCURACY
-    base_version = manifest["base_version"]
+    if history.settings["tuning_method"] != "adapters":
+        return _MIN_DEPLOYED_ACCURACY
+    base_version, scores = manifest["base_version"], _list_scores(history)
     if base_version is None or find_source_manifest(manifests, base_version)["base_digest"] != initial_digest:
         return _MIN_DEPLOYED_ACCURACY
     if (mean_scores := _list_scores(history, "evaluate_input_mean").get(manifest["version"])) is None:
         return _MIN_DEPLOYED_ACCURACY
     mean_accuracy = _compute_accuracy(mean_scores, class_names)
-    base_accuracy = _compute_accuracy(_list_scores(history)[base_version], class_names)
+    base_accuracy = _compute_accuracy(scores[base_version], class_names)
     is_learning_slowly = (
         max(base_accuracy, _MIN_FIRST_MERGE_ACCURACY) < mean_accuracy < _MIN_DEPLOYED_ACCURACY
     )
-    return mean_accuracy if is_learning_slowly else _MIN_DEPLOYED_ACCURACY
+    has_accurate_later_merge = any(
+        _compute_accuracy(scores[later_number], class_names) >= _MIN_DEPLOYED_ACCURACY
+        for later_number in list_merges(history).keys() & scores.keys()
+        if later_number > manifest["version"]
+    )
+    if not (is_learning_slowly and has_accurate_later_merge):
+        return _MIN_DEPLOYED_ACCURACY
+    return min(max(mean_accuracy, base_accuracy + _MIN_SECOND_MERGE_ACCURACY_GAIN), _MIN_DEPLOYED_ACCURACY)
 
 
 def check_deployment(history):
