@@ -52,6 +52,15 @@ def stall_transfers(resources):
     return route_through_relays
 
 
+def wait_for_stall_report(federation):
+    wait_until(
+        lambda: (
+            (reason := federation.operator.get_status().delay_reason) and reason.code == "transfers_stalled"
+        ),
+        "the stall's report",
+    )
+
+
 def test_coordinator_whose_transfers_stall_reports_it_and_resigns(start_cluster, stall_transfers, tmp_path):
     cluster = start_cluster()
     federation, hold_path = Federation(cluster, tmp_path, spec=SPEC), cluster.write_control("hold")
@@ -59,16 +68,32 @@ def test_coordinator_whose_transfers_stall_reports_it_and_resigns(start_cluster,
     follower_paths = [cluster.write_control(f"{n}.follower") for n in cluster.nodes.keys() - {coordinator}]
     stall_transfers(cluster, coordinator)
     hold_path.unlink()
-    wait_until(
-        lambda: (
-            (reason := federation.operator.get_status().delay_reason) and reason.code == "transfers_stalled"
-        ),
-        "the stall's report",
-    )
+    wait_for_stall_report(federation)
     wait_until(lambda: f"Node {coordinator} resigns" in read_logs(cluster), "the resignation")
     cluster.write_control(f"{coordinator}.follower")  # It would take the lease again while no other node may.
     for path in follower_paths:
         path.unlink()
+    assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
+    assert federation.operator.get_status().delay_reason is None
+
+
+def test_stall_in_the_choice_of_noise_is_the_delay_reason(start_cluster, stall_transfers, tmp_path):
+    cluster = start_cluster(node_count=4)
+    federation = Federation(cluster, tmp_path, "abcd", quorum=3, spec=SPEC)
+    holders = publish_on_two_followers(cluster, federation, round_count=2)
+    coordinator = min(cluster.nodes.keys() - holders)  # It has no replica of the inputs of version 2.
+    control_paths = [cluster.write_control(f"{n}.follower") for n in cluster.nodes.keys() - {coordinator}]
+    control_paths += [cluster.write_control(f"{name}.disk-full") for name in holders]
+    wait_until(lambda: wait_for_coordinator(federation) == coordinator, f"the election of {coordinator}")
+    receipts = federation.upload("abc", 20, federation.operator.roll_back(1, round_number=3).number)
+    stall_transfers(cluster, coordinator)
+    federation.operator.change_round(deadline_seconds=0.001, round_number=4)
+    wait_for_stall_report(federation)
+    cluster.write_control(f"{coordinator}.follower")
+    for path in control_paths:
+        path.unlink()
+    for name in cluster.nodes:
+        cluster.write_control(f"{name}.relays", "{}")
     assert len(wait_for_version(federation, receipts).manifest.inputs) == 3
     assert federation.operator.get_status().delay_reason is None
 

@@ -48,7 +48,7 @@ class RoundDriver:
         self._resign_lease = resign_lease
         self._publications = TaskSet()
         self._early_merger = EarlyMerger(node)
-        self._delayed_seal_id: str | None = None  # The choice of its noise has reported an error.
+        self._delayed_seal_id: str | None = None  # The choice of its noise may have reported an error.
         self._counted_state: object = None
         self._reviewed_state: object = None
         self._checked_change_counts: dict[str, int] = {}
@@ -80,8 +80,7 @@ class RoundDriver:
             return
         current, now = federation.round, self._repository.get_time()
         if self._delayed_seal_id and (current.request_digest or current.seal_id != self._delayed_seal_id):
-            self._activities.pop(self._delayed_seal_id, None)
-            self._delayed_seal_id = None
+            self._replace_delayed_seal(None)
         due_times = (
             current.deadline,
             lifecycle.get_earliest_open_time(federation),
@@ -113,16 +112,22 @@ class RoundDriver:
             self._counted_state = state
         await self._early_merger.update_prediction(federation)
 
+    def _replace_delayed_seal(self, seal_id: str | None) -> None:
+        if self._delayed_seal_id and self._delayed_seal_id != seal_id:
+            self._activities.pop(self._delayed_seal_id, None)
+        self._delayed_seal_id = seal_id
+
     async def _measure_noise_variance(self, federation: Federation, request: MergeRequest) -> float:
         """An update that only this node cannot read would count as the worst case, and add noise."""
         if await is_partially_partitioned(self._node) and self._resign_lease(request.digest):
             await asyncio.Event().wait()  # The election cancels this task.
-        async with resign_on_stall(self._node, self._activities, request.digest, self._resign_lease):
+        seal_id = str(federation.round.seal_id)
+        self._replace_delayed_seal(seal_id)
+        async with resign_on_stall(self._node, self._activities, request.digest, self._resign_lease, seal_id):
             try:
                 return await measure_noise_variance(self._node, federation, request)
             except UnavailableError as error:
-                self._delayed_seal_id = str(federation.round.seal_id)
-                self._activities[self._delayed_seal_id] = MergeActivity(error=describe_error(error))
+                self._activities[seal_id] = MergeActivity(error=describe_error(error))
                 await asyncio.sleep(_UNAVAILABLE_RETRY_SECONDS)
                 raise
 

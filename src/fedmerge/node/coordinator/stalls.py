@@ -53,12 +53,20 @@ class ResignationTimer:
 
 @asynccontextmanager
 async def resign_on_stall(
-    node: NodeContext, activities: Activities, activity_id: str, resign_lease: ResignLease
+    node: NodeContext,
+    activities: Activities,
+    activity_id: str,
+    resign_lease: ResignLease,
+    parent_activity_id: str | None = None,
 ) -> AsyncIterator[None]:
-    """Report each stall as the activity's error. The block continues, and its end removes the activity."""
+    """Report each stall as the activity's error. The block continues, and its end removes the activity.
+
+    With ``parent_activity_id``, that activity gets the error instead, and the caller removes it.
+    """
+    reported_id = parent_activity_id or activity_id
 
     def get_progress() -> MergeProgress | None:
-        return activities.get(activity_id, MergeActivity()).progress
+        return activities.get(reported_id, MergeActivity()).progress
 
     async def report_stalls() -> None:
         while True:
@@ -69,7 +77,7 @@ async def resign_on_stall(
             )
             logger.warning("Merge %s is delayed: %s", activity_id, message)
             error = ErrorDetail(code="transfers_stalled", message=message)
-            activities[activity_id] = MergeActivity(progress=get_progress(), error=error)
+            activities[reported_id] = MergeActivity(progress=get_progress(), error=error)
             resign_lease(activity_id)
 
     task = asyncio.create_task(report_stalls())
