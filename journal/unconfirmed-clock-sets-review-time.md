@@ -9,7 +9,7 @@ clocks again, reports then withdrew four versions in a row. Without the wrong cl
 time, so `put_federation` did not refuse it.
 
 **Fix.** A review by reports and an operator's approval require a confirmed clock. An operator's withdrawal does not, like a
-revocation: it starts no count, and members must stop deploying the version. Its `status_time` is then the node's own time.
+revocation: it starts no count, and members must stop deploying the version. Its `status_time` is then [the lease's](unconfirmed-clock-sets-withdrawal-time.md).
 
 **Cost.** Such a node answers `clock_unconfirmed` (503) to an approval, and to a report once the version has enough of them. The
 report is stored, and its retry on another node or the next coordinator reviews the version.

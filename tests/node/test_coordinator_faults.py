@@ -447,6 +447,12 @@ def test_node_that_starts_alone_stores_no_approval_time(start_cluster, tmp_path)
     cluster.restart("node-2")
     wait_until(lambda: federation.operator.get_version(second_number).status == "approved", "the review")
 
+    # version_withdrawn fires while the withdrawal's time is at or after the last merge's.
+    third_number = federation.publish_round(20).number
+    versions = {item.version: item for item in federation.operator.list_versions()}
+    withdrawal_time = versions[first_number].status_time
+    assert versions[second_number].published_at < withdrawal_time < versions[third_number].published_at
+
 
 def test_node_that_starts_alone_sets_a_deadline_if_its_clock_agrees_with_the_lease(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)

@@ -51,7 +51,7 @@ class Transaction(StoreTransaction, Reader):
         self, reader: StoreReader, now: float, attempt_index: int, is_clock_confirmed: bool = True
     ) -> None:
         super().__init__(reader, now, attempt_index)
-        self._is_clock_confirmed = is_clock_confirmed
+        self.is_clock_confirmed = is_clock_confirmed
 
     def add_event(self, kind: str, federation: str | None, **details: JsonValue) -> None:
         super().add_event(kind, federation and get_public_name(federation), **details)
@@ -61,7 +61,7 @@ class Transaction(StoreTransaction, Reader):
 
     def require_confirmed_clock(self) -> None:
         """Call this before ``now`` is stored where a later decision depends on it."""
-        if not self._is_clock_confirmed:
+        if not self.is_clock_confirmed:
             raise UnavailableError(
                 "clock_unconfirmed",
                 "The request stores the current time, but this node has seen no peer and no coordinator "

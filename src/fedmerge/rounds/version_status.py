@@ -14,6 +14,8 @@ from fedmerge.rounds.records import Federation
 from fedmerge.rounds.refits import ReadVersion, find_deployed_refit
 from fedmerge.rounds.repository import Transaction
 
+_TIME_INCREMENT_SECONDS = 0.001  # Above the resolution of ``published_at``.
+
 
 def assign_status(federation: Federation, numbers: Collection[int], status: VersionStatus) -> Federation:
     assigned = dict.fromkeys(map(federation.get_origin, numbers), status)
@@ -79,17 +81,14 @@ def _add_status_event(
 
 
 async def _record_decision(
-    transaction: Transaction, name: str, origin: int, status: VersionStatus, reason: str
+    transaction: Transaction, name: str, origin: int, status: VersionStatus, reason: str, time: float
 ) -> None:
     if status == "approved":  # The limit on withdrawals counts from this time. A withdrawal must not wait.
         transaction.require_confirmed_clock()
     key = FederationKeys(name).get_review_key(origin)
-    review = await transaction.read_record(key) or Review(time=transaction.now)
+    review = await transaction.read_record(key) or Review(time=time)
     transaction.put_record(
-        key,
-        review.model_copy(
-            update={"time": transaction.now, "operator_status": status, "operator_reason": reason}
-        ),
+        key, review.model_copy(update={"time": time, "operator_status": status, "operator_reason": reason})
     )
 
 
@@ -97,14 +96,23 @@ async def approve_restored_version(
     transaction: Transaction, federation: Federation, number: int, reason: str
 ) -> Federation:
     """The operator's rollback makes version ``number`` the best one. The caller writes the result."""
-    await _record_decision(transaction, federation.name, federation.get_origin(number), "approved", reason)
+    origin = federation.get_origin(number)
+    await _record_decision(transaction, federation.name, origin, "approved", reason, transaction.now)
     return assign_best_version(federation, number)
 
 
 async def change_status(
-    transaction: Transaction, read_version: ReadVersion, name: str, number: int, request: ChangeVersionStatus
+    transaction: Transaction,
+    read_version: ReadVersion,
+    name: str,
+    number: int,
+    request: ChangeVersionStatus,
+    lease_time: float,
 ) -> None:
-    """The operator's decision. An approved version becomes the best one, unless that one is newer."""
+    """The operator's decision. An approved version becomes the best one, unless that one is newer.
+
+    With an unconfirmed clock, a withdrawal gets ``lease_time``, but follows the latest version's publication.
+    """
     federation = await transaction.read_federation(name)
     origin = federation.get_origin(number)
     best_number = federation.get_best_number()
@@ -119,7 +127,11 @@ async def change_status(
             f"Members train from the model of version {number}. To withdraw it, restore an earlier version "
             f"with `fedmerge rollback --version V --round {federation.round.number}`.",
         )
-    await _record_decision(transaction, name, origin, request.status, request.reason)
+    decision_time = transaction.now
+    if not transaction.is_clock_confirmed:
+        manifest = (await read_version(name, federation.latest_version.number)).manifest
+        decision_time = max(lease_time, manifest.published_at.timestamp() + _TIME_INCREMENT_SECONDS)
+    await _record_decision(transaction, name, origin, request.status, request.reason, decision_time)
     changed = assign_status(federation, [number], request.status)
     if becomes_best:
         changed = assign_best_version(changed, number)

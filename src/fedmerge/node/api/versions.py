@@ -126,10 +126,11 @@ async def roll_back(call: Call) -> VersionInfo:
 
 async def change_version_status(call: Call) -> VersionInfo:
     request = await call.read_document(ChangeVersionStatus)
+    lease = await read_lease(call.node.repository)
 
     async def change_status(transaction: Transaction, name: str) -> None:
         await version_status.change_status(
-            transaction, call.node.get_version, name, get_version_number(call), request
+            transaction, call.node.get_version, name, get_version_number(call), request, lease.time
         )
 
     await call.run_federation_command(change_status)
