@@ -5,7 +5,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 198 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 200 |
 | Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 39 |
 | Open | It has no fix. | 6 | 8 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
@@ -364,6 +364,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A cluster with two voters raised no alert](two-voters-raise-no-alert.md) | `tests/cluster/test_voter_redundancy.py::test_alert_fires_while_the_cluster_has_two_voters` |
 | [An approval with an unconfirmed clock disabled the limit on withdrawals](unconfirmed-clock-sets-review-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_approval_time` |
 | [A node that started without a peer stored round times from its own clock](unconfirmed-clock-sets-round-times.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_round_time` |
+| [A withdrawal with an unconfirmed clock kept `version_withdrawn` firing](unconfirmed-clock-sets-withdrawal-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_approval_time` |
+| [A round that stalled in the choice of its noise had no `delay_reason`](noise-stall-has-no-delay-reason.md) | `tests/node/test_stalled_transfers.py::test_stall_in_the_choice_of_noise_is_the_delay_reason` |
 | [`restore --undo-revocations` retired a live node](undo-revocations-retired-a-reused-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name` |
 | [An `unpack_batch` that modified its batch normalised it twice](unpack-batch-runs-twice.md) | `tests/torch/test_member_arguments.py::test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one` |
 | [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded` |
