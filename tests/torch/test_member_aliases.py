@@ -1,10 +1,12 @@
 """Models that register a module under several names."""
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 
 import fedmerge.torch
+from fedmerge.formats.model_file import ModelArrays
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.stream_training import (
     CLASS_NAMES,
@@ -40,3 +42,8 @@ def test_round_publishes_if_the_classifier_has_two_names(create_federation, tmp_
         receipt = member.finish_round()
     version = member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
     assert len(version.manifest.inputs) == 4
+    base = ModelArrays.load(member.client.download_model(0))
+    refitted = ModelArrays.load(member.client.download_model(0, refitted=True))
+    for role in ("weight", "bias"):
+        assert not np.array_equal(refitted[f"head.{role}"], base[f"head.{role}"])
+        assert np.array_equal(refitted[f"head.{role}"], refitted[f"network.{len(model.network) - 1}.{role}"])

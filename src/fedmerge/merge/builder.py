@@ -112,7 +112,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
             mean_step_tasks.append(replace(publish, key=key, function=partial(_select_mean_step, keys)))
         if rules.can_refit(plan, component):
             key = f"refit/{component.name}"
-            refit_tasks.append(replace(publish, key=key, function=partial(_select_refit, keys)))
+            refit_tasks.append(replace(publish, key=key, function=partial(_select_refit, keys, sources)))
     guard = Task(
         GUARD_KEY,
         partial(_apply_guard, plan, outlier_keys, objective_keys),
@@ -260,10 +260,10 @@ def _select_mean_step(keys: Sequence[str], context: TaskContext) -> Arrays:
     return select_mean_step(_get_candidate(context, keys, bool(context.get_result(CHOICE_KEY))))
 
 
-def _select_refit(keys: Sequence[str], context: TaskContext) -> Arrays:
+def _select_refit(keys: Sequence[str], sources: dict[str, str], context: TaskContext) -> Arrays:
     candidate = _get_candidate(context, keys, bool(context.get_result(CHOICE_KEY)))
     prefix = WEIGHT_PREFIX + REFIT_PREFIX
-    return {key.removeprefix(prefix): array for key, array in candidate.items() if key.startswith(prefix)}
+    return {name: candidate[key] for name, source in sources.items() if (key := prefix + source) in candidate}
 
 
 def _copy_base_tensors(sources: dict[str, str], context: TaskContext) -> Arrays:
