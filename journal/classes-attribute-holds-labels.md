@@ -8,7 +8,7 @@ One with all classes was scored against wrong labels.
 **Cause.** `align_validation_labels` read every `classes` list as `ImageFolder`'s, where label i is `classes[i]`.
 
 **Fix.** The labels stay unchanged if `classes` holds integers and every validation label is one of them. Other integers, such as product ids, are still
-matched as names. Ids from 0 to n - 1 cannot be told from labels, and count as labels.
+matched as names. [A later fix](integer-classes-not-renumbered.md) narrows this rule.
 
 **Cost.** At most one more pass over such a validation set for each `Member`.
 

@@ -193,6 +193,15 @@ def test_validation_set_with_other_class_directories_is_renumbered(create_federa
         pytest.param([0, 1, 3], [0, 3], [0, 3], [0, 3], id="labels-of-fewer-classes"),
         pytest.param([0, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], id="labels-of-more-classes"),
         pytest.param([1, 2, 3, 4], [1, 2, 4], [0, 1, 2], [0, 1, 3], id="indices-of-integer-names"),
+        pytest.param([0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [3, 0, 2, 1], id="permuted-validation-ids"),
+        pytest.param([3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], [1, 3, 2, 0], id="permuted-training-ids"),
+        pytest.param([0, 2, 3, 4], [0, 1, 2, 3, 4], [0, 2, 3, 4], [0, 1, 2, 3], id="sparse-training-ids"),
+        pytest.param([1, 2, 3, 4], [1, 2, 4], [1, 2], [1, 3], id="indices-that-are-also-ids"),
+        pytest.param(
+            *([0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3]),
+            id="permuted-labels",
+            marks=pytest.mark.xfail(reason="Labels from 0 to len(classes) - 1 are read as indices."),
+        ),
     ],
 )
 def test_integer_classes_are_renumbered_unless_they_are_the_labels(

@@ -4,16 +4,18 @@ import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice
 from numbers import Integral
 from typing import Any
 
-import numpy as np
 from torch import nn
 from torch.utils import data
 
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.model.state import unwrap_model
+
+_MAX_TRAINING_LABEL_COUNT = 100_000  # The training loader may be infinite.
 
 
 def _read_classes(loader: Any) -> Sequence[Any]:
@@ -43,20 +45,42 @@ class _RenumberedLoader:
     unpack_batch: BatchUnpacker | None
     mapping: ClassMapping
     classes: Sequence[Any]
+    training_loader: Iterable[Any]
+    training_classes: Sequence[Any]
 
-    def _read_batches(self) -> Iterator[Batch]:
+    def _read_batches(self, loader: Iterable[Any]) -> Iterator[Batch]:
         with unwrap_model(self.model) as root:
-            return iter(LabeledBatches(root, self.loader, self.unpack_batch))
+            return iter(LabeledBatches(root, loader, self.unpack_batch))
+
+    def _read_labels(self, loader: Iterable[Any]) -> Iterator[int]:
+        for batch in self._read_batches(loader):
+            yield from batch.get_class_indices().tolist()
 
     @cached_property
     def _has_classes_as_labels(self) -> bool:
-        """Whether each label is an element of ``classes``, as with ``classes = sorted(set(labels))``."""
-        return all(isinstance(item, Integral) for item in self.classes) and all(
-            np.isin(batch.get_class_indices(), self.classes).all() for batch in self._read_batches()
-        )
+        """Whether the labels are elements of ``classes``, as with ``sorted(set(labels))``, and not indices.
+
+        That requires a validation or training label that is out of range as an index of its ``classes``.
+        """
+        if not all(isinstance(item, Integral) for item in self.classes):
+            return False
+        labels = set(self._read_labels(self.loader))
+        if not labels.issubset(self.classes):
+            return False
+        if any(label >= len(self.classes) for label in labels):
+            return True
+        out_of_range_labels = {
+            int(item)
+            for item in self.training_classes
+            if isinstance(item, Integral) and int(item) >= len(self.training_classes)
+        }
+        if not out_of_range_labels:
+            return False
+        training_labels = islice(self._read_labels(self.training_loader), _MAX_TRAINING_LABEL_COUNT)
+        return not out_of_range_labels.isdisjoint(training_labels)
 
     def __iter__(self) -> Iterator[Batch]:
-        batches = self._read_batches()
+        batches = self._read_batches(self.loader)
         return batches if self._has_classes_as_labels else self.mapping.map_batches(batches)
 
 
@@ -71,9 +95,9 @@ def align_validation_labels(
 
     A data set that numbers the directories that it finds shifts its labels if it lacks one.
     """
-    validation_classes = _read_classes(validation_loader)
+    training_classes, validation_classes = _read_classes(loader), _read_classes(validation_loader)
     validation_names = _convert_to_names(validation_classes)
-    names = _convert_to_names(_read_classes(loader)) or class_names
+    names = _convert_to_names(training_classes) or class_names
     if (
         not validation_names
         or not names
@@ -82,4 +106,6 @@ def align_validation_labels(
     ):
         return validation_loader
     mapping = ClassMapping(validation_names, tuple(names))
-    return _RenumberedLoader(model, validation_loader, unpack_batch, mapping, validation_classes)
+    return _RenumberedLoader(
+        model, validation_loader, unpack_batch, mapping, validation_classes, loader, training_classes
+    )
