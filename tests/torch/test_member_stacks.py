@@ -245,6 +245,34 @@ def test_validation_loader_of_only_retired_classes_skips_the_report(federation, 
     assert member.load_version(0, personalize=True).number == 0
 
 
+def test_report_ignores_a_restored_class_that_the_version_retired(federation):
+    def review_version(version):
+        for path in federation.paths:
+            member = Member(path, create_model(), BATCHES, class_names=CLASS_NAMES, validation_loader=BATCHES)
+            member.load_version()
+        return next(item.own for item in member.client.list_evaluations() if item.version == version.number)
+
+    complete_report = review_version(federation.run_round())
+    federation.operator.retire_classes(["salt"])
+    version = federation.run_round()
+    federation.operator.add_classes(["salt"])
+    report = review_version(version)
+    assert federation.operator.get_version(version.number).status == "approved"
+    assert report.sample_count == sum(int((labels != 3).sum()) for _, labels in BATCHES)
+    # Both reports have the same spec digest, so only the metric shows that their classes differ.
+    assert report.metric != complete_report.metric == "balanced_accuracy"
+
+
+def test_version_that_retired_all_active_classes_gets_no_report(federation, caplog):
+    federation.operator.retire_classes(["salt"])
+    federation.run_round()
+    federation.operator.add_classes(["salt"])
+    federation.operator.retire_classes(CLASS_NAMES[:3])
+    process = TrainingProcess(federation.paths[0], BATCHES, validation_loader=BATCHES)
+    assert "Version 1 gets no report" in caplog.text
+    assert not process.member.client.list_evaluations()
+
+
 @pytest.mark.parametrize("validation_loader", [None, BATCHES], ids=["alone", "validated"])
 def test_load_version_needs_neither_training_samples_nor_counts(federation, validation_loader):
     federation.run_round()

@@ -36,6 +36,12 @@ class _FirstBatches:
         return islice(self.loader, _TRAINING_BATCH_COUNT)
 
 
+def _combine_retired_classes(spec: ModelSpec, version_spec: ModelSpec) -> ModelSpec | None:
+    """Return ``spec`` with the retired classes of ``version_spec`` too, or None if no class stays active."""
+    names = {*spec.retired_class_names, *version_spec.retired_class_names} & {*(spec.class_names or ())}
+    return None if names and len(names) == spec.class_count else spec.replace_retired_classes(names)
+
+
 @dataclass(frozen=True)
 class VersionReviewer:
     """Both methods overwrite the trainer's model. ``own_update`` is the member's last update, if any.
@@ -56,15 +62,20 @@ class VersionReviewer:
         version = self.client.get_latest_version()
         if version is None or self.validation_loader is None:
             return version
-        spec, own_score = self.client.get_spec(), None
-        if self._has_only_ignored_samples(spec, self.validation_loader):
+        current_spec, own_score = self.client.get_spec(), None
+        spec = _combine_retired_classes(current_spec, self.client.get_spec(version.manifest.spec_digest))
+        if spec is None or self._has_only_ignored_samples(spec, self.validation_loader):
             logger.warning(
                 "Version %d gets no report: validation_loader has only samples of classes that are retired "
-                "or not in the catalog.",
+                "in that version or the catalog, or are not in the catalog.",
                 version.number,
             )
             return version
-        score_model = partial(self._score_model, spec, self.validation_loader, self.compute_prior)
+        # The cluster compares two reports by the current spec and the metric, so other classes need a suffix.
+        suffix = "" if spec.digest == current_spec.digest else f"_{spec.digest[-16:]}"
+        score_model = partial(
+            self._score_model, spec, self.validation_loader, self.compute_prior, metric_suffix=suffix
+        )
         if own_update and any(item.digest == own_update.digest for item in version.manifest.inputs):
             tensors = own_update.tensors
             if own_update.omitted_names:
@@ -128,12 +139,18 @@ class VersionReviewer:
             return next(mapping.map_batches(LabeledBatches(root, loader, self.unpack_batch)), None) is None
 
     def _score_model(
-        self, spec: ModelSpec, loader: Iterable[Any], compute_prior: PriorFunction | None, source: ModelSource
+        self,
+        spec: ModelSpec,
+        loader: Iterable[Any],
+        compute_prior: PriorFunction | None,
+        source: ModelSource,
+        metric_suffix: str = "",
     ) -> Measurement:
         trainer = self.trainer
         mapping = trainer.load_model(spec, source)
-        return normalize_measurement(
-            measure_accuracy(trainer.model, loader, self.unpack_batch, mapping, compute_prior)
-            if trainer.loss_function is None
-            else measure_score(trainer.model, loader, trainer.loss_function, self.score_function)
-        )
+        if trainer.loss_function is None:
+            measurement = measure_accuracy(trainer.model, loader, self.unpack_batch, mapping, compute_prior)
+            measurement = measurement._replace(metric=f"{measurement.metric}{metric_suffix}")
+        else:
+            measurement = measure_score(trainer.model, loader, trainer.loss_function, self.score_function)
+        return normalize_measurement(measurement)
