@@ -53,7 +53,8 @@ def test_sampling_skips_only_the_batches_whose_samples_are_all_none(worker_count
     samples = create_samples(65)
     dataset = [None] * 63 + samples + [None]
     loader = create_loader(dataset, collate_fn=collate_readable_samples, num_workers=worker_count)
-    batches = sample_loader(create_model(), loader, None, len(dataset), np.random.default_rng(0)).batches
+    model = create_model(track_running_stats=True)
+    batches = sample_loader(model, loader, None, len(dataset), np.random.default_rng(0)).batches
     assert torch.equal(torch.cat([batch.inputs for batch in batches]), data.default_collate(samples)[0])
 
 
@@ -63,7 +64,7 @@ def test_update_skips_a_batch_whose_inputs_are_all_none():
         return data.default_collate([sample for sample in samples if sample[0] is not None])
 
     loader = create_loader([*create_samples(128), (None, 0)], collate_fn=collate_readable_inputs)
-    assert fedmerge.torch.create_update(create_model(), loader).sample_count == 129
+    assert fedmerge.torch.create_update(create_model(track_running_stats=True), loader).sample_count == 129
 
 
 def test_personalization_skips_a_batch_whose_samples_are_all_none():

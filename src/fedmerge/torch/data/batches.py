@@ -10,6 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
+from torch.utils.data import DataLoader
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
@@ -167,15 +168,19 @@ def merge_batches(batches: Iterable[Batch], batch_size: int) -> Iterator[Batch]:
         yield _concatenate_batches(pending)
 
 
+def _uses_batch_statistics(model: nn.Module) -> bool:
+    return any(
+        isinstance(module, nn.modules.batchnorm._BatchNorm) and module.running_mean is None
+        for module in model.modules()
+    )
+
+
 def merge_single_samples(model: nn.Module, batches: Iterable[Batch]) -> Iterator[Batch]:
     """Append each batch of one sample to the previous batch, if ``model`` uses batch statistics in eval mode.
 
     A BatchNorm with ``track_running_stats=False`` raises if it gets one value per channel.
     """
-    if not any(
-        isinstance(module, nn.modules.batchnorm._BatchNorm) and module.running_mean is None
-        for module in model.modules()
-    ):
+    if not _uses_batch_statistics(model):
         yield from batches
         return
     pending: list[Batch] = []
@@ -280,6 +285,29 @@ def check_reiterable(loader: Iterable[Any] | None, parameter_name: str) -> None:
         )
 
 
+def read_indexed_samples(
+    model: nn.Module,
+    loader: DataLoader[Any],
+    unpack_batch: BatchUnpacker | None,
+    indices: Sequence[Any],
+    generator: np.random.Generator,
+    is_subset: bool = False,
+) -> tuple[Iterator[Batch], LabeledBatches]:
+    """Return the batches of ``indices`` and their source, shuffled only if ``model`` uses batch statistics.
+
+    The data set may be sorted by class, and normalising a batch of one class removes the class mean.
+    Each batch is still loaded in the order of ``indices``, because h5py requires ascending indices.
+    """
+    if not _uses_batch_statistics(model):
+        source = LabeledBatches(model, rebuild_loader(loader, indices), unpack_batch, is_subset)
+        return iter(source), source
+    batch_indices = generator.permutation(len(indices)) // get_batch_size(loader)
+    indices = [indices[position] for position in np.argsort(batch_indices, kind="stable")]
+    source = LabeledBatches(model, rebuild_loader(loader, indices), unpack_batch, is_subset)
+    # The rows are shuffled too, because merge_batches may split a batch.
+    return (batch.select_rows(generator.permutation(len(batch)).tolist()) for batch in source), source
+
+
 def sample_loader(
     model: nn.Module,
     loader: Iterable[Any],
@@ -296,9 +324,9 @@ def sample_loader(
     population_count = len(indices) if indices and has_index_batches(loader) else None
     if can_rebuild_loader(loader) and indices and population_count:
         positions = select_sample_indices(population_count, sample_limit, generator)
-        subset_loader = rebuild_loader(loader, [indices[position] for position in positions])
-        source = LabeledBatches(model, subset_loader, unpack_batch)
-        return LoaderSample(population_count, len(positions), get_batch_size(loader), iter(source), source)
+        selected_indices = [indices[position] for position in positions]
+        batches, source = read_indexed_samples(model, loader, unpack_batch, selected_indices, generator)
+        return LoaderSample(population_count, len(positions), get_batch_size(loader), batches, source)
     source = LabeledBatches(model, include_last_batch(loader, indices), unpack_batch)
     sizes, read_count = [], 0
     for batch in source:

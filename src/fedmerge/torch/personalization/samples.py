@@ -19,6 +19,7 @@ from fedmerge.torch.data.batches import (
     LabeledBatches,
     merge_batches,
     merge_single_samples,
+    read_indexed_samples,
     sample_loader,
 )
 from fedmerge.torch.data.class_mapping import ClassMapping
@@ -115,8 +116,10 @@ class MemberData:
             self._read_fitted_items = lambda: rebuild_loader(
                 loader, [index for index in list_drawn_indices(loader) if index not in excluded]
             )
-            items = rebuild_loader(loader, held_out_indices)
-            return list(LabeledBatches(self.root, items, self._unpack_batch, is_subset=True))
+            batches, _ = read_indexed_samples(
+                self.root, loader, self._unpack_batch, held_out_indices, self._generator, is_subset=True
+            )
+            return list(batches)
         sample = sample_loader(
             self.root, loader, self._unpack_batch, 2 * _MAX_HELD_OUT_COUNT, self._generator
         )
