@@ -6,7 +6,7 @@ import torch
 from torch.utils import data
 
 import fedmerge.torch
-from fedmerge.formats.update_schema import CLASS_MEANS_KEY
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
 from fedmerge.torch.data.batches import sample_loader
 from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.personalization.samples import MemberData
@@ -81,7 +81,26 @@ def test_rare_class_mean_does_not_depend_on_the_importance_sample_count(track_ru
     expected, actual = (
         fedmerge.torch.create_update(
             model, loader, importance="kronecker", importance_sample_count=sample_count
-        ).arrays[CLASS_MEANS_KEY][3]
+        )
+        .arrays[CLASS_STATISTIC_KEYS.means][3]
+        .astype(np.float32)
         for sample_count in (2048, 256)
     )
+    assert np.linalg.norm(actual - expected) < 0.2 * np.linalg.norm(expected)
+
+
+def test_stratified_class_means_do_not_depend_on_the_dataset_order():
+    inputs, labels = data.default_collate(create_samples(1024))
+    class_means = []
+    for indices in (torch.arange(1024), labels.argsort(stable=True)):
+        loader = data.DataLoader(data.TensorDataset(inputs[indices], labels[indices]), 32, shuffle=True)
+        update = fedmerge.torch.create_update(
+            create_model(),
+            loader,
+            importance="kronecker",
+            importance_sample_count=128,
+            sample_labels=labels[indices],
+        )
+        class_means.append(update.arrays[CLASS_STATISTIC_KEYS.means].astype(np.float32))
+    expected, actual = class_means
     assert np.linalg.norm(actual - expected) < 0.2 * np.linalg.norm(expected)
