@@ -6,7 +6,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
 | Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 200 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 39 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 40 |
 | Open | It has no fix. | 6 | 8 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
@@ -171,6 +171,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` (one case xfail) |
 | [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
 | [A batch of only unreadable samples ended `finish_round`](batch-of-unreadable-samples.md) | `tests/torch/test_short_batches.py::test_round_completes_if_the_sample_that_drop_last_omits_is_none`<br>`tests/torch/test_short_batches.py::test_update_skips_a_batch_whose_inputs_are_all_none` (xfail) |
+| [A BatchNorm without running statistics got batches of one class](batch-norm-class-order.md) | `tests/torch/test_batch_statistics.py::test_personalized_accuracy_does_not_depend_on_the_dataset_order`<br>`tests/torch/test_batch_statistics.py::test_rare_class_mean_does_not_depend_on_the_importance_sample_count` (xfail) |
 | [A BatchNorm without running statistics got a batch of one sample](batch-norm-single-sample.md) | `tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_a_remainder_of_one_sample`<br>`tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_one_held_out_sample` (xfail) |
 | [The comparison of ranks gave `collate_fn` a short batch](short-batch-in-rank-comparison.md) | `tests/torch/test_member_shards.py::test_ranks_are_compared_if_collate_fn_requires_full_batches`<br>`tests/torch/test_member_shards.py::test_round_on_one_rank_completes_if_collate_fn_requires_full_batches` (xfail) |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |

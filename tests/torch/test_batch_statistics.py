@@ -90,15 +90,16 @@ def test_rare_class_mean_does_not_depend_on_the_importance_sample_count(track_ru
 
 
 def test_stratified_class_means_do_not_depend_on_the_dataset_order():
-    inputs, labels = data.default_collate(create_samples(1024))
+    model, labels = create_model(), torch.arange(4096) % 64
+    model[-1] = torch.nn.Linear(8, 64)
+    inputs = 3 * torch.randn(64, 6)[labels] + torch.randn(4096, 6)
     class_means = []
-    for indices in (torch.arange(1024), labels.argsort(stable=True)):
+    for indices in (torch.arange(4096), labels.argsort(stable=True)):
         loader = data.DataLoader(data.TensorDataset(inputs[indices], labels[indices]), 32, shuffle=True)
         update = fedmerge.torch.create_update(
-            create_model(),
+            model,
             loader,
             importance="kronecker",
-            importance_sample_count=128,
             sample_labels=labels[indices],
         )
         class_means.append(update.arrays[CLASS_STATISTIC_KEYS.means].astype(np.float32))

@@ -44,6 +44,7 @@ from fedmerge.torch.data.batches import (
     merge_batches,
     read_item_labels,
     sample_loader,
+    uses_batch_statistics,
 )
 from fedmerge.torch.data.class_mapping import ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.data.stratification import create_stratified_loader, select_class_samples
@@ -248,7 +249,9 @@ def create_update(
             stratified: Iterable[Batch] = ()
             fraction = sample.selected_count / sample.total_count
             if (fraction < 1 or isinstance(loader, SelectedSamples)) and missing_counts.any():
-                items = create_stratified_loader(loader, sample_labels, fraction, generator)
+                items = create_stratified_loader(
+                    loader, sample_labels, fraction, generator, shuffle=uses_batch_statistics(root)
+                )
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
             importance_arrays.update(collector.compute_arrays(stratified, sample_count, noise_seed))

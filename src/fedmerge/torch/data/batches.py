@@ -168,7 +168,7 @@ def merge_batches(batches: Iterable[Batch], batch_size: int) -> Iterator[Batch]:
         yield _concatenate_batches(pending)
 
 
-def _uses_batch_statistics(model: nn.Module) -> bool:
+def uses_batch_statistics(model: nn.Module) -> bool:
     return any(
         isinstance(module, nn.modules.batchnorm._BatchNorm) and module.running_mean is None
         for module in model.modules()
@@ -180,7 +180,7 @@ def merge_single_samples(model: nn.Module, batches: Iterable[Batch]) -> Iterator
 
     A BatchNorm with ``track_running_stats=False`` raises if it gets one value per channel.
     """
-    if not _uses_batch_statistics(model):
+    if not uses_batch_statistics(model):
         yield from batches
         return
     pending: list[Batch] = []
@@ -285,6 +285,14 @@ def check_reiterable(loader: Iterable[Any] | None, parameter_name: str) -> None:
         )
 
 
+def shuffle_across_batches(
+    indices: Sequence[Any], batch_size: int, generator: np.random.Generator
+) -> list[Any]:
+    """Assign ``indices`` to random batches. Each keeps their order, because h5py requires ascending ones."""
+    batch_indices = generator.permutation(len(indices)) // batch_size
+    return [indices[position] for position in np.argsort(batch_indices, kind="stable")]
+
+
 def read_indexed_samples(
     model: nn.Module,
     loader: DataLoader[Any],
@@ -296,13 +304,11 @@ def read_indexed_samples(
     """Return the batches of ``indices`` and their source, shuffled only if ``model`` uses batch statistics.
 
     The data set may be sorted by class, and normalising a batch of one class removes the class mean.
-    Each batch is still loaded in the order of ``indices``, because h5py requires ascending indices.
     """
-    if not _uses_batch_statistics(model):
+    if not uses_batch_statistics(model):
         source = LabeledBatches(model, rebuild_loader(loader, indices), unpack_batch, is_subset)
         return iter(source), source
-    batch_indices = generator.permutation(len(indices)) // get_batch_size(loader)
-    indices = [indices[position] for position in np.argsort(batch_indices, kind="stable")]
+    indices = shuffle_across_batches(indices, get_batch_size(loader), generator)
     source = LabeledBatches(model, rebuild_loader(loader, indices), unpack_batch, is_subset)
     # The rows are shuffled too, because merge_batches may split a batch.
     return (batch.select_rows(generator.permutation(len(batch)).tolist()) for batch in source), source

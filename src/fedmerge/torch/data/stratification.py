@@ -13,9 +13,10 @@ from torch.utils import data
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.importance import CLASS_SAMPLE_COUNT
-from fedmerge.torch.data.batches import Batch, SelectedSamples
+from fedmerge.torch.data.batches import Batch, SelectedSamples, shuffle_across_batches
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
+    get_batch_size,
     has_index_batches,
     include_last_batch,
     list_sample_indices,
@@ -75,11 +76,12 @@ def create_stratified_loader(
     sample_labels: ArrayLike | Tensor | None,
     uniform_fraction: float,
     generator: np.random.Generator,
+    shuffle: bool = False,
 ) -> Iterable[Any]:
     """Return a loader of distinct samples, among them ``CLASS_SAMPLE_COUNT`` of each class that has so many.
 
     It omits classes that a uniform sample of ``uniform_fraction`` covers. Without labels by index, it yields
-    every sample.
+    every sample. With ``shuffle``, batches mix the classes even if the data set is sorted by class.
     """
     if isinstance(loader, SelectedSamples):
         return loader.read_class_items()
@@ -107,7 +109,10 @@ def create_stratified_loader(
             len(indices),
             CLASS_SAMPLE_COUNT,
         )
-    return rebuild_loader(loader, [indices[position] for position in positions]) if positions.size else ()
+    selected_indices = [indices[position] for position in positions]
+    if shuffle and has_index_batches(loader):
+        selected_indices = shuffle_across_batches(selected_indices, get_batch_size(loader), generator)
+    return rebuild_loader(loader, selected_indices) if selected_indices else ()
 
 
 def select_class_samples(batches: Iterable[Batch], missing_counts: Array) -> Iterator[Batch]:
