@@ -133,7 +133,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` (xfail) |
 | [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` (xfail) |
 | [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
-| [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | None; it was kept as a cost of the extrapolation. |
+| [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` (xfail) |
 
@@ -442,9 +442,9 @@ attempt to reproduce the lead.
 | Spooled bodies ignore the disk reserve | Fixed: [spooled-bodies-ignore-disk-reserve](spooled-bodies-ignore-disk-reserve.md). |
 | The scrub sleeps too long after a stalled read | Fixed: [scrub-sleeps-after-stalled-read](scrub-sleeps-after-stalled-read.md). |
 | `prometheus-config` keeps a token file's mode | Fixed with K91: `tests/cli/test_local_files.py::test_metrics_token_is_private_in_a_file_that_was_readable`. |
-| Untested: a Flower deployment | No independent test is recorded. The suite has `tests/flower/test_deployment.py::test_merge_is_more_accurate_than_fedavg`. |
+| Untested: a Flower deployment | An independent test passed with four nodes, a catalog and node failures. The suite has `tests/flower/test_deployment.py::test_merge_is_more_accurate_than_fedavg`. |
 | Untested: Kronecker and multi-chunk updates in a checked history | An independent history test includes both. |
 | Untested: clock skew | Tested independently, which found [clock-ahead-expires-hold](clock-ahead-expires-hold.md) and [unconfirmed-clock-sets-round-times](unconfirmed-clock-sets-round-times.md). |
-| Untested: etcd 3.5 and its quota | No independent test is recorded. `make test-etcd-3.5` runs the project's tests on that version. |
+| Untested: etcd 3.5 and its quota | Independent history and recovery tests passed on that version; none is recorded for the quota. `make test-etcd-3.5` runs the project's tests on that version. |
 | Untested: third replicas | No independent test is recorded, except K64's case. |
-| Untested: the Prometheus rules | No independent test is recorded. |
+| Untested: the Prometheus rules | An independent test of scrapes and rule evaluation in Prometheus passed. |

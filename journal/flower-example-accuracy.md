@@ -19,3 +19,5 @@ it lengthens changes that are already too long. The remainder, and the 0.5 point
 
 **Decision.** The merge stays as it is. The extrapolation works as designed, and [gains up to 2 points](solver-step.md) on the
 catalog and image tasks. A rule that disables it at high rates would need all of those measured again. CHANGELOG.md lists the cost.
+
+**Test.** `test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) in tests/flower/test_example_accuracy.py.
