@@ -9,6 +9,7 @@ fell to 0% in an approved version. A cosine head lost them more slowly. Algorith
 gradient, which Adam scales to full steps. Members removed that gradient only with diagonal importance.
 
 **Fix.** From version 1 on, they also remove it unless `can_fit_classifier` holds. No update is carried.
+A [later fix](detached-logits-diverge.md) changed how it is removed, and with it the results of version 3.
 
 Accuracy of those classes in versions 1 / 2 / 3, in percent; means of seeds 0 to 2. "After" includes the [other fix](shrinkage-without-discriminant.md).
 

@@ -5,7 +5,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 200 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 201 |
 | Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 40 |
 | Open | It has no fix. | 6 | 8 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
@@ -385,6 +385,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Waits missed cancelled and lost uploads](waits-miss-cancelled-and-lost-uploads.md) | `tests/client/test_waits.py::test_upload_that_a_restore_lost_is_reported_as_rejected` |
 | [Withdrawing an unused version replaced the best one](withdrawal-replaces-unrelated-best.md) | `tests/api/test_version_status.py::test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version` |
 | [A coordinator sent tasks to workers with another task graph](workers-of-another-release.md) | `tests/node/test_task_graph_version.py::test_worker_refuses_the_channel_of_an_earlier_release` |
+| [Training diverged with detached logits](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py::test_training_does_not_diverge_in_nine_rounds` |
 | [The drift correction was wrong after an aligned merge](drift-correction-after-alignment.md) | `tests/torch/test_member.py::test_aligned_merge_resets_the_corrections` |
 
 ### Fixed in the tests

@@ -49,6 +49,9 @@ from fedmerge.torch.updates import NumberedVersion, create_update
 LARGE_DISCOUNT = 0.25
 """A member resets its correction if the merge gave its update at most this weight factor."""
 
+_ABSENT_LOG_PRIOR = -1e4
+"""Excludes a class from the softmax. With -inf, the loss of an ignored label could be NaN."""
+
 
 @dataclass(frozen=True)
 class StartingPoint:
@@ -81,18 +84,21 @@ class _Round:
     corrections: dict[str, Array]
     schedule: CorrectionSchedule
     freezes_absent_rows: bool
+    follows_unfrozen_round: bool
     class_counts: Array | None = None
     log_prior: Tensor | None = None
 
 
-def _detach_absent_logits(logits: Tensor, targets: Tensor, row_counts: Array) -> Tensor:
-    """The prior leaves a class without samples a tiny gradient, which Adam would scale to full steps."""
+def _find_present_classes(logits: Tensor, targets: Tensor, row_counts: Array) -> Tensor:
+    """Return a mask of the classes that have samples in ``row_counts`` or ``targets``."""
     if targets.shape == logits.shape:
         is_target = (targets > 0).any(dim=0)
     else:
+        if targets.is_floating_point():  # A soft binary label is a target of both classes.
+            targets = torch.cat([targets, targets.ceil()])
         is_target = torch.isin(torch.arange(logits.shape[1], device=logits.device), targets.long())
     has_samples = torch.as_tensor(row_counts > 0, device=logits.device)
-    return torch.where(has_samples | is_target, logits, logits.detach())
+    return has_samples | is_target
 
 
 class RoundTrainer:
@@ -181,6 +187,8 @@ class RoundTrainer:
         if start.model is not None and self.state.pending_digest is None:
             age_factor = self.state.compute_age_factor(number or 0)
             for name, array in self.state.corrections.items():
+                if importance == "diagonal" and name in start.spec.class_tensor_names:
+                    continue  # No gradient counteracts the correction of a frozen row.
                 correction = arrange_classes(name, array, self.state.corrections.class_names)
                 if name in parameters and parameters[name].shape == correction.shape:
                     corrections[name] = np.asarray(age_factor * correction)
@@ -188,7 +196,8 @@ class RoundTrainer:
         # These merges average the classifier's trained rows. With Kronecker importance, freezing them already
         # in the initial model lowers the accuracy of version 1; see journal/averaged-classifier-rows.md.
         freezes_rows = importance == "diagonal" or (bool(number) and not can_fit_classifier(start.spec))
-        self._round = _Round(start, mapping, corrections, schedule, freezes_rows)
+        follows_unfrozen_round = importance != "diagonal" and number == 1
+        self._round = _Round(start, mapping, corrections, schedule, freezes_rows, follows_unfrozen_round)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the step hooks, once for each optimizer. They serve every later round."""
@@ -236,13 +245,20 @@ class RoundTrainer:
         if (mean_step := current.start.mean_step) is not None and LOGIT_SCALE_KEY in mean_step:
             logits = logits * float(mean_step[LOGIT_SCALE_KEY])
         targets = mapping.map_labels(labels) if mapping else labels
+        log_prior = current.log_prior
+        # The prior leaves a class without samples a tiny gradient, which Adam would scale to full steps.
         if current.freezes_absent_rows and (counts := current.class_counts) is not None:
             row_counts = mapping.map_class_counts(counts) if mapping else counts
-            logits = _detach_absent_logits(logits, targets, row_counts)
+            is_present = _find_present_classes(logits, targets, row_counts)
+            if current.follows_unfrozen_round:
+                # That round's drift correction raises the absent logits, so they must stay in the softmax.
+                logits = torch.where(is_present, logits, logits.detach())
+            else:  # Detaching in every round diverges; see journal/detached-logits-diverge.md.
+                log_prior = log_prior.to(logits.device).masked_fill(~is_present, _ABSENT_LOG_PRIOR)
         return compute_loss(
             logits,
             targets,
-            current.log_prior,
+            log_prior,
             label_smoothing=self.recipe.label_smoothing,
             margin=select_margin(current.start.spec, self.recipe.margin),
         )
