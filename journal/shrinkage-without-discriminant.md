@@ -25,3 +25,6 @@ A pretrained transformer with such a classifier was not measured; with a fitted 
 **Open.** The convolution stays 5 points below the release. [Freezing rows in round 1](averaged-classifier-rows.md) closes that gap, but harms other models.
 
 **Test.** tests/torch/test_averaged_classifiers.py, with an expected failure for the convolution.
+
+**Costs that an independent test measured.** On skewed regression data, an MLP's mean R² over 12 seeds changed by +0.09, -0.07, -0.05 and -0.03
+in versions 1 to 4. A `weight_norm` MLP with 100 classes lost 3 to 8 points in versions 2 and 3, and gained from version 4 on (two seeds).

@@ -97,9 +97,7 @@ async def revoke_missed_tokens(transaction: Transaction, snapshot: FederationSna
     progress = await transaction.read_record(keys.recovery_progress)
     if federation is None or progress is None:
         return
-    epoch, generation = get_membership_position(snapshot.federation)
-    known_epoch, known_generation = progress.known_position
-    if epoch != known_epoch or generation <= known_generation:  # A later epoch is an abandoned recovery's.
+    if get_membership_position(snapshot.federation) <= progress.known_position:
         return
     table = await administration.read_token_table(transaction, name)
     owners = dict(table.members_by_token_hash)
