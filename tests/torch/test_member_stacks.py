@@ -188,33 +188,50 @@ def test_validation_set_with_other_class_directories_is_renumbered(create_federa
 
 
 @pytest.mark.parametrize(
-    ("training_classes", "validation_classes", "labels", "rows"),
+    ("numbering", "training_classes", "validation_classes", "labels", "rows"),
     [
-        pytest.param([0, 1, 3], [0, 3], [0, 3], [0, 3], id="labels-of-fewer-classes"),
-        pytest.param([0, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], id="labels-of-more-classes"),
-        pytest.param([1, 2, 3, 4], [1, 2, 4], [0, 1, 2], [0, 1, 3], id="indices-of-integer-names"),
-        pytest.param([0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [3, 0, 2, 1], id="permuted-validation-ids"),
-        pytest.param([3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], [1, 3, 2, 0], id="permuted-training-ids"),
-        pytest.param([0, 2, 3, 4], [0, 1, 2, 3, 4], [0, 2, 3, 4], [0, 1, 2, 3], id="sparse-training-ids"),
-        pytest.param([1, 2, 3, 4], [1, 2, 4], [1, 2], [1, 3], id="indices-that-are-also-ids"),
+        pytest.param("ids", [0, 1, 3], [0, 3], [0, 3], [0, 3], id="labels-of-fewer-classes"),
+        pytest.param("ids", [0, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], id="labels-of-more-classes"),
+        pytest.param("ids", [0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], id="permuted-labels"),
+        pytest.param("indices", [1, 2, 3, 4], [1, 2, 4], [0, 1, 2], [0, 1, 3], id="indices-of-integer-names"),
         pytest.param(
-            *([0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3]),
-            id="permuted-labels",
-            marks=pytest.mark.xfail(reason="Labels from 0 to len(classes) - 1 are read as indices."),
+            "indices", [0, 2, 3, 4], [0, 1, 2, 3, 4], [0, 2, 3, 4], [0, 1, 2, 3], id="sparse-training-ids"
+        ),
+        pytest.param("indices", [1, 2, 3, 4], [1, 2, 4], [1, 2], [1, 3], id="indices-that-are-also-ids"),
+        pytest.param(
+            "class_to_idx",
+            [0, 1, 2, 3],
+            [3, 0, 2, 1],
+            [0, 1, 2, 3],
+            [3, 0, 2, 1],
+            id="permuted-validation-ids",
+        ),
+        pytest.param(
+            "class_to_idx", [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], [1, 3, 2, 0], id="permuted-training-ids"
+        ),
+        pytest.param(
+            *("indices", [0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [3, 0, 2, 1]),
+            id="permuted-ids-without-class-to-idx",
+            marks=pytest.mark.xfail(reason="Labels that are elements of classes stay unchanged."),
         ),
     ],
 )
 def test_integer_classes_are_renumbered_unless_they_are_the_labels(
-    create_federation, tmp_path, training_classes, validation_classes, labels, rows
+    create_federation, tmp_path, numbering, training_classes, validation_classes, labels, rows
 ):
     model = nn.Linear(6, 4)
     model.load_state_dict({"weight": CENTERS[:4], "bias": -CENTERS[:4].square().sum(dim=1) / 2})
     fedmerge.torch.save_model(model, tmp_path / "initial")
     spec = fedmerge.torch.derive_spec(model, CENTERS)
     client = create_federation(spec=spec, initial_model=tmp_path / "initial").clients["member-00"]
-    training_set = data.TensorDataset(*create_batch([0, 3], 0))
+    training_set = data.TensorDataset(
+        *create_batch(training_classes if numbering == "ids" else [0, 1, 2, 3], 0)
+    )
     validation_set = data.TensorDataset(CENTERS[rows * 40], torch.tensor(labels * 40))
     training_set.classes, validation_set.classes = training_classes, validation_classes
+    if numbering == "class_to_idx":
+        for dataset in training_set, validation_set:
+            dataset.class_to_idx = {name: index for index, name in enumerate(dataset.classes)}
     loader, validation_loader = (data.DataLoader(dataset, 32) for dataset in (training_set, validation_set))
     Member(client, model, loader, validation_loader=validation_loader).start_round()
     report = client.list_evaluations()[0].own

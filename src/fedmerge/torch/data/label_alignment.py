@@ -18,11 +18,16 @@ from fedmerge.torch.model.state import unwrap_model
 _MAX_TRAINING_LABEL_COUNT = 100_000  # The training loader may be infinite.
 
 
-def _read_classes(loader: Any) -> Sequence[Any]:
-    """Return the class of each label, as ``ImageFolder`` or a Hugging Face data set lists them."""
-    dataset: Any = getattr(loader, "dataset", None)
+def _get_dataset(loader: Any) -> Any:
+    dataset = getattr(loader, "dataset", None)
     while isinstance(dataset, data.Subset):
         dataset = dataset.dataset
+    return dataset
+
+
+def _read_classes(loader: Any) -> Sequence[Any]:
+    """Return the class of each label, as ``ImageFolder`` or a Hugging Face data set lists them."""
+    dataset = _get_dataset(loader)
     names = getattr(dataset, "classes", None)
     if names is None and isinstance(features := getattr(dataset, "features", None), dict):
         names = getattr(features.get("labels") or features.get("label"), "names", None)
@@ -60,7 +65,8 @@ class _RenumberedLoader:
     def _has_classes_as_labels(self) -> bool:
         """Whether the labels are elements of ``classes``, as with ``sorted(set(labels))``, and not indices.
 
-        That requires a validation or training label that is out of range as an index of its ``classes``.
+        Labels that are valid as both are indices only with ``class_to_idx``, or if a training label is not
+        an element of its ``classes``.
         """
         if not all(isinstance(item, Integral) for item in self.classes):
             return False
@@ -69,15 +75,11 @@ class _RenumberedLoader:
             return False
         if any(label >= len(self.classes) for label in labels):
             return True
-        out_of_range_labels = {
-            int(item)
-            for item in self.training_classes
-            if isinstance(item, Integral) and int(item) >= len(self.training_classes)
-        }
-        if not out_of_range_labels:
+        if hasattr(_get_dataset(self.loader), "class_to_idx"):
             return False
+        unlisted_indices = set(range(len(self.training_classes))).difference(self.training_classes)
         training_labels = islice(self._read_labels(self.training_loader), _MAX_TRAINING_LABEL_COUNT)
-        return not out_of_range_labels.isdisjoint(training_labels)
+        return not unlisted_indices or unlisted_indices.isdisjoint(training_labels)
 
     def __iter__(self) -> Iterator[Batch]:
         batches = self._read_batches(self.loader)
