@@ -5,8 +5,8 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 201 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 40 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 200 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 41 |
 | Open | It has no fix. | 6 | 8 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
@@ -181,6 +181,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator`<br>`tests/torch/test_member_shards.py::test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) |
 | [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs`<br>`tests/torch/test_member_arguments.py::test_argument_of_the_loop_that_changes_only_later_batches_is_refused` (xfail) |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
+| [Training diverged with detached logits](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py::test_training_does_not_diverge_in_nine_rounds` |
 
 ### Fixed
 
@@ -385,7 +386,6 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Waits missed cancelled and lost uploads](waits-miss-cancelled-and-lost-uploads.md) | `tests/client/test_waits.py::test_upload_that_a_restore_lost_is_reported_as_rejected` |
 | [Withdrawing an unused version replaced the best one](withdrawal-replaces-unrelated-best.md) | `tests/api/test_version_status.py::test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version` |
 | [A coordinator sent tasks to workers with another task graph](workers-of-another-release.md) | `tests/node/test_task_graph_version.py::test_worker_refuses_the_channel_of_an_earlier_release` |
-| [Training diverged with detached logits](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py::test_training_does_not_diverge_in_nine_rounds` |
 | [The drift correction was wrong after an aligned merge](drift-correction-after-alignment.md) | `tests/torch/test_member.py::test_aligned_merge_resets_the_corrections` |
 
 ### Fixed in the tests

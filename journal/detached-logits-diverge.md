@@ -26,6 +26,10 @@ Accuracy of version 9, in percent. "Before" is seed 0; "after" lists seeds from 
 **Cost.** With diagonal importance and SGD, version 9 is 4 points below training with the full softmax, which does not protect absent classes (two seeds).
 With `weight_norm`, version 3 is 9 to 14 points lower than before (one seed). With a convolutional classifier, an absent member's exclusive
 classes had 86 / 94 / 61% in versions 1 to 3 (one run), against [85 / 92 / 99%](averaged-classifier-rows.md) before.
+With that classifier and AdamW, version 9 has 74% instead of 84% (one seed).
+
+**Open.** With Kronecker importance and Adam with L2 decay, accuracy still oscillates: from 77% to 44% with a cosine head, 65% to 42% with BatchNorm,
+and 51% to 26% with a convolution (one seed). Those classifiers keep their drift correction, which is the likely cause. The test has an `xfail` case.
 
 **Tried.** No drift correction in rounds that detach. An absent member's exclusive classes then fell from 94% to 13% in two rounds, and
 `weight_norm` with SGD still fell to 21% by version 15.

@@ -22,11 +22,19 @@ OPTIMIZER_BUILDERS = {
     "sgd": partial(torch.optim.SGD, lr=0.05, momentum=0.9, weight_decay=5e-4),
     "adam": partial(torch.optim.Adam, lr=0.001, weight_decay=1e-4),
 }
+L2_DECAY_MARK = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/detached-logits-diverge.md", strict=False
+)
 
 
 @pytest.mark.parametrize(
     ("importance", "kind", "optimizer_name"),
-    [("diagonal", "linear", "sgd"), ("diagonal", "linear", "adam"), ("kronecker", "convolution", "sgd")],
+    [
+        ("diagonal", "linear", "sgd"),
+        ("diagonal", "linear", "adam"),
+        ("kronecker", "convolution", "sgd"),
+        pytest.param("kronecker", "convolution", "adam", marks=L2_DECAY_MARK),
+    ],
 )
 def test_training_does_not_diverge_in_nine_rounds(importance, kind, optimizer_name):
     def draw_samples(classes, sample_count):
