@@ -5,9 +5,9 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 200 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 41 |
-| Open | It has no fix. | 6 | 8 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 204 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 48 |
+| Open | It has no fix. | 6 | 11 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
 
@@ -136,6 +136,9 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` (xfail) |
+| [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/cluster/test_unknown_revocation_records.py::test_record_of_an_abandoned_restore_revokes_no_token` (xfail) |
+| [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
+| [Uploads wait for minutes on a node whose large peer packets are dropped (open)](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 
 ### Partly fixed
 
@@ -181,7 +184,14 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator`<br>`tests/torch/test_member_shards.py::test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) |
 | [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs`<br>`tests/torch/test_member_arguments.py::test_argument_of_the_loop_that_changes_only_later_batches_is_refused` (xfail) |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
-| [Training diverged with detached logits](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py::test_training_does_not_diverge_in_nine_rounds` |
+| [Members erased an absent member's classes in a classifier without a discriminant](averaged-classifier-rows.md) | `tests/torch/test_cosine_head.py`<br>`tests/torch/test_averaged_classifiers.py` |
+| [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members`<br>`tests/torch/test_untrained_classes.py::test_untrained_classes_lose_less_than_ten_points_with_three_members` (xfail) |
+| [Integer `classes` in another order were no longer renumbered](integer-classes-not-renumbered.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` (one case xfail) |
+| [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
+| [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
+| [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) |
+| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_the_restoring_node_missed` (xfail) |
+| [Training diverged when members detached the logits of absent classes](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py` |
 
 ### Fixed
 
@@ -370,7 +380,6 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A round that stalled in the choice of its noise had no `delay_reason`](noise-stall-has-no-delay-reason.md) | `tests/node/test_stalled_transfers.py::test_stall_in_the_choice_of_noise_is_the_delay_reason` |
 | [`restore --undo-revocations` retired a live node](undo-revocations-retired-a-reused-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name` |
 | [An `unpack_batch` that modified its batch normalised it twice](unpack-batch-runs-twice.md) | `tests/torch/test_member_arguments.py::test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one` |
-| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded` |
 | [An upload was rejected while a stopped node had its intact replica](unrecorded-replica-counts-as-absent.md) | `tests/storage/test_replica_counts.py::test_absence_is_confirmed_only_after_every_member_has_answered` |
 | [Every update of a `loralib` model was refused](untrained-adapter-spec.md) | `tests/torch/test_model_isolation.py::test_folding_adapter_has_the_same_spec_before_and_after_training` |
 | [With `loss_function`, an unused string made copies count once per rank](unused-strings-distinguish-ranks.md) | `tests/torch/test_member_shards.py::test_strings_distinguish_ranks_only_if_loss_function_reads_them` |
@@ -387,6 +396,11 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Withdrawing an unused version replaced the best one](withdrawal-replaces-unrelated-best.md) | `tests/api/test_version_status.py::test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version` |
 | [A coordinator sent tasks to workers with another task graph](workers-of-another-release.md) | `tests/node/test_task_graph_version.py::test_worker_refuses_the_channel_of_an_earlier_release` |
 | [The drift correction was wrong after an aligned merge](drift-correction-after-alignment.md) | `tests/torch/test_member.py::test_aligned_merge_resets_the_corrections` |
+| [Validation labels were renumbered although `classes` held the labels](classes-attribute-holds-labels.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` (one case xfail) |
+| [A voter with an unreadable revocation list raised no alert](no-alert-for-unreadable-revocation-list.md) | `tests/monitoring/test_health.py::test_voter_with_an_unreadable_revocation_list_raises_an_alert` |
+| [The refitted classifier omitted the classifier's aliases](refitted-classifier-omits-aliases.md) | `tests/torch/test_member_aliases.py::test_round_publishes_if_the_classifier_has_two_names` |
+| [The guide's rolling restart blocked after the certificates had expired](restart-after-expired-certificates.md) | None; only the guide changed. |
+| [Restoring a retired class withdrew a good version](restored-class-withdraws-a-version.md) | `tests/torch/test_member_stacks.py::test_report_ignores_a_restored_class_that_the_version_retired`<br>`tests/torch/test_member_stacks.py::test_version_that_retired_all_active_classes_gets_no_report` |
 
 ### Fixed in the tests
 

@@ -1,6 +1,6 @@
 # Three members with diagonal importance lose untrained classes
 
-**Found by** the measurements for [the round momentum](momentum-erases-untrained-classes.md). **Open.**
+**Found by** the measurements for [the round momentum](momentum-erases-untrained-classes.md). **Partly fixed.**
 
 **Symptom.** Two of 12 classes that no member trains for seven rounds fall from about 98% to between 60 and 67%. With four members they keep 85% (one seed).
 
@@ -8,4 +8,6 @@
 
 **Tried.** No momentum on the classifier, and no momentum at all. Both end between 41 and 53%.
 
-**Test.** The `diagonal` case in tests/torch/test_untrained_classes.py, marked `xfail`.
+[Excluding absent classes from the softmax](detached-logits-diverge.md) lowered the loss to 21 points (mean of eight seeds of the test).
+
+**Test.** `test_untrained_classes_keep_most_of_their_accuracy_with_three_members` and `test_untrained_classes_lose_less_than_ten_points_with_three_members` (xfail).
