@@ -1,4 +1,4 @@
-# With uncentred inputs, version 1 can be worse than every member's model (open)
+# With uncentred inputs, version 1 was worse than every member's model
 
 **Found by** an independent test of honest federations on a real cluster.
 
@@ -48,6 +48,6 @@ Of those 688 rounds, 32 gain over 2 points (at most 47), and 11 lose over 2 (at 
 under a point below the median member. The true centre would give about 10 points more. The other tasks of docs/accuracy.md
 were not measured.
 
-**Status.** S + s sᵀ is not adopted.
+**Fix.** `predict_classes` adds s sᵀ to S. It changes the bits of algorithm 3.
 
-**Test.** `tests/properties/test_uncentered_inputs.py`, marked `xfail` for a mean of 3.
+**Test.** `tests/properties/test_uncentered_inputs.py`.

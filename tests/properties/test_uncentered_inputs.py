@@ -51,12 +51,7 @@ def measure_accuracies(seed, input_mean):
     return compute_accuracy(), member_accuracies
 
 
-MISPREDICTED_CENTER = pytest.mark.xfail(
-    reason="The merge mispredicts the mean of the features.", strict=False
-)
-
-
-@pytest.mark.parametrize("input_mean", [0, pytest.param(3, marks=MISPREDICTED_CENTER)])
+@pytest.mark.parametrize("input_mean", [0, 3])
 def test_version_1_is_more_accurate_than_the_worst_member(input_mean):
     for seed in range(4):
         accuracy, member_accuracies = measure_accuracies(seed, input_mean)

@@ -42,6 +42,7 @@ def predict_classes(
     counts, shifts = average_means(residuals, weight.shape)
     root = multiply_matrices(base.whitening.root, matrix)
     covariance = multiply_by_transpose(root, add_to=compute_covariance(residuals, shifts, 1, parameters))
+    multiply_by_transpose(_compute_center_deviations(inputs, weight, members, base.center), add_to=covariance)
     whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
     shifts *= (counts / (counts + 1)).astype(np.float32)[:, None]
     neighborhoods.add_average(shifts, shifts)
@@ -59,6 +60,25 @@ def predict_classes(
         means=means,
         errors=contraction * base.errors + holder_errors,
     )
+
+
+def _compute_center_deviations(
+    inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics], center: Array
+) -> Array:
+    """Return the float32 standard deviations (1, D) between the members' maps of the base's ``center``.
+
+    An activation of the mean weights is not the mean of the members' activations. That error has the same
+    sign in most units and grows with their deviation, so the predicted centre is uncertain along this vector.
+    """
+    centers = np.empty((len(members), len(center)), np.float32)
+    for row, member in zip(centers, members, strict=True):
+        base_units, slopes, input_basis, output_basis, offset = _read_map(inputs, weight, member)
+        low_rank_part = multiply_matrices(multiply_matrices(center[None], input_basis.T), output_basis)
+        row[:] = slopes * center[base_units] + low_rank_part[0] + offset
+    shares = np.array([normalize_weights([member.share for member in members])], np.float32)
+    centers -= multiply_matrices(shares, centers)
+    deviations: Array = np.sqrt(multiply_matrices(shares, np.square(centers)))
+    return deviations
 
 
 def _follow_holders(
@@ -94,22 +114,30 @@ def _average_maps(
     inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics]
 ) -> tuple[Array, Array]:
     """Return float32 T (D, D) and t (D,), with which the merged features are about base features · T + t."""
-    size, keys = weight.shape[1], FEATURE_MAP_KEYS
+    size = weight.shape[1]
     matrix, offset = np.eye(size, dtype=np.float32), np.zeros(size, np.float32)
     for member, share in zip(members, normalize_weights([item.share for item in members]), strict=True):
-        index = member.input_index
-        columns = compute_column_index(weight, inputs.permutations[index])
-        base_units, slopes, output_basis, own_offset = (
-            take_columns(inputs.context.read_tensor(index, key), columns)
-            for key in (keys.base_units, keys.slopes, keys.output_basis, keys.offset)
-        )
+        base_units, slopes, input_basis, output_basis, own_offset = _read_map(inputs, weight, member)
         factor = np.float32(share)
-        input_basis = factor * inputs.context.read_tensor(index, keys.input_basis).astype(np.float32)
-        multiply_matrices(input_basis.T, output_basis.astype(np.float32), add_to=matrix)
+        multiply_matrices((factor * input_basis).T, output_basis, add_to=matrix)
         matrix[base_units, np.arange(size)] += factor * slopes
         matrix[np.diag_indices(size)] -= factor
         offset += factor * own_offset
     return matrix, offset
+
+
+def _read_map(
+    inputs: AlignedInputs, weight: TensorSpec, member: InputStatistics
+) -> tuple[Array, Array, Array, Array, Array]:
+    """Return the aligned base units, slopes, input basis, output basis and offset of a member's map."""
+    index, keys = member.input_index, FEATURE_MAP_KEYS
+    columns = compute_column_index(weight, inputs.permutations[index])
+    base_units, slopes, output_basis, offset = (
+        take_columns(inputs.context.read_tensor(index, key), columns)
+        for key in (keys.base_units, keys.slopes, keys.output_basis, keys.offset)
+    )
+    input_basis = inputs.context.read_tensor(index, keys.input_basis)
+    return base_units, slopes, input_basis.astype(np.float32), output_basis.astype(np.float32), offset
 
 
 def _read_residuals(
