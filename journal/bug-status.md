@@ -5,7 +5,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 204 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 205 |
 | Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 48 |
 | Open | It has no fix. | 6 | 12 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
@@ -402,6 +402,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The refitted classifier omitted the classifier's aliases](refitted-classifier-omits-aliases.md) | `tests/torch/test_member_aliases.py::test_round_publishes_if_the_classifier_has_two_names` |
 | [The guide's rolling restart blocked after the certificates had expired](restart-after-expired-certificates.md) | None; only the guide changed. |
 | [Restoring a retired class withdrew a good version](restored-class-withdraws-a-version.md) | `tests/torch/test_member_stacks.py::test_report_ignores_a_restored_class_that_the_version_retired`<br>`tests/torch/test_member_stacks.py::test_version_that_retired_all_active_classes_gets_no_report` |
+| [With uncentred inputs, version 1 was worse than every member's model](uncentered-inputs.md) | `tests/properties/test_uncentered_inputs.py` |
 
 ### Fixed in the tests
 
