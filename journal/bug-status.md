@@ -7,7 +7,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 | --- | --- | --- | --- |
 | Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 205 |
 | Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 48 |
-| Open | It has no fix. | 6 | 12 |
+| Open | It has no fix. | 6 | 13 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
 
@@ -128,6 +128,7 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
+| [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned` (xfail)<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` (xfail) |
 | [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_correction_of_bfloat16_parameters_depends_only_on_the_saved_progress` (xfail) |
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` (xfail) |
