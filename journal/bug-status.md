@@ -7,7 +7,7 @@ never in a release. The [README](../README.md#known-issues) tells how to avoid t
 | --- | --- | --- | --- |
 | Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 205 |
 | Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 48 |
-| Open | It has no fix. | 6 | 13 |
+| Open | It has no fix. | 6 | 14 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
 
@@ -141,6 +141,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
 | [Uploads wait for minutes on a node whose large peer packets are dropped (open)](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 | [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` (one case xfail) |
+| [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` (one case xfail) |
 
 ### Partly fixed
 
