@@ -3,7 +3,7 @@
     python -m benchmarks.catalog [--seeds 2] [--importance kronecker]
 
 Each member stocks a part of the classes and trains an MLP with the recipe. Accuracy is balanced top-1 over
-all rows of the published model. docs/catalog.md has the results.
+all rows of the published model. docs/operator/catalog.md has the results.
 """
 
 import argparse

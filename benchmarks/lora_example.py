@@ -4,7 +4,7 @@
     python -m benchmarks.lora_example --write-images DIRECTORY
 
 Four members have skewed, rendered shelf photographs. A quarter of the classes joins the catalog during
-round 2, and its images join the shards before round 3. docs/lora-example.md has the results.
+round 2, and its images join the shards before round 3. docs/member/lora-example.md has the results.
 """
 
 import argparse

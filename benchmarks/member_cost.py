@@ -2,7 +2,7 @@
 
     python benchmarks/member_cost.py [--names 20000 200000] [--stream-samples 20000 200000]
 
-The model is tiny, so the times are almost all overhead. docs/pytorch-training.md has the results.
+The model is tiny, so the times are almost all overhead. docs/member/pytorch-training.md has the results.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
     python -m benchmarks.reduced_updates [--models lora frozen-resnet] [--samples 256]
 
-It uses only the interface that earlier releases have too. docs/frozen-layers.md has the results.
+It uses only the interface that earlier releases have too. docs/member/frozen-layers.md has the results.
 """
 
 import argparse

@@ -11,7 +11,7 @@ from collections import Counter
 
 import numpy as np
 
-from fedmerge.rounds.score_comparison import Comparison, compare_scores
+from fedmerge.rounds.review.score_comparison import Comparison, compare_scores
 
 # The report count, each member's sample count, and whether the reports state it.
 POPULATIONS = ((3, 200, True), (5, 50, True), (5, 50, False), (5, 1000, True), (20, 200, True))

@@ -1,7 +1,7 @@
 """A member that fine-tunes a pretrained image classifier with LoRA, on several ranks, from streamed shards.
 
 It needs ``pip install transformers peft pillow``. ``train`` takes part in one round. If it is killed, run the
-same command again: it continues from its last checkpoint. docs/lora-example.md has a walk-through.
+same command again: it continues from its last checkpoint. docs/member/lora-example.md has a walk-through.
 
     python examples/lora_member.py prepare --classes classes.txt --output-dir shared
     fedmerge federation create shelves --spec shared/spec.json --initial-model shared/initial.safetensors \\

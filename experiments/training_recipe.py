@@ -1,5 +1,5 @@
 # Runs against benchmarks/quality of release 0.1.0 (commit b3f9f77).
-"""Recipe ideas, each a field of ``IdeaRun``. journal/training-recipe.md has the measurements.
+"""Recipe ideas, each a field of ``IdeaRun``. journal/design/training-recipe.md has the measurements.
 
 ``python -m experiments.training_recipe CACHE_DIRECTORY WORKER_COUNT TASKS SEEDS JSON_OVERRIDES...``
 """

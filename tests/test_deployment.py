@@ -31,7 +31,7 @@ def test_each_compose_node_sees_only_its_bundle_and_publishes_only_its_api(tmp_p
     assert len({service["ports"][0] for service in nodes.values()}) == len(nodes)
 
 
-@pytest.mark.parametrize("name", ["deploy/Dockerfile", "docs/operator-guide.md"])
+@pytest.mark.parametrize("name", ["deploy/Dockerfile", "docs/operator/guide.md"])
 def test_every_installation_from_an_index_uses_the_lock_file(name):
     commands = re.findall(r"pip (?:install|wheel) [^`\n]*", (ROOT / name).read_text())
     assert commands

@@ -30,6 +30,6 @@ def iterate_error_codes(path):
 
 def test_every_error_code_is_documented():
     codes = {code for path in ROOT.glob("src/**/*.py") for code in iterate_error_codes(path)}
-    text = "".join(path.read_text() for path in ROOT.glob("docs/*.md"))
+    text = "".join(path.read_text() for path in ROOT.glob("docs/**/*.md"))
     assert {"wrong_shape", "invalid_spec", "outcome_unknown", "input_lost"} <= codes
     assert sorted(code for code in codes if f"`{code}`" not in text) == []

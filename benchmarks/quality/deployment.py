@@ -2,7 +2,7 @@
 
 from operator import itemgetter
 
-from fedmerge.rounds.score_comparison import Comparison, can_replace, is_refit_preferred
+from fedmerge.rounds.review.score_comparison import Comparison, can_replace, is_refit_preferred
 
 
 def select_peer_models(rounds):

@@ -1,4 +1,4 @@
-"""Each method's hyperparameters, tuned on ``TUNING_SEED``. journal/main-tasks.md has the grids."""
+"""Each method's hyperparameters, tuned on ``TUNING_SEED``. journal/design/main-tasks.md has the grids."""
 
 from dataclasses import replace
 

@@ -1,4 +1,4 @@
-# docs/monitoring.md has a runbook for each alert, under the name in its `runbook` annotation.
+# docs/operator/monitoring.md has a runbook for each alert, under the name in its `runbook` annotation.
 groups:
   # Every node evaluates these conditions and exports them as fedmerge_alert, with a severity label.
   # `max` removes the duplicates, and `for` ignores conditions as short as a restart.

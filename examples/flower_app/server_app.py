@@ -1,4 +1,4 @@
-"""The ServerApp. docs/flower.md has the commands that run it."""
+"""The ServerApp. docs/member/flower.md has the commands that run it."""
 
 import task
 import torch

@@ -1,4 +1,4 @@
-"""Rejected changes to a member's training. journal/adaptive-merge.md has the measurements.
+"""Rejected changes to a member's training. journal/design/adaptive-merge.md has the measurements.
 
 ``PYTHONPATH=. python experiments/adaptive-merge/local_training.py TASK OPTIMIZER LEARNING_RATE VARIANT``
 """

@@ -1,4 +1,7 @@
-"""Estimators that journal/discriminant.md rejects, in plain NumPy. Rows are classes, and columns features."""
+"""Estimators that journal/design/discriminant.md rejects, in plain NumPy.
+
+Rows are classes, and columns features.
+"""
 
 import numpy as np
 

@@ -1,4 +1,4 @@
-"""Changes to local training that journal/extrapolation.md rejects, rewritten against the accuracy benchmark.
+"""Changes to local training that journal/design/extrapolation.md rejects, on the accuracy benchmark.
 
 PYTHONPATH=. python experiments/extrapolation/member_variants.py TASK VARIANT [--rounds N]
 """

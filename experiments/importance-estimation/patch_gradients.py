@@ -1,6 +1,6 @@
 """Per-sample convolution gradients as a batched product with unfolded patches.
 
-Rejected in journal/importance-estimation.md. This runs the importance benchmark with that method:
+Rejected in journal/design/importance-estimation.md. This runs the importance benchmark with that method:
 
     python experiments/importance-estimation/patch_gradients.py --models cnn resnet-50
 """

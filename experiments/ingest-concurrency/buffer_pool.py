@@ -1,4 +1,4 @@
-"""Reused receive buffers for ``read_payload``. See journal/ingest-concurrency.md."""
+"""Reused receive buffers for ``read_payload``. See journal/design/ingest-concurrency.md."""
 
 import weakref
 from collections import deque

@@ -1,4 +1,6 @@
-"""Three ways for a node to receive 16 MiB chunks over TLS and hash them. See journal/ingest-concurrency.md.
+"""Three ways for a node to receive 16 MiB chunks over TLS and hash them.
+
+See journal/design/ingest-concurrency.md.
 
 The disk is left out, so that the result is the limit that the design itself sets.
 Run: PYTHONPATH=. python experiments/ingest-concurrency/receivers.py

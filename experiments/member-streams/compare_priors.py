@@ -1,4 +1,6 @@
-"""Accuracy by the rule that estimates a stream's label counts. journal/member-streams.md has the results.
+"""Accuracy by the rule that estimates a stream's label counts.
+
+journal/design/member-streams.md has the results.
 
 python experiments/member-streams/compare_priors.py {grouped,shuffled,sparse,short} SEED SEED_COUNT RULE...
 

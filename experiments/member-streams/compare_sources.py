@@ -1,4 +1,6 @@
-"""Accuracy by the source of a member's label counts and samples. journal/member-streams.md has the results.
+"""Accuracy by the source of a member's label counts and samples.
+
+journal/design/member-streams.md has the results.
 
 python experiments/member-streams/compare_sources.py {grouped,shuffled} SOURCE...
 """

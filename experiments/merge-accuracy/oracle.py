@@ -1,5 +1,5 @@
 # Runs against benchmarks/quality of release 0.1.0 (commit b3f9f77).
-"""What the merge would gain from members' data. journal/merge-accuracy.md has the measurements.
+"""What the merge would gain from members' data. journal/design/merge-accuracy.md has the measurements.
 
 ``PYTHONPATH=. python experiments/merge-accuracy/oracle.py TASK LEARNING_RATE ROUND_COUNT``
 """

@@ -1,5 +1,5 @@
 # Runs against benchmarks/quality of release 0.1.0 (commit b3f9f77).
-"""Rejected changes to the Kronecker merge. journal/merge-accuracy.md has the measurements.
+"""Rejected changes to the Kronecker merge. journal/design/merge-accuracy.md has the measurements.
 
 ``PYTHONPATH=. python experiments/merge-accuracy/variants.py TASK LEARNING_RATE VARIANT``
 """

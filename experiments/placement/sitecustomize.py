@@ -1,4 +1,4 @@
-"""The rejected placements of journal/placement.md, patched into every process that starts.
+"""The rejected placements of journal/design/placement.md, patched into every process that starts.
 
 PYTHONPATH=experiments/placement PLACEMENT=whole_updates python -m benchmarks.round --nodes 8
 PYTHONPATH=experiments/placement PLACEMENT=whole_model python -m benchmarks.transfer --nodes 8

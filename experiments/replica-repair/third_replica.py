@@ -9,7 +9,7 @@ import time
 from itertools import combinations
 from pathlib import Path
 
-from fedmerge.storage.catalog import build_commit
+from fedmerge.storage.object_index import build_commit
 from tests.storage.storage_cluster import StorageCluster
 
 

@@ -1,4 +1,4 @@
-"""Rejected rules of journal/solver-step.md. From the repository root:
+"""Rejected rules of journal/design/solver-step.md. From the repository root:
 
 PYTHONPATH=. python experiments/solver-step/merge_variants.py TASK VARIANT ROUND_COUNT
 """

@@ -77,7 +77,7 @@ def test_polling_after_every_report_gives_one_share_per_model(create_federation)
 
 @pytest.mark.parametrize("report_count", range(5, 10))
 def test_share_and_own_report_leave_both_outcomes_possible_for_every_other_member(report_count):
-    from fedmerge.rounds.evaluations import compute_public_evaluation
+    from fedmerge.rounds.review.evaluations import compute_public_evaluation
 
     possible_outcomes = {}
     for own, *others in itertools.product((0, 1), repeat=report_count):

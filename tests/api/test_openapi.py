@@ -8,7 +8,7 @@ import jsonschema
 from fedmerge.client.monitoring import MonitoringClient
 from tests.api.federation import create_update
 
-DOCUMENT = json.loads((Path(__file__).parents[2] / "docs" / "openapi.json").read_text())
+DOCUMENT = json.loads((Path(__file__).parents[2] / "docs/reference/openapi.json").read_text())
 OPERATIONS = {
     operation["operationId"]: operation for path in DOCUMENT["paths"].values() for operation in path.values()
 }
@@ -16,7 +16,7 @@ OPERATIONS = {
 
 def test_committed_document_is_the_one_that_the_server_generates(create_federation):
     served = create_federation().send("get_openapi").json()
-    assert served == DOCUMENT, "Run: python -m fedmerge.protocol.openapi > docs/openapi.json"
+    assert served == DOCUMENT, "Run: python -m fedmerge.protocol.openapi > docs/reference/openapi.json"
 
 
 def test_responses_match_their_documented_schemas(create_federation):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedmerge.storage.catalog import CatalogMirror
+from fedmerge.storage.object_index import CatalogMirror
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until, wait_until_async

@@ -7,7 +7,7 @@ import pytest
 from fedmerge.cluster import administration
 from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeState, build_record_writes, read_node_records
-from fedmerge.storage.catalog import build_object_writes, read_entry
+from fedmerge.storage.object_index import build_object_writes, read_entry
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until, wait_until_async
 

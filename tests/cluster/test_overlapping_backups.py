@@ -12,8 +12,8 @@ from fedmerge.errors import ConflictError
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Put
 from fedmerge.storage import holds
-from fedmerge.storage.catalog import build_deletion
 from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
+from fedmerge.storage.object_index import build_deletion
 
 pytestmark = pytest.mark.anyio
 

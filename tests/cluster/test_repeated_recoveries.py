@@ -12,8 +12,8 @@ from fedmerge.cluster import backup
 from fedmerge.cluster.etcd import forced_start
 from fedmerge.errors import ConflictError
 from fedmerge.node.revocations import load_record
-from fedmerge.rounds import deletion
 from fedmerge.rounds.keys import LOST_DELETIONS_KEY, FederationKeys
+from fedmerge.rounds.removal import deletion
 from fedmerge.rounds.repository import Repository
 from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.cluster.test_revocations import list_stored_ids, start_metadata_only

@@ -1,4 +1,7 @@
-"""``python -m tests.history``: runs the load under faults and checks it. docs/guarantees.md has examples."""
+"""``python -m tests.history``: runs the load under faults and checks it.
+
+docs/reference/guarantees.md has examples.
+"""
 
 import argparse
 import json

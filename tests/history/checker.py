@@ -1,4 +1,4 @@
-"""Checks a history against each promise of docs/guarantees.md. It imports nothing from fedmerge."""
+"""Checks a history against each promise of docs/reference/guarantees.md. It imports nothing from fedmerge."""
 
 import hashlib
 import json

@@ -10,7 +10,7 @@ from functools import partial
 
 from fedmerge.client import OperatorClient
 from fedmerge.protocol.node_messages import NodeList
-from fedmerge.storage.catalog import CatalogMirror
+from fedmerge.storage.object_index import CatalogMirror
 from tests.history.network import INBOUND, OUTBOUND
 from tests.history.operator_actions import drain_node, reopen_rounds
 from tests.history.record import OPERATOR

@@ -132,7 +132,7 @@ def test_critical_alerts_come_first_and_member_lists_are_abbreviated():
 def test_every_alert_has_a_prometheus_rule_and_every_rule_a_runbook():
     rules = (ROOT / "deploy/prometheus/alerts.yml").read_text()
     assert set(re.findall(r'alert="(\w+)"', rules)) == set(get_args(AlertName))
-    runbooks = re.findall(r"^### (\w+)$", (ROOT / "docs/monitoring.md").read_text(), re.MULTILINE)
+    runbooks = re.findall(r"^### (\w+)$", (ROOT / "docs/operator/monitoring.md").read_text(), re.MULTILINE)
     assert set(re.findall(r"runbook: (\w+)", rules)) == set(runbooks)
 
 

@@ -91,7 +91,7 @@ def test_metrics_and_logs_follow_the_rounds_without_naming_members_in_labels(sta
         assert "secret" not in str(samples)
     assert scrapes[0]["fedmerge_requests_total", "404", "other"] == 5
     assert sum(samples.get(("fedmerge_events_total", "upload_accepted"), 0) for samples in scrapes) == 7
-    documented = set(re.findall(r"fedmerge_\w+", (ROOT / "docs/monitoring.md").read_text()))
+    documented = set(re.findall(r"fedmerge_\w+", (ROOT / "docs/operator/monitoring.md").read_text()))
     exported = {
         re.sub("_(bucket|count|sum)$", "", key[0]) for key in scrapes[0] if key[0].startswith("fedmerge")
     }

@@ -12,7 +12,7 @@ from tests.torch.stream_training import train_batches
 
 CLASS_COUNT = 10
 DOWNSCALED_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/downscaled-inputs.md", strict=False
+    raises=AssertionError, reason="journal/bugs/downscaled-inputs.md", strict=False
 )
 
 

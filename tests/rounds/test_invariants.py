@@ -3,8 +3,9 @@
 import pytest
 
 from fedmerge import FedmergeError
-from fedmerge.rounds import lifecycle, version_status
+from fedmerge.rounds import lifecycle
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.review import version_status
 from tests.rounds.test_lifecycle import DIGEST, START_TIME, create_federation, publish_round
 
 SEALED = lifecycle.attach_request(lifecycle.seal_round(create_federation(), "seal", 3), DIGEST)

@@ -5,9 +5,10 @@ import pytest
 
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Put
-from fedmerge.rounds import lifecycle, purging
+from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Version
+from fedmerge.rounds.removal import purging
 from fedmerge.rounds.repository import Repository
 from tests.rounds.test_invariants import SEALED, START_TIME
 

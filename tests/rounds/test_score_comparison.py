@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.version_status import simulate_history
-from fedmerge.rounds.score_comparison import Comparison, compare_scores, is_refit_preferred
+from fedmerge.rounds.review.score_comparison import Comparison, compare_scores, is_refit_preferred
 
 
 def get_status(scores, reference_score=0.65, sample_count=2000):

@@ -1,4 +1,7 @@
-"""``python -m tests.scenario``: runs and checks one month per seed. docs/guarantees.md has examples."""
+"""``python -m tests.scenario``: runs and checks one month per seed.
+
+docs/reference/guarantees.md has examples.
+"""
 
 import argparse
 import json

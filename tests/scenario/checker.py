@@ -1,4 +1,7 @@
-"""Checks a scenario against each promise of docs/guarantees.md. It imports nothing from fedmerge."""
+"""Checks a scenario against each promise of docs/reference/guarantees.md.
+
+It imports nothing from fedmerge.
+"""
 
 import math
 from datetime import datetime

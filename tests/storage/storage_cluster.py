@@ -20,8 +20,8 @@ from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord, build_record_writes
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.sqlite import SqliteStore, create_database
-from fedmerge.storage.catalog import build_commit, build_deletion
 from fedmerge.storage.health import has_lost_chunk
+from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.service import StorageService
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.upload_plan import plan_upload

@@ -1,7 +1,7 @@
 import pytest
 
 from fedmerge.metadata.sqlite import SqliteStore, create_database
-from fedmerge.storage.catalog import OBJECT_PREFIX, CatalogMirror, build_commit, build_deletion
+from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogMirror, build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from fedmerge.metadata.store import Put
-from fedmerge.storage.catalog import ORPHAN_DELETION_KEY, TransactionPart, build_deletion
 from fedmerge.storage.holds import create_hold, release_hold
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, TransactionPart, build_deletion
 from tests.storage.storage_cluster import Upload, create_update
 from tests.support.waiting import wait_until_async
 

@@ -12,8 +12,8 @@ import pytest
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.storage import replica_access
-from fedmerge.storage.catalog import build_deletion
 from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
+from fedmerge.storage.object_index import build_deletion
 from fedmerge.storage.records import ChunkHeader
 from tests.storage.storage_cluster import Upload, create_update, wait_for_replicas
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async

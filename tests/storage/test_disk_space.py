@@ -5,8 +5,8 @@ import pytest
 
 from fedmerge.errors import UnavailableError
 from fedmerge.node.executor.outputs import store_files
-from fedmerge.storage.catalog import build_commit
 from fedmerge.storage.holds import create_hold
+from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.replication import Replicator
 from tests.storage.storage_cluster import wait_for_replicas
 from tests.support.waiting import wait_until_async

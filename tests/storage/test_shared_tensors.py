@@ -5,7 +5,7 @@ import pytest
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import compute_model_digest, serialize_tensors
-from fedmerge.storage.catalog import build_commit
+from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.shared_tensors import store_changed_tensors
 from tests.support.waiting import wait_until_async
 

@@ -7,7 +7,7 @@ import pytest
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.formats.update import Update
 from fedmerge.membership.records import NodeState
-from fedmerge.storage.catalog import build_commit, build_deletion
+from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.replica_access import ReplicaAccess
 from tests.storage.storage_cluster import Upload, create_stream, create_update
 from tests.support.waiting import wait_until_async

@@ -63,7 +63,7 @@ def measure_accuracies(kind, round_count):
 
 
 CONVOLUTION_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/shrinkage-without-discriminant.md"
+    raises=AssertionError, reason="journal/bugs/shrinkage-without-discriminant.md"
 )
 
 
@@ -76,7 +76,7 @@ def test_first_version_is_accurate_without_batch_norm(kind, min_accuracy):
     assert accuracies[0] > min_accuracy
 
 
-ABSENCE_MARK = pytest.mark.xfail(raises=AssertionError, reason="journal/averaged-classifier-rows.md")
+ABSENCE_MARK = pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/averaged-classifier-rows.md")
 
 
 @pytest.mark.parametrize(

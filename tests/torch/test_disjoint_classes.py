@@ -14,7 +14,7 @@ from fedmerge.torch.model.state import copy_model_arrays
 from tests.torch.stream_training import train_batches
 
 EXCLUSION_MARK = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/disjoint-classes-not-learned.md"
+    raises=AssertionError, strict=False, reason="journal/bugs/disjoint-classes-not-learned.md"
 )
 
 

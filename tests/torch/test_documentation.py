@@ -39,7 +39,7 @@ def test_quick_start_publishes_versions_with_a_mean_step(start_cluster, tmp_path
 
 
 def test_code_blocks_run_rounds_and_report_evaluations(create_federation, tmp_path, monkeypatch):
-    setup_block, member_block, *round_blocks = read_code_blocks("docs/pytorch.md")
+    setup_block, member_block, *round_blocks = read_code_blocks("docs/member/pytorch.md")
     variables = {
         "model": create_model("resnet"),
         "loader": create_loader(32),

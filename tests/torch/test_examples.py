@@ -126,7 +126,7 @@ def test_residual_network_beats_fedavg_after_four_rounds(
     # Personalisation starts from the version with the member's prior, and keeps no fit that adds errors.
     counts = training_set.tensors[1].bincount(minlength=pytorch_member.CLASS_COUNT)
     prior = RoundTrainer(model, [], counts.numpy).compute_log_prior(None, len(counts)).softmax(dim=0)
-    model[-1].bias.data += (0.96 * prior + 0.04 / len(prior)).log()  # See docs/personalization.md.
+    model[-1].bias.data += (0.96 * prior + 0.04 / len(prior)).log()  # See docs/member/personalization.md.
     held_out_loader = [held_out_set.tensors]
     scores = fedmerge.torch.score_models(model, tmp_path / "personalized.safetensors", held_out_loader)
     assert scores.published_score >= scores.own_score

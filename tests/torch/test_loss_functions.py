@@ -209,7 +209,7 @@ def test_example_members_publish_a_version(start_cluster, tmp_path):
 
 
 def test_manual_runs_a_detector_round(create_federation, tmp_path, monkeypatch):
-    setup_block, member_block = read_code_blocks("docs/other-tasks.md")
+    setup_block, member_block = read_code_blocks("docs/member/other-tasks.md")
     variables = {"model": TASKS["detector"].create_model(), "loader": create_loader(TASKS["detector"])}
     monkeypatch.chdir(tmp_path)
     exec(setup_block, variables)

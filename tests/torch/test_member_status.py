@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from fedmerge import UnavailableError, UploadRejectedError
-from fedmerge.rounds.score_comparison import Comparison, is_refit_preferred
+from fedmerge.rounds.review.score_comparison import Comparison, is_refit_preferred
 from fedmerge.torch import Member, load_model
 from fedmerge.torch.member import base_monitor
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until

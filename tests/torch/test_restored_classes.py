@@ -54,7 +54,7 @@ def measure_accuracy_loss(seed, retired_names):
 
 
 RESTORATION_MARK = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/restored-classes-lower-accuracy.md"
+    strict=False, raises=AssertionError, reason="journal/bugs/restored-classes-lower-accuracy.md"
 )
 
 

@@ -23,7 +23,7 @@ OPTIMIZER_BUILDERS = {
     "adam": partial(torch.optim.Adam, lr=0.001, weight_decay=1e-4),
 }
 L2_DECAY_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/detached-logits-diverge.md", strict=False
+    raises=AssertionError, reason="journal/bugs/detached-logits-diverge.md", strict=False
 )
 
 

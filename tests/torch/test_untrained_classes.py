@@ -52,6 +52,6 @@ def test_untrained_classes_keep_most_of_their_accuracy_with_three_members(import
     assert np.mean([measure_accuracy_loss(seed, importance) for seed in range(4)]) < 0.25
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/diagonal-untrained-classes.md")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/diagonal-untrained-classes.md")
 def test_untrained_classes_lose_less_than_ten_points_with_three_members():
     assert np.mean([measure_accuracy_loss(seed, "diagonal") for seed in range(4)]) < 0.1

@@ -28,7 +28,8 @@ from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.protocol.messages import ModelRange, VersionInfo
 
-# Each 16 KiB TLS record takes the GIL, so more streams only add contention (journal/client-transfers.md).
+# Each 16 KiB TLS record takes the GIL, so more streams only add contention
+# (journal/design/client-transfers.md).
 MAX_STREAM_COUNT = 4
 
 

@@ -1,7 +1,7 @@
 """The choice of a node for each request, and the detection of nodes that have stopped answering.
 
 After a connection failure only background probes go to a node, so one fault delays at most the requests
-that were in flight. journal/client-failover.md compares this with timeouts.
+that were in flight. journal/design/client-failover.md compares this with timeouts.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""When an action without a round number is ambiguous. See journal/named-rounds.md."""
+"""When an action without a round number is ambiguous. See journal/design/named-rounds.md."""
 
 from datetime import datetime, timedelta
 

@@ -21,13 +21,14 @@ from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.webhooks import read_webhook_history, remove_webhook
 from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record, select_undo_ids
 from fedmerge.protocol.operator_messages import AuditEntry
-from fedmerge.rounds import deletion, revocations
+from fedmerge.rounds import revocations
 from fedmerge.rounds.administration import read_token_table
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, LOST_DELETIONS_KEY, LOST_FEDERATIONS_KEY
 from fedmerge.rounds.records import Deletion, Federation, LostDeletions, LostFederations
+from fedmerge.rounds.removal import deletion
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
-from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
 
 _REQUEST_TIMEOUT_SECONDS = 10.0
 

@@ -21,11 +21,11 @@ from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.monitoring.webhooks import get_webhook_key, read_subscriptions
 from fedmerge.protocol.monitoring_messages import WebhookEventKind
-from fedmerge.rounds import version_status
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.name_reuse import record_reused_names
 from fedmerge.rounds.records import Federation, Version
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.review import version_status
 
 FORMAT_MARKER_NAME = "format-version"
 _MARKER = str(STORAGE_FORMAT_VERSION).encode()

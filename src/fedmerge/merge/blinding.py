@@ -3,7 +3,7 @@
 That is a row which fewer than three inputs changed, and every row of a merge that repeats an undone one,
 because members can repeat their changes. A strongly discounted input is not one of the three. The noise's
 seed is a hash of the input's own weights, which no other member knows.
-journal/cross-version-privacy.md explains the variances.
+journal/design/cross-version-privacy.md explains the variances.
 """
 
 import hashlib

@@ -1,7 +1,7 @@
 """The threads that run tasks, and the means for a task to borrow the idle ones.
 
 The merge of a large layer is one task, and a node has fewer layers than cores. Borrowing only decides which
-thread evaluates an item, so it never changes a result. See journal/cluster-executor.md.
+thread evaluates an item, so it never changes a result. See journal/design/cluster-executor.md.
 """
 
 import threading

@@ -2,7 +2,7 @@
 
 One node stores the inputs' weights of that layer, and another one its remaining tensors. Tasks on either node
 need a few bytes from every chunk on the other, so a *relay* task copies those bytes into its result. That
-never changes what a task reads. See journal/classifier-tasks.md.
+never changes what a task reads. See journal/design/classifier-tasks.md.
 """
 
 from collections.abc import Collection, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""The checksum of a stored record. See journal/k48-damaged-record.md.
+"""The checksum of a stored record. See journal/bugs/k48-damaged-record.md.
 
 It is the CRC-32 of the key and the value, appended as whitespace, one character per bit. JSON and zlib both
 ignore that trailer, so earlier releases read the record, and their own records simply have none.

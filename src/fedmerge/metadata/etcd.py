@@ -1,11 +1,11 @@
-"""The replicated backend. See journal/etcd-failover.md.
+"""The replicated backend. See journal/design/etcd-failover.md.
 
 The gateway sends a transaction to several voters when one is slow, so each must take effect at most once.
 It therefore runs inside an outer transaction on a *slot*, a key that only this client writes: the first
 attempt to arrive increments the slot's version and records the outcome there, and any other reads it.
 
 ``HISTORY_KEY`` identifies the sequence of commits. A restore omits it and a forced quorum deletes it, so a
-client that is bound to it never combines its caches with another history. See journal/k49-stale-node.md.
+client that is bound to it never combines its caches with another history. See journal/bugs/k49-stale-node.md.
 """
 
 import asyncio

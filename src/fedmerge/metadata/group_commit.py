@@ -1,4 +1,4 @@
-"""Commits independent concurrent transactions as one. See journal/small-uploads.md.
+"""Commits independent concurrent transactions as one. See journal/design/small-uploads.md.
 
 A group has the guards and the writes of all its transactions. None of them guards on a key that an earlier
 one writes, so the group's effect is that of committing them one after another.

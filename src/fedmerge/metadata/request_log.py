@@ -1,4 +1,6 @@
-"""Makes a request take effect at most once, and never over a later one. See journal/k53-late-requests.md.
+"""Makes a request take effect at most once, and never over a later one.
+
+See journal/bugs/k53-late-requests.md.
 
 Each caller has a log of its last requests, which is written in the transaction of their effects. A request id
 names the last entry at the time of its creation. So the entries after that one hold every attempt of the

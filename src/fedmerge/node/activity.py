@@ -1,4 +1,4 @@
-"""Slows a node's polls of the metadata store while no node commits. See journal/idle-polling.md.
+"""Slows a node's polls of the metadata store while no node commits. See journal/design/idle-polling.md.
 
 A notification is only a hint: if it is lost, the next poll is at most ``IDLE_INTERVAL_SECONDS`` late.
 """

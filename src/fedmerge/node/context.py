@@ -24,9 +24,10 @@ from fedmerge.node.monitoring.counters import NodeCounters
 from fedmerge.node.revocations import RevocationRecorder
 from fedmerge.node.watcher import FederationWatcher
 from fedmerge.protocol.operator_messages import VersionOverview
-from fedmerge.rounds import administration, cleanup, status, uploads
+from fedmerge.rounds import administration, status, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
+from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.repository import Repository
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.cache import SizeBoundedCache

@@ -20,10 +20,11 @@ from fedmerge.protocol.operator_messages import (
     StorageSummary,
     VersionOverview,
 )
-from fedmerge.rounds import evaluations, status
+from fedmerge.rounds import status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
-from fedmerge.rounds.refits import find_deployed_refit
+from fedmerge.rounds.review import evaluations
+from fedmerge.rounds.review.refits import find_deployed_refit
 
 _LISTED_CLASS_COUNT = 12
 _LISTED_CANCELLATION_COUNT = 5

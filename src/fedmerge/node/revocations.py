@@ -2,7 +2,7 @@
 
 It is a file beside the node's configuration, because a restore replaces the data directory. Only
 ``cluster.recovery`` acts on it, except for the revoked tokens that a recovery missed.
-See journal/revocations.md.
+See journal/design/revocations.md.
 """
 
 import asyncio

@@ -28,7 +28,8 @@ from fedmerge.node.monitoring.voter import monitor_voter
 
 logger = logging.getLogger(__name__)
 
-# The default of 700 allocations makes a burst of requests run full collections (journal/control-plane.md).
+# The default of 700 allocations makes a burst of requests run full collections
+# (journal/design/control-plane.md).
 _GARBAGE_COLLECTION_THRESHOLD = 20_000
 # After each system call, the event loop waits this long for a merge thread to release the GIL.
 _SWITCH_INTERVAL_SECONDS = 0.0005

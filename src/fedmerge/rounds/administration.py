@@ -12,7 +12,7 @@ from fedmerge.protocol.operator_messages import (
     Rollback,
     check_quorum_size,
 )
-from fedmerge.rounds import lifecycle, uploads, version_status
+from fedmerge.rounds import lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import (
     Federation,
@@ -24,6 +24,7 @@ from fedmerge.rounds.records import (
     qualify_name,
 )
 from fedmerge.rounds.repository import Reader, Transaction
+from fedmerge.rounds.review import version_status
 
 
 async def read_version(reader: Reader, federation_name: str, number: int) -> Version:

@@ -1,7 +1,7 @@
 """Chooses the noise of a repeated merge, by making each member's least-squares fit on sampled changes.
 
 A residual is the squared norm of the part of a change that the fit misses. The merge request stores the
-result, so its bits need not be reproducible. See journal/cross-version-privacy.md.
+result, so its bits need not be reproducible. See journal/design/cross-version-privacy.md.
 """
 
 from collections import defaultdict

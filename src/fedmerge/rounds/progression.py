@@ -12,7 +12,7 @@ from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.catalog import build_commit
+from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.records import StoredFile
 
 _MAX_REJECTIONS_PER_TRANSACTION = 100

@@ -16,13 +16,14 @@ from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import Delete
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
-from fedmerge.rounds import administration, lifecycle, version_status
+from fedmerge.rounds import administration, lifecycle
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Deletion, Federation, RecoveryProgress, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.review import version_status
 from fedmerge.rounds.revocations import RECOVERED_STATUS_REASON
 from fedmerge.rounds.snapshots import FederationSnapshot, get_position
-from fedmerge.storage.catalog import ORPHAN_DELETION_KEY
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
 
 RecoveryAction = Literal["metadata_restored", "quorum_forced"]
 

@@ -7,10 +7,12 @@ from collections import Counter
 from functools import partial
 
 from fedmerge.protocol.operator_messages import Review
-from fedmerge.rounds import administration, catalog, deletion, lifecycle, version_status
+from fedmerge.rounds import administration, catalog, lifecycle
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
+from fedmerge.rounds.removal import deletion
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.review import version_status
 from fedmerge.rounds.snapshots import FederationSnapshot, get_membership_position, get_position
 
 RECOVERED_STATUS_REASON = "It had this status before the loss of metadata."

@@ -14,7 +14,7 @@ from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repository import Reader, Transaction
-from fedmerge.storage.catalog import build_commit, build_deletion
+from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
 
 # These bound the disk space and the records that one member can occupy in a round.

@@ -6,15 +6,15 @@ from collections.abc import Awaitable, Callable
 
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
-from fedmerge.storage.catalog import (
+from fedmerge.storage.chunk_store import ChunkStore
+from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
+from fedmerge.storage.object_index import (
     OBJECT_PREFIX,
     ORPHAN_DELETION_KEY,
     UNCOMMITTED_PREFIX,
     CatalogMirror,
     build_deletion,
 )
-from fedmerge.storage.chunk_store import ChunkStore
-from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 
 ListUploadIds = Callable[[], Awaitable[set[str]]]
 """Returns at least the pending uploads. Each has a record from before its first chunk is written."""

@@ -13,8 +13,8 @@ from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient, UnknownRouteError
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
-from fedmerge.storage.catalog import CatalogMirror
 from fedmerge.storage.chunk_store import ChunkStore
+from fedmerge.storage.object_index import CatalogMirror
 from fedmerge.storage.replica_access import ReplicaAccess
 
 logger = logging.getLogger(__name__)

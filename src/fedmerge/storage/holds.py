@@ -15,7 +15,7 @@ import uuid
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, PrefixUnchanged, Put
-from fedmerge.storage.catalog import CatalogMirror
+from fedmerge.storage.object_index import CatalogMirror
 from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 logger = logging.getLogger(__name__)

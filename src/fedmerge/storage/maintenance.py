@@ -15,14 +15,14 @@ from fedmerge.concurrency import cancel_tasks, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.view import Membership
-from fedmerge.storage.catalog import (
-    CatalogEntry,
-    CatalogMirror,
-)
 from fedmerge.storage.chunk_store import ChunkStore, Replica
 from fedmerge.storage.collection import GarbageCollector
 from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.health import count_hosts, get_valid_holders
+from fedmerge.storage.object_index import (
+    CatalogEntry,
+    CatalogMirror,
+)
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer

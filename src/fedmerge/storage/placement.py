@@ -1,4 +1,4 @@
-"""Where chunks should go: a pure function of the nodes and the chunk sizes. See journal/placement.md.
+"""Where chunks should go: a pure function of the nodes and the chunk sizes. See journal/design/placement.md.
 
 The nodes form a ring, and the layers of a model are laid along it in proportion to their bytes. A chunk
 goes to the node at its layer's position and to the next node on another host. A member shifts its

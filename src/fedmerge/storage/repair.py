@@ -13,8 +13,8 @@ from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeRecord, NodeState, require_active_node
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
-from fedmerge.storage.catalog import OBJECT_PREFIX, CatalogEntry, build_object_writes
 from fedmerge.storage.health import get_valid_holders, is_holder_retired
+from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, build_object_writes
 from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
 from fedmerge.storage.replication import Locations, Replicator
 from fedmerge.storage.writer import ChunkWriter

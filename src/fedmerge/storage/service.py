@@ -23,7 +23,6 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore, Put
 from fedmerge.storage.admission import MemoryBudget
-from fedmerge.storage.catalog import UNCOMMITTED_PREFIX, CatalogMirror, read_entry
 from fedmerge.storage.chunk_store import (
     MIN_MAPPED_BYTES,
     ChunkFile,
@@ -37,6 +36,7 @@ from fedmerge.storage.composition import compose_object, list_source_chunks
 from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.health import StorageHealth, compute_health, get_valid_holders, has_lost_chunk
 from fedmerge.storage.maintenance import Maintenance
+from fedmerge.storage.object_index import UNCOMMITTED_PREFIX, CatalogMirror, read_entry
 from fedmerge.storage.placement import find_primary_node
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkDescriptor, ChunkHeader, FileLayout, StoredObject

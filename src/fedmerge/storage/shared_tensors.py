@@ -1,4 +1,4 @@
-"""Stores a model without the tensors that it shares with its base. See journal/shared-tensors.md.
+"""Stores a model without the tensors that it shares with its base. See journal/design/shared-tensors.md.
 
 The layout refers to objects of earlier versions without a reference count. That is safe because a version's
 objects are deleted only together with all others of its federation.

@@ -12,10 +12,10 @@ import time
 from fedmerge.membership.records import require_active_node
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore, PrefixUnchanged
-from fedmerge.storage.catalog import OBJECT_PREFIX, CatalogEntry, CatalogMirror, build_object_writes
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.health import count_hosts
 from fedmerge.storage.holds import HOLD_PREFIX, find_oldest_hold
+from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, CatalogMirror, build_object_writes
 from fedmerge.storage.records import MIN_REPLICA_COUNT
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator

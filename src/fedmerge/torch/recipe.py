@@ -8,7 +8,7 @@
         torch.nn.utils.clip_grad_norm_(model.parameters(), recipe.MAX_GRADIENT_NORM)
         ...
 
-journal/training-recipe.md has the gain of each helper.
+journal/design/training-recipe.md has the gain of each helper.
 """
 
 from collections.abc import Iterable
@@ -41,7 +41,7 @@ from fedmerge.torch.model.state import (
 
 PRIOR_OFFSET = 0.1
 # Smoothing shrinks the features against a calibrated classifier in every round. At 0.02 it cost up to 13
-# points, and gained on no task; see journal/extrapolation.md.
+# points, and gained on no task; see journal/design/extrapolation.md.
 LABEL_SMOOTHING = 0.0
 MARGIN = 2.0
 MAX_GRADIENT_NORM = 2.0
@@ -51,7 +51,7 @@ CORRECTION_DECAY = 0.9
 
 @dataclass(frozen=True)
 class Recipe:
-    """The constants with which a member trains. docs/training-recipe.md has their formulas."""
+    """The constants with which a member trains. docs/member/training-recipe.md has their formulas."""
 
     prior_offset: float = PRIOR_OFFSET
     label_smoothing: float = LABEL_SMOOTHING

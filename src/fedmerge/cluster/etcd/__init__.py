@@ -1,1 +1,1 @@
-"""The lifecycle of a node's etcd member. See journal/etcd-safe-return.md."""
+"""The lifecycle of a node's etcd member. See journal/design/etcd-safe-return.md."""

@@ -1,7 +1,7 @@
 """Ends the term of an etcd leader whose heartbeats reach the followers while its entries do not.
 
 etcd transfers the leadership only to a follower that has every entry, and a restart needs admission, which
-can wait for a voter that is down. A pause has neither condition. See journal/leader-commits-nothing.md.
+can wait for a voter that is down. A pause has neither condition. See journal/bugs/leader-commits-nothing.md.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Reclaims the space of a voter's etcd database, so that commits resume or never stop at the quota.
 
 The quota applies to the size of the file. Compaction frees old revisions inside it, only defragmentation
-shrinks it, and the alarm that blocks writes stays until it is deactivated. See journal/etcd-quota.md.
+shrinks it, and the alarm that blocks writes stays until it is deactivated. See journal/design/etcd-quota.md.
 """
 
 import asyncio

@@ -1,11 +1,17 @@
-"""The settings in which the algorithms' alignments can differ. docs/alignment.md describes the schedule."""
+"""The settings in which the algorithms' alignments can differ.
+
+docs/internals/alignment.md describes the schedule.
+"""
 
 from dataclasses import dataclass
 
 
 @dataclass(frozen=True)
 class AlignmentParameters:
-    """The defaults are those of the newest algorithm. journal/realignment.md has their measurements."""
+    """The defaults are those of the newest algorithm.
+
+    journal/design/realignment.md has their measurements.
+    """
 
     fold_count: int = 4
     """A sweep matches each of this many subsets of the inputs, in turn, to the mean of the other subsets."""
@@ -33,5 +39,5 @@ class AlignmentParameters:
 
     That needs 4 matching passes instead of 6, and no group waits for later ones before the last. It is off
     because a CNN lost 1 to 5 points; MLPs lost nothing, so it suits experiments on those. See
-    journal/realignment.md.
+    journal/design/realignment.md.
     """

@@ -1,7 +1,7 @@
 """Continues a hidden layer's merged change along the inputs that vary little.
 
 Local training converges along inputs of high variance, and stops early along the others. The merge cancels
-the members' noise, so it can go further there than any member could. See journal/extrapolation.md.
+the members' noise, so it can go further there than any member could. See journal/design/extrapolation.md.
 """
 
 from functools import cached_property
@@ -96,7 +96,8 @@ class ExtrapolatedLayer(KroneckerLayer):
 
         J approximates a member's loss only near that member's weights. A part of such an offset is kept only
         with a BatchNorm, whose activation scale restores the outputs, or in a model without a linear
-        classifier. See journal/k23-approximate-minimum.md and journal/shrinkage-without-discriminant.md.
+        classifier.
+        See journal/bugs/k23-approximate-minimum.md and journal/bugs/shrinkage-without-discriminant.md.
         """
         offset = subtract_matrices(plain, self._elementwise_mean)
         # The mean squared distance between two members is twice their variance.

@@ -1,7 +1,7 @@
 """An input that left a layer unchanged takes its importance for that layer from an input that trained it.
 
 A reduced update holds no such importance. The rule compares values, so a full update merges alike. See
-journal/reduced-updates.md.
+journal/design/reduced-updates.md.
 """
 
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""The constants of averaging. docs/merge-method.md has the formulas in which they appear."""
+"""The constants of averaging. docs/internals/merge-method.md has the formulas in which they appear."""
 
 from dataclasses import dataclass, replace
 from typing import Self
@@ -6,7 +6,10 @@ from typing import Self
 
 @dataclass(frozen=True)
 class AveragingParameters:
-    """The defaults are those of the newest algorithm. journal/merge-accuracy.md has their measurements."""
+    """The defaults are those of the newest algorithm.
+
+    journal/design/merge-accuracy.md has their measurements.
+    """
 
     align: bool = True
 
@@ -23,7 +26,7 @@ class AveragingParameters:
     solver_tolerance: float = 1e-6
     """The solver stops after a step that lowers J by less than this fraction."""
     quantize_products: bool = True
-    """Run the solver's matrix products of a large layer in int16. See journal/int16-solver.md."""
+    """Run the solver's matrix products of a large layer in int16. See journal/design/int16-solver.md."""
 
     activation_scale: bool = True
     activation_penalty: float = 100.0
@@ -38,7 +41,7 @@ class AveragingParameters:
         )
 
     def adapt_to_shared_base(self, damping_factor: float) -> Self:
-        """For a hidden layer; see journal/solver-step.md."""
+        """For a hidden layer; see journal/design/solver-step.md."""
         return replace(
             self,
             input_damping=self.input_damping * damping_factor,

@@ -1,4 +1,4 @@
-"""The constants of the classifier. docs/merge-method.md has the formulas in which they appear."""
+"""The constants of the classifier. docs/internals/merge-method.md has the formulas in which they appear."""
 
 from dataclasses import dataclass
 

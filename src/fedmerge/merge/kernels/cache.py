@@ -1,4 +1,4 @@
-"""A disk cache for compiled kernels, in place of Numba's index files (journal/library-assumptions.md).
+"""A disk cache for compiled kernels, in place of Numba's index files (journal/design/library-assumptions.md).
 
 Numba checks only the file that defines a kernel, although the machine code includes callees and constants
 from other files. It also numbers its data files without a lock, so concurrent processes can store one

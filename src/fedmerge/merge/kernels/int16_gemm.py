@@ -5,7 +5,7 @@ of the right one is scaled to the Euclidean norm ``LEVEL_NORM`` and rounded. By 
 their dot product then fits int32, so it is exact. The blocks are scaled back and added in order, in float32.
 
 An operand's rounding error is about 0.00015 times its norm, also if single elements dominate that norm.
-See journal/int16-solver.md.
+See journal/design/int16-solver.md.
 """
 
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""The constants of the outlier stage. journal/outlier-stage.md has the measurements behind them."""
+"""The constants of the outlier stage. journal/design/outlier-stage.md has the measurements behind them."""
 
 from dataclasses import dataclass
 

@@ -2,7 +2,7 @@
 
 All of them gain most while local training still changes the predictions a lot, and hold the model back later.
 Each member measures that as its accuracy gain: its own model's accuracy less the base's, on its own samples.
-journal/adaptive-merge.md has the measurements.
+journal/design/adaptive-merge.md has the measurements.
 """
 
 import statistics

@@ -14,7 +14,7 @@ import numpy as np
 from fedmerge.merge.averaging.inputs import AlignedInputs
 
 MAX_ENERGY_RATIO = 4.0
-"""Honest members stay below 2.4 times the median in the benchmark; see journal/bad-members.md."""
+"""Honest members stay below 2.4 times the median in the benchmark; see journal/design/bad-members.md."""
 
 MAX_BUFFER_MAGNITUDE_RATIO = 100
 MIN_DISCOUNT = 1e-200  # Keeps every share positive, so that no weighted mean divides by 0.

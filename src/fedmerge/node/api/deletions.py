@@ -8,9 +8,9 @@ from fedmerge.protocol.deletion_messages import (
     EraseMember,
     Erasure,
 )
-from fedmerge.rounds import deletion, purging
 from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
+from fedmerge.rounds.removal import deletion, purging
 
 
 async def delete_federation(call: Call) -> DeletionStatus:

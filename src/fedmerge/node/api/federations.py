@@ -37,8 +37,8 @@ from fedmerge.rounds.previous_rejection import read_previous_rejection
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.status import describe_federation
-from fedmerge.storage.catalog import UNCOMMITTED_PREFIX, build_commit
 from fedmerge.storage.collection import delete_uncommitted_object
+from fedmerge.storage.object_index import UNCOMMITTED_PREFIX, build_commit
 
 _CHUNK_CONCURRENCY = 4
 

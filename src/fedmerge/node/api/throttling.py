@@ -1,4 +1,4 @@
-"""Limits on one member's requests and one address's invalid tokens. See journal/request-limits.md."""
+"""Limits on one member's requests and one address's invalid tokens. See journal/design/request-limits.md."""
 
 import asyncio
 import time

@@ -33,11 +33,12 @@ from fedmerge.protocol.operator_messages import (
     VersionInputs,
     VersionList,
 )
-from fedmerge.rounds import administration, evaluations, merge_requests, replays, reviews, version_status
+from fedmerge.rounds import administration, merge_requests, replays
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
-from fedmerge.rounds.refits import find_refitting_version
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.review import evaluations, reviews, version_status
+from fedmerge.rounds.review.refits import find_refitting_version
 from fedmerge.storage.records import StoredObject
 
 _REPLAY_POLL_INTERVAL_SECONDS = 0.1

@@ -1,4 +1,4 @@
-"""Starts a round's merge while its last uploads still arrive. See journal/early-merge.md.
+"""Starts a round's merge while its last uploads still arrive. See journal/design/early-merge.md.
 
 An upload declares its digest before its bytes. So once the uploads that will seal the round have all started,
 its merge request is known. The result is used only if the seal has a request with the same digest, and

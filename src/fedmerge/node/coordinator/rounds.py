@@ -24,9 +24,10 @@ from fedmerge.node.coordinator.repetitions import measure_noise_variance
 from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES, ResignationTimer, resign_on_stall
 from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
-from fedmerge.rounds import lifecycle, merge_requests, progression, reviews
+from fedmerge.rounds import lifecycle, merge_requests, progression
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, MergeActivity
+from fedmerge.rounds.review import reviews
 from fedmerge.storage.health import has_lost_chunk
 from fedmerge.storage.records import StoredFile
 from fedmerge.storage.service import owner_deletion_key

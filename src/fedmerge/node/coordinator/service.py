@@ -11,9 +11,10 @@ from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
 from fedmerge.node.monitoring.service import monitor_cluster
-from fedmerge.rounds import cleanup, purging, replays
+from fedmerge.rounds import replays
 from fedmerge.rounds.administration import read_merged_version
 from fedmerge.rounds.merge_requests import read_version_request
+from fedmerge.rounds.removal import cleanup, purging
 
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0

@@ -1,4 +1,4 @@
-"""Starts long tasks before a dependency whose result is usually known. See journal/speculation.md.
+"""Starts long tasks before a dependency whose result is usually known. See journal/design/speculation.md.
 
     speculative/<key>  ->  mispredicted/<key>  ->  repeated/<key>  ->  <key>
 

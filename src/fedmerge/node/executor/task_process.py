@@ -3,7 +3,7 @@
     node  ->  fork server (loads the kernels)  ->  job process (builds a graph)  ->  task processes
 
 Each is forked from the one before, and so shares its memory. Each exits when its connection to the node
-closes. See journal/task-processes.md.
+closes. See journal/design/task-processes.md.
 """
 
 import gc

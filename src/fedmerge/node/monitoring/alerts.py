@@ -1,4 +1,4 @@
-"""The alert conditions, as pure functions of a report. docs/monitoring.md has a runbook for each.
+"""The alert conditions, as pure functions of a report. docs/operator/monitoring.md has a runbook for each.
 
 The CLI, the dashboard, the log and the Prometheus rules all show these results, so a threshold exists once.
 """
@@ -11,8 +11,8 @@ from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
 from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
 from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus, Review
-from fedmerge.rounds.reviews import MAX_WITHDRAWAL_COUNT
-from fedmerge.rounds.score_comparison import SIGNIFICANT_DECREASE
+from fedmerge.rounds.review.reviews import MAX_WITHDRAWAL_COUNT
+from fedmerge.rounds.review.score_comparison import SIGNIFICANT_DECREASE
 from fedmerge.storage.settings import StorageSettings
 
 _LISTED_MEMBER_COUNT = 3

@@ -38,7 +38,7 @@ def _normalize_samples(gradient: Tensor) -> Tensor:
     """Scale each index of the first axis to about the mean norm; a gradient of 0 stays 0.
 
     Otherwise the few samples that the model gets wrong determine the factor, and the merge does not preserve
-    what the member has learned. journal/loss-functions.md has the measurements.
+    what the member has learned. journal/design/loss-functions.md has the measurements.
     """
     gradient = gradient.float()
     norms = gradient.reshape(len(gradient), math.prod(gradient.shape[1:])).norm(dim=1)

@@ -2,7 +2,7 @@
 
 The update, the scores and personalisation call the model on the loaders' batches, so a normalisation in the
 loop would make all three wrong. Augmentation and mixup in the loop must pass, so the test is statistical.
-journal/member-inputs.md has its error rates.
+journal/design/member-inputs.md has its error rates.
 """
 
 import math

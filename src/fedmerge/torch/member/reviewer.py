@@ -13,7 +13,7 @@ from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
-from fedmerge.rounds.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
+from fedmerge.rounds.review.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
 from fedmerge.torch.data.batches import BatchUnpacker, LabeledBatches
 from fedmerge.torch.evaluation import PriorFunction, measure_accuracy
 from fedmerge.torch.loss_scores import measure_score

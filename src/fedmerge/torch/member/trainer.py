@@ -106,7 +106,7 @@ class RoundTrainer:
 
     The caller keeps ``state`` between rounds, and completes it with ``DriftState.add_mean_step``. With
     ``loss_function``, labels are not counted, and gradients are not clipped, since their scale is unknown.
-    Nor is drift corrected, which lowered the scores of such tasks; see journal/loss-functions.md.
+    Nor is drift corrected, which lowered the scores of such tasks; see journal/design/loss-functions.md.
     """
 
     def __init__(
@@ -194,7 +194,7 @@ class RoundTrainer:
                     corrections[name] = np.asarray(age_factor * correction)
         schedule = self.hooks.schedule = CorrectionSchedule(corrections, self.state.rate_sums)
         # These merges average the classifier's trained rows. With Kronecker importance, freezing them already
-        # in the initial model lowers the accuracy of version 1; see journal/averaged-classifier-rows.md.
+        # in the initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
         freezes_rows = importance == "diagonal" or (bool(number) and not can_fit_classifier(start.spec))
         follows_unfrozen_round = importance != "diagonal" and number == 1
         self._round = _Round(start, mapping, corrections, schedule, freezes_rows, follows_unfrozen_round)
@@ -253,7 +253,7 @@ class RoundTrainer:
             if current.follows_unfrozen_round:
                 # That round's drift correction raises the absent logits, so they must stay in the softmax.
                 logits = torch.where(is_present, logits, logits.detach())
-            else:  # Detaching in every round diverges; see journal/detached-logits-diverge.md.
+            else:  # Detaching in every round diverges; see journal/bugs/detached-logits-diverge.md.
                 log_prior = log_prior.to(logits.device).masked_fill(~is_present, _ABSENT_LOG_PRIOR)
         return compute_loss(
             logits,

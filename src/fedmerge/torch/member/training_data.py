@@ -2,7 +2,7 @@
 
 A bounded read of each rank's loader gives a first estimate of the label counts. The labels that
 ``compute_loss`` receives replace it as they outnumber it, so the counts converge to what is really trained
-on, whatever the sampler does. journal/member-streams.md has the alternatives.
+on, whatever the sampler does. journal/design/member-streams.md has the alternatives.
 """
 
 import hashlib

@@ -1,7 +1,8 @@
 """Saving and restoring everything that a model's own code can change.
 
 The model is restored in place instead of being copied: a hook or a patched ``forward`` may refer to the
-original modules, and not every attribute can be copied. journal/model-isolation.md compares the options.
+original modules, and not every attribute can be copied.
+journal/design/model-isolation.md compares the options.
 """
 
 import random

@@ -1,7 +1,8 @@
 """Fits a version to one member's data: a fine-tuning, a fit of the classifier, and a bound on its scale.
 
 Held-out samples choose the strength of each stage, and skip it unless it improves on the one before. The
-member's log prior ends up in the classifier's bias. journal/personalization.md has the gain of each stage.
+member's log prior ends up in the classifier's bias.
+journal/design/personalization.md has the gain of each stage.
 """
 
 from collections.abc import Iterable

@@ -1,4 +1,4 @@
-"""From measurements to each input's weight factor. journal/influence-bounds.md explains the limits.
+"""From measurements to each input's weight factor. journal/design/influence-bounds.md explains the limits.
 
 Every rule computes an *excess*: a measurement divided by what the other inputs and the base make plausible.
 """

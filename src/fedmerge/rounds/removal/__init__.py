@@ -1,0 +1,1 @@
+"""The removal of stored data: abandoned uploads, pruned inputs, erased updates and deleted federations."""

@@ -1,0 +1,1 @@
+"""The members' reports on versions, and the status that follows from them."""
