@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import torch
 from torch import distributed
 
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.member.collectives import isolate_rank
 
@@ -53,6 +54,16 @@ class RankGroup:
     @property
     def rank(self) -> int:
         return distributed.get_rank() if self.size > 1 else 0
+
+    def require_size(self, expected_size: int) -> None:
+        if self.size != expected_size:
+            raise InvalidInputError(
+                "round_not_started",
+                f"The world size was {expected_size}, but is {self.size} now. "
+                "Initialize the process group before start_round; TrainingArguments and Accelerator do that. "
+                "Call start_round, finish_round and load_version before destroy_process_group or "
+                "Accelerator.end_training.",
+            )
 
     @cached_property
     def _group(self) -> Any:

@@ -2,7 +2,6 @@
 
 import logging
 import shutil
-from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -25,9 +24,11 @@ from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.samplers import is_dispatched_loader, unwrap_loader
 from fedmerge.torch.member.base_monitor import BaseMonitor
-from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt, attach_progress
+from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.dry_run import DryRun
 from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
+from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
@@ -36,14 +37,9 @@ from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import unshard_model
-from fedmerge.torch.model.state import get_parameters, isolate_model, unwrap_model
-from fedmerge.torch.updates import create_update
+from fedmerge.torch.model.state import get_parameters, unwrap_model
 
 logger = logging.getLogger("fedmerge")
-
-_DRY_RUN_SAMPLE_COUNT = 16
-# A sharpness-aware optimizer undoes its perturbation only up to rounding.
-_UNCHANGED_TOLERANCE = 1e-6
 
 
 @dataclass(frozen=True)
@@ -65,32 +61,13 @@ class RoundSettings:
 class _Round:
     start: StartingPoint
     settings: RoundSettings
-    base_name: str
-    starting_weights: WeightExcerpt
-    first_items: list[Any]
+    progress: ProgressTracker
+    dry_run: DryRun
     check_first_step: Callable[[], None]
     share_step: Callable[[], None]
     rank_count: int
-    checked_structure: object = None
     is_checked: bool = False
-    is_progress_lost: bool = False
     has_computed_loss: bool = False
-
-
-def _describe_structure(model: nn.Module) -> object:
-    """Return a value that changes if a library wraps, patches, hooks, shards or converts the model."""
-    modules = [
-        (name, type(module), id(vars(module).get("forward")), *module._forward_hooks)
-        for name, module in model.named_modules()
-    ]
-    return modules, [(item.dtype, item.shape, item.device) for item in model.parameters()]
-
-
-def _name_base(start: StartingPoint) -> str:
-    if start.model is None:
-        return "the member's own initial weights"
-    digest = getattr(start.version, "model_digest", "")
-    return f"version {getattr(start.version, 'number', start.version)} (digest {digest[:12]})"
 
 
 class LocalTraining:
@@ -168,28 +145,26 @@ class LocalTraining:
     def start_round(self, start: StartingPoint, settings: RoundSettings) -> None:
         """Load the starting point after ``inspect_data``, and refuse whatever would prevent an update."""
         self.trainer.start_round(start, settings.importance)
-        # Reading these in the first step would restart a loader with persistent workers.
-        with isolate_model(self._model, self.source.loader) as root:
-            first_items = list(self.source.read_first_items(root, _DRY_RUN_SAMPLE_COUNT))
-            template = max(
-                first_items, key=lambda item: len(self.source.read_labels(root, item)), default=None
-            )
         current = _Round(
             start,
             settings,
-            _name_base(start),
-            WeightExcerpt(self._model),
-            first_items,
+            ProgressTracker(self.trainer, self._data, self._ranks, start, settings.is_continued),
+            DryRun(self._model, self.source, self._ranks, start.spec, settings.importance),
             register_step_call(self._ranks, self._check_first_step),
             register_step_call(self._ranks, self._share_step),
             self._ranks.size,
         )
         self._refuse_ignored_data(start.spec)
-        self._run_dry_run(current)
+        current.dry_run.check_model()
         if not settings.is_continued:
             shutil.rmtree(settings.sample_directory, ignore_errors=True)
         self._ranks.run_on_all_ranks(
-            partial(self._data.start_recording, settings.sample_directory, current.base_name, template)
+            partial(
+                self._data.start_recording,
+                settings.sample_directory,
+                current.progress.base_name,
+                current.dry_run.largest_item,
+            )
         )
         self._round = current
         if self._checkpoint is not None:
@@ -210,29 +185,6 @@ class LocalTraining:
             )
         ):
             raise InvalidInputError("invalid_loader", "loader yielded only samples of retired classes.")
-
-    def _run_dry_run(self, current: _Round) -> None:
-        """Create an update from a few samples, and validate it as the cluster will."""
-
-        def create_trial_update() -> None:
-            spec, importance = current.start.spec, current.settings.importance
-            mapping = None
-            if self.source.class_names and spec.class_names:
-                # Every label gets the first row, because the true mapping may ignore all of these samples.
-                mapping = ClassMapping(spec.class_names[:1] * len(self.source.class_names), spec.class_names)
-            create_update(
-                self._model,
-                current.first_items,
-                importance=importance,
-                importance_sample_count=_DRY_RUN_SAMPLE_COUNT,
-                unpack_batch=self.source.unpack_batch,
-                class_names=mapping,
-                spec=spec,
-                loss_function=self.trainer.loss_function,
-            ).validate(spec, importance)
-
-        self._ranks.run_on_first_rank(create_trial_update)
-        current.checked_structure = _describe_structure(self._model)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         self.trainer.attach_optimizer(optimizer)
@@ -261,22 +213,12 @@ class LocalTraining:
 
     def check_rank_count(self) -> None:
         if self._round is not None:
-            self._require_rank_count(self._round.rank_count)
+            self._ranks.require_size(self._round.rank_count)
 
     def refuse_destroyed_group(self) -> None:
         """Without the process group, each rank would act as rank 0, with only its own shard."""
         if self._ranks.size == 1:
-            self._require_rank_count(self._last_rank_count)
-
-    def _require_rank_count(self, expected_count: int) -> None:
-        if self._ranks.size != expected_count:
-            raise InvalidInputError(
-                "round_not_started",
-                f"The world size was {expected_count}, but is {self._ranks.size} now. "
-                "Initialize the process group before start_round; TrainingArguments and Accelerator do that. "
-                "Call start_round, finish_round and load_version before destroy_process_group or "
-                "Accelerator.end_training.",
-            )
+            self._ranks.require_size(self._last_rank_count)
 
     def _add_batch(self, labels: Tensor) -> None:
         self.check_rank_count()
@@ -319,10 +261,7 @@ class LocalTraining:
     def _check_first_step(self, _: StepRanks) -> None:
         assert self._round is not None
         self._check_checkpoint(self._round)
-        is_changed = self._round.checked_structure != _describe_structure(self._model)
-        if self._ranks.run_on_first_rank(lambda: is_changed):
-            with unshard_model(self._model):
-                self._run_dry_run(self._round)
+        self._round.dry_run.check_changed_model()
         self._check_loop_arguments()
         self._round.is_checked = True
 
@@ -369,73 +308,19 @@ class LocalTraining:
             )
 
     def _get_progress(self) -> RoundProgress | None:
-        schedule = self.trainer.hooks.schedule
         if self._checkpoint is not None or self._round is None:
             return self._checkpoint or self._finished_progress
-        estimated_counts, trained_counts = self._data.name_counts()
-        return RoundProgress(
-            base=self._round.base_name,
-            rate_sums={} if schedule is None else schedule.rate_sums,
-            step_counts={} if schedule is None else schedule.step_counts,
-            estimated_counts=estimated_counts,
-            trained_counts=trained_counts,
-            changed_names=self._round.starting_weights.list_changed_names(),
-        )
+        return self._round.progress.get_progress()
 
     def _restore_progress(self, progress: RoundProgress) -> None:
         """The model's checkpoint may be loaded after the optimizer's, so the next step compares the two."""
         self._checkpoint = progress
         if self._round is not None:
             self._round.is_checked = False
-            if progress.base == self._round.base_name:
-                self._data.restore_counts(progress.estimated_counts, progress.trained_counts)
-                self.trainer.refresh_prior()
-                if progress.has_steps:  # The middle of a sorted stream need not resemble its start.
-                    self._data.stop_input_check()
-                if (schedule := self.trainer.hooks.schedule) is not None:
-                    schedule.rate_sums = dict(progress.rate_sums)
-                    schedule.step_counts = Counter(progress.step_counts)
+            self._round.progress.restore_progress(progress)
 
     def _check_checkpoint(self, current: _Round) -> None:
-        """Require that the model's weights and the optimizer's progress belong together and to this round."""
-        progress, weights = (
-            self._checkpoint or RoundProgress(base=current.base_name),
-            current.starting_weights,
-        )
-        is_identical, is_trained = self._ranks.run_on_first_rank(
-            lambda: (not weights.has_changed(0.0), weights.has_changed(_UNCHANGED_TOLERANCE))
-        )
-        lost_names = self._ranks.run_on_first_rank(
-            partial(weights.select_identical_names, progress.changed_names)
-        )
-        if progress.base != current.base_name:
-            if is_trained:
-                raise InvalidInputError(
-                    "invalid_checkpoint",
-                    f"The loaded checkpoint was trained from {progress.base}, but this round starts from "
-                    f"{current.base_name}. Load only a checkpoint of the version that start_round returned.",
-                )
-        elif progress.has_steps and is_identical:
-            if current.settings.is_continued:
-                raise InvalidInputError(
-                    "invalid_checkpoint",
-                    "The optimizer's checkpoint is loaded, but the model has the round's starting weights. "
-                    "Load the model's checkpoint after start_round, which overwrites the model.",
-                )
-            self._restore_progress(RoundProgress(base=current.base_name))
-        elif progress.has_steps and lost_names:
-            raise InvalidInputError(
-                "invalid_checkpoint",
-                f"{len(lost_names)} parameters, such as {lost_names[0]}, had changed when the optimizer's "
-                "checkpoint was saved, but have the round's starting values. Load the model's checkpoint "
-                "without missing keys, or repeat the round without a checkpoint.",
-            )
-        elif is_trained and not progress.has_steps and current.settings.is_continued:
-            logger.warning(
-                "The model's checkpoint was loaded without the state of an attached optimizer, which holds "
-                "the round's progress. This round and the next get no drift correction."
-            )
-            current.is_progress_lost, self.trainer.hooks.schedule = True, None
+        current.progress.check_checkpoint(self._checkpoint)
         self._checkpoint = None
 
     def prepare_update(self, update_options: dict[str, Any]) -> Callable[..., Update] | None:
@@ -465,7 +350,7 @@ class LocalTraining:
             schedule = self.trainer.hooks.schedule
             update = self.trainer.finish_round(newer, loader, scales_logits, **all_options)
             self.trainer.hooks.schedule = schedule  # Checkpoints need it until complete_round.
-            if current.is_progress_lost:
+            if current.progress.is_lost:
                 self.trainer.state = DriftState()
             return update
 
@@ -475,6 +360,6 @@ class LocalTraining:
         """Discard the round's samples, once its update exists."""
         if self._round is not None:
             shutil.rmtree(self._round.settings.sample_directory, ignore_errors=True)
-            self._finished_progress = RoundProgress(base=self._round.base_name)
+            self._finished_progress = RoundProgress(base=self._round.progress.base_name)
             self.trainer.hooks.schedule = None
             self.end_round()

@@ -1,0 +1,106 @@
+"""Saves and restores a round's progress, and refuses a checkpoint that does not belong to the round."""
+
+import logging
+from collections import Counter
+from functools import partial
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt
+from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
+from fedmerge.torch.member.training_data import TrainingData
+
+logger = logging.getLogger("fedmerge")
+
+# A sharpness-aware optimizer undoes its perturbation only up to rounding.
+_UNCHANGED_TOLERANCE = 1e-6
+
+
+def _name_base(start: StartingPoint) -> str:
+    if start.model is None:
+        return "the member's own initial weights"
+    digest = getattr(start.version, "model_digest", "")
+    return f"version {getattr(start.version, 'number', start.version)} (digest {digest[:12]})"
+
+
+class ProgressTracker:
+    """The progress of one round. At construction, the model must have the round's starting weights.
+
+    ``is_continued`` tells that an earlier process began the round, so that a checkpoint may be loaded.
+    """
+
+    def __init__(
+        self,
+        trainer: RoundTrainer,
+        data: TrainingData,
+        ranks: RankGroup,
+        start: StartingPoint,
+        is_continued: bool,
+    ) -> None:
+        self._trainer, self._data, self._ranks, self._is_continued = trainer, data, ranks, is_continued
+        self._starting_weights = WeightExcerpt(trainer.model)
+        self.base_name = _name_base(start)
+        self.is_lost = False
+
+    def get_progress(self) -> RoundProgress:
+        schedule = self._trainer.hooks.schedule
+        estimated_counts, trained_counts = self._data.name_counts()
+        return RoundProgress(
+            base=self.base_name,
+            rate_sums={} if schedule is None else schedule.rate_sums,
+            step_counts={} if schedule is None else schedule.step_counts,
+            estimated_counts=estimated_counts,
+            trained_counts=trained_counts,
+            changed_names=self._starting_weights.list_changed_names(),
+        )
+
+    def restore_progress(self, progress: RoundProgress) -> None:
+        """Continue from ``progress``, unless it belongs to another round."""
+        if progress.base != self.base_name:
+            return
+        self._data.restore_counts(progress.estimated_counts, progress.trained_counts)
+        self._trainer.refresh_prior()
+        if progress.has_steps:  # The middle of a sorted stream need not resemble its start.
+            self._data.stop_input_check()
+        if (schedule := self._trainer.hooks.schedule) is not None:
+            schedule.rate_sums = dict(progress.rate_sums)
+            schedule.step_counts = Counter(progress.step_counts)
+
+    def check_checkpoint(self, checkpoint: RoundProgress | None) -> None:
+        """Require that the model's weights and the optimizer's progress belong together and to this round."""
+        progress, weights = checkpoint or RoundProgress(base=self.base_name), self._starting_weights
+        is_identical, is_trained = self._ranks.run_on_first_rank(
+            lambda: (not weights.has_changed(0.0), weights.has_changed(_UNCHANGED_TOLERANCE))
+        )
+        lost_names = self._ranks.run_on_first_rank(
+            partial(weights.select_identical_names, progress.changed_names)
+        )
+        if progress.base != self.base_name:
+            if is_trained:
+                raise InvalidInputError(
+                    "invalid_checkpoint",
+                    f"The loaded checkpoint was trained from {progress.base}, but this round starts from "
+                    f"{self.base_name}. Load only a checkpoint of the version that start_round returned.",
+                )
+        elif progress.has_steps and is_identical:
+            if self._is_continued:
+                raise InvalidInputError(
+                    "invalid_checkpoint",
+                    "The optimizer's checkpoint is loaded, but the model has the round's starting weights. "
+                    "Load the model's checkpoint after start_round, which overwrites the model.",
+                )
+            self.restore_progress(RoundProgress(base=self.base_name))
+        elif progress.has_steps and lost_names:
+            raise InvalidInputError(
+                "invalid_checkpoint",
+                f"{len(lost_names)} parameters, such as {lost_names[0]}, had changed when the optimizer's "
+                "checkpoint was saved, but have the round's starting values. Load the model's checkpoint "
+                "without missing keys, or repeat the round without a checkpoint.",
+            )
+        elif is_trained and not progress.has_steps and self._is_continued:
+            logger.warning(
+                "The model's checkpoint was loaded without the state of an attached optimizer, which holds "
+                "the round's progress. This round and the next get no drift correction."
+            )
+            self.is_lost, self._trainer.hooks.schedule = True, None
+        self._checkpoint = None
