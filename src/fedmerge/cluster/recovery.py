@@ -22,7 +22,7 @@ from fedmerge.node.monitoring.webhooks import read_webhook_history, remove_webho
 from fedmerge.node.revocations import RECORD_PATH, RevocationRecord, load_record, select_undo_ids
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import revocations
-from fedmerge.rounds.administration import read_token_table
+from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, LOST_DELETIONS_KEY, LOST_FEDERATIONS_KEY
 from fedmerge.rounds.records import Deletion, Federation, LostDeletions, LostFederations
 from fedmerge.rounds.removal import deletion

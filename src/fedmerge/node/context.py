@@ -24,11 +24,13 @@ from fedmerge.node.monitoring.counters import NodeCounters
 from fedmerge.node.revocations import RevocationRecorder
 from fedmerge.node.watcher import FederationWatcher
 from fedmerge.protocol.operator_messages import VersionOverview
-from fedmerge.rounds import administration, status, uploads
+from fedmerge.rounds import status, uploads
+from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.versions import read_version
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.records import StoredObject
@@ -122,12 +124,12 @@ class NodeContext:
 
     async def _read_token_owners(self, federation_name: str, generation: int) -> Mapping[str, str]:
         """Return the members by token hash, as of ``generation`` or later."""
-        table = await administration.read_token_table(self.repository, federation_name)
+        table = await read_token_table(self.repository, federation_name)
         assert table.generation >= generation
         return table.members_by_token_hash
 
     async def _read_version(self, federation_name: str, number: int) -> Version:
-        return await administration.read_version(self.repository, federation_name, number)
+        return await read_version(self.repository, federation_name, number)
 
     async def _read_version_overview(self, federation_name: str, number: int) -> VersionOverview:
         """Return the fields that never change, so without the status and the review."""

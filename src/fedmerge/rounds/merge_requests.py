@@ -11,10 +11,10 @@ from fedmerge.formats.merge_request import MergeRequest, ModelReference, Request
 from fedmerge.membership.records import NodeRecord
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.rounds import uploads
-from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, Upload
 from fedmerge.rounds.repository import Reader, Repository
+from fedmerge.rounds.versions import read_version
 
 
 def select_algorithm_version(nodes: Iterable[NodeRecord]) -> int:

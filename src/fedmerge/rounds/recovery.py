@@ -16,7 +16,10 @@ from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import Delete
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
-from fedmerge.rounds import administration, lifecycle
+from fedmerge.rounds import lifecycle
+from fedmerge.rounds.administration.current_round import cancel_round
+from fedmerge.rounds.administration.members import read_token_table
+from fedmerge.rounds.administration.rollback import roll_back
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Deletion, Federation, RecoveryProgress, get_public_name
 from fedmerge.rounds.repository import Repository, Transaction
@@ -132,7 +135,7 @@ async def _recover_federation(
 
     async def end_round(transaction: Transaction) -> None:
         if not progress.has_ended_round:
-            tokens = await administration.read_token_table(transaction, name)
+            tokens = await read_token_table(transaction, name)
             changes = {
                 "has_counted_publication": True,
                 "has_ended_round": True,
@@ -141,12 +144,12 @@ async def _recover_federation(
             }
             transaction.put_record(progress_key, progress.model_copy(update=changes))
         if not numbers:
-            await administration.cancel_round(transaction, name, round_number, _REASON)
+            await cancel_round(transaction, name, round_number, _REASON)
             return
         # Members need a model to train from, also if every one that survives was withdrawn.
         restored_number = max(usable_numbers or numbers)
         request = Rollback(version=restored_number, round=round_number, reason=_REASON)
-        await administration.roll_back(transaction, name, request, approves=False)
+        await roll_back(transaction, name, request, approves=False)
 
     async def withdraw_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)

@@ -4,9 +4,9 @@ import uuid
 
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.protocol.operator_messages import ReplayStatus
-from fedmerge.rounds.administration import read_merged_version
 from fedmerge.rounds.keys import REPLAY_PREFIX, FederationKeys
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.versions import read_merged_version
 
 
 async def start_replay(transaction: Transaction, name: str, version: int) -> ReplayStatus:

@@ -7,7 +7,8 @@ from collections import Counter
 from functools import partial
 
 from fedmerge.protocol.operator_messages import Review
-from fedmerge.rounds import administration, catalog, lifecycle
+from fedmerge.rounds import catalog, lifecycle
+from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.removal import deletion
@@ -77,7 +78,7 @@ def _translate_erasure(stored: Federation, later: Federation, member: str) -> in
 async def revoke_tokens_and_approvals(transaction: Transaction, name: str) -> None:
     """Without a snapshot, any token can have been revoked, and any approved version withdrawn."""
     federation = await transaction.read_federation(name)
-    table = await administration.read_token_table(transaction, name)
+    table = await read_token_table(transaction, name)
     origins = sorted(n for n, status in federation.version_statuses.items() if status == "approved")
     if table.members_by_token_hash or origins:
         table = table.model_copy(update={"generation": table.generation + 1, "members_by_token_hash": {}})
@@ -101,7 +102,7 @@ async def revoke_missed_tokens(transaction: Transaction, snapshot: FederationSna
         return
     if get_membership_position(snapshot.federation) <= progress.known_position:
         return
-    table = await administration.read_token_table(transaction, name)
+    table = await read_token_table(transaction, name)
     owners = dict(table.members_by_token_hash)
     revoked_hashes = (owners.keys() & progress.token_hashes) - snapshot.tokens.members_by_token_hash.keys()
     if members := sorted(owners.pop(token_hash) for token_hash in revoked_hashes):

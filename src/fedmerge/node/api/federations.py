@@ -31,7 +31,7 @@ from fedmerge.protocol.operator_messages import (
     ReplaceToken,
     StagedModel,
 )
-from fedmerge.rounds import administration
+from fedmerge.rounds.administration import current_round, federations, members
 from fedmerge.rounds.keys import get_staged_model_key
 from fedmerge.rounds.previous_rejection import read_previous_rejection
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
@@ -106,14 +106,14 @@ async def create_federation(call: Call) -> FederationInfo:
         check_merge_fits(
             call.node.membership, request.spec, request.settings.importance, len(request.members)
         )
-        return (await administration.create_federation(transaction, request)).name
+        return (await federations.create_federation(transaction, request)).name
 
     return describe_federation(await repository.read_federation(await call.run_command(write_federation)))
 
 
 async def change_federation(call: Call) -> FederationInfo:
     request = await call.read_document(ChangeLimits)
-    return await _apply_change(call, partial(administration.change_federation, request=request))
+    return await _apply_change(call, partial(federations.change_federation, request=request))
 
 
 async def add_member(call: Call) -> FederationInfo:
@@ -125,32 +125,32 @@ async def add_member(call: Call) -> FederationInfo:
             check_merge_fits(
                 node.membership, spec, federation.settings.importance, len(federation.members) + 1
             )
-        return await administration.add_member(transaction, name, member)
+        return await members.add_member(transaction, name, member)
 
     return await _apply_change(call, write_member)
 
 
 async def remove_member(call: Call) -> FederationInfo:
     member = call.request.match_info["member"]
-    return await _apply_change(call, partial(administration.remove_member, member=member))
+    return await _apply_change(call, partial(members.remove_member, member=member))
 
 
 async def replace_token(call: Call) -> None:
     request = await call.read_document(ReplaceToken)
     await call.run_federation_command(
-        administration.replace_token, call.request.match_info["member"], request.token_hash
+        members.replace_token, call.request.match_info["member"], request.token_hash
     )
 
 
 async def change_round(call: Call) -> RoundStatus:
     request = await call.read_document(ChangeLimits)
-    await call.run_federation_command(administration.change_round, call.get_integer("round"), request)
+    await call.run_federation_command(current_round.change_round, call.get_integer("round"), request)
     return await _read_new_status(call)
 
 
 async def cancel_round(call: Call) -> RoundStatus:
     request = await call.read_document(CancelRound)
-    await call.run_federation_command(administration.cancel_round, call.get_integer("round"), request.reason)
+    await call.run_federation_command(current_round.cancel_round, call.get_integer("round"), request.reason)
     return await _read_new_status(call)
 
 
@@ -159,7 +159,7 @@ async def reject_input(call: Call) -> RoundStatus:
     number = call.get_integer("round")
 
     async def reject_upload(transaction: Transaction, name: str) -> None:
-        await administration.reject_input(
+        await current_round.reject_input(
             transaction,
             name,
             number,

@@ -13,8 +13,8 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.api.versions import get_version_number
 from fedmerge.protocol.messages import ChainEntry, ChainPage, ChainQuery, UploadStatus
 from fedmerge.rounds import uploads
-from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.records import Upload, Version
+from fedmerge.rounds.versions import read_version
 
 _MAX_PAGE_VERSION_COUNT = 100
 _MAX_PAGE_INPUT_COUNT = 5000  # A manifest has about 100 bytes per member.

@@ -44,11 +44,12 @@ from fedmerge.protocol.messages import (
     UploadStatus,
     WaitQuery,
 )
-from fedmerge.rounds import administration, lifecycle, uploads
+from fedmerge.rounds import lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.merge_requests import select_algorithm_version
 from fedmerge.rounds.records import Upload
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.versions import check_not_erased, check_not_pruned
 from fedmerge.storage.records import StoredObject
 
 # The chunk matched its digest, so sending it again cannot help. Any other error leaves the upload pending.
@@ -161,20 +162,20 @@ async def download_update(call: Call) -> web.StreamResponse:
         node.repository, call.federation, call.request.match_info["upload_id"], call.member
     )
     status = await uploads.resolve_upload(node.repository, call.federation, upload)
-    administration.check_not_erased(call.federation, upload.member, upload.round)
+    check_not_erased(call.federation, upload.member, upload.round)
     if status.receipt is None:
         raise ConflictError("upload_not_accepted", f"Upload {upload.upload_id} is {status.state}.")
     # The operator exports a carried input, which a prune spares, with the versions that carried it.
     if status.version is not None and call.member:
-        administration.check_not_pruned(call.federation, status.version)
+        check_not_pruned(call.federation, status.version)
     try:
         plan = await node.get_upload_plan(name, upload.upload_id)
         update_file = UpdateFile(plan, await node.storage.get_object(upload.upload_id), node.storage)
     except NotFoundError:
         federation = await node.repository.read_federation(name)  # The deletion can be newer than the call.
-        administration.check_not_erased(federation, upload.member, upload.round)
+        check_not_erased(federation, upload.member, upload.round)
         if status.version is not None:
-            administration.check_not_pruned(federation, status.version)
+            check_not_pruned(federation, status.version)
         raise
     return await send_file(call.request, update_file.size, upload.digest, update_file.iterate_range)
 

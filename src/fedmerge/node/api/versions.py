@@ -33,12 +33,14 @@ from fedmerge.protocol.operator_messages import (
     VersionInputs,
     VersionList,
 )
-from fedmerge.rounds import administration, merge_requests, replays
+from fedmerge.rounds import merge_requests, replays
+from fedmerge.rounds.administration import retention, rollback
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.review import evaluations, reviews, version_status
 from fedmerge.rounds.review.refits import find_refitting_version
+from fedmerge.rounds.versions import read_merged_version
 from fedmerge.storage.records import StoredObject
 
 _REPLAY_POLL_INTERVAL_SECONDS = 0.1
@@ -121,7 +123,7 @@ async def list_evaluations(call: Call) -> EvaluationList:
 
 async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
-    number = await call.run_federation_command(administration.roll_back, request)
+    number = await call.run_federation_command(rollback.roll_back, request)
     return await _describe_changed_version(call, number)
 
 
@@ -141,14 +143,14 @@ async def change_version_status(call: Call) -> VersionInfo:
 async def prune_inputs(call: Call) -> PruneResult:
     request = await call.read_document(Prune)
     pruned_through_version = await call.run_federation_command(
-        administration.prune_inputs, request.through_version
+        retention.prune_inputs, request.through_version
     )
     return PruneResult(pruned_through_version=pruned_through_version)
 
 
 async def list_inputs(call: Call) -> VersionInputs:
     repository, name = call.node.repository, call.federation.name
-    manifest = await administration.read_merged_version(repository, name, call.get_integer("version"))
+    manifest = await read_merged_version(repository, name, call.get_integer("version"))
     request = await merge_requests.read_version_request(repository, call.federation, manifest.version)
     inputs = tuple(
         VersionInput(member=item.member, digest=item.digest, upload_id=str(item.upload_id))

@@ -29,11 +29,11 @@ from fedmerge.node.coordinator.exclusions import UNAVAILABLE_TIMEOUT_SECONDS
 from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES
 from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.rounds import merge_requests
-from fedmerge.rounds.administration import read_version
 from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
 from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.versions import read_version
 from fedmerge.storage.records import StoredObject
 
 logger = logging.getLogger(__name__)

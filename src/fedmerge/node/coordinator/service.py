@@ -12,9 +12,9 @@ from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.rounds import replays
-from fedmerge.rounds.administration import read_merged_version
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.removal import cleanup, purging
+from fedmerge.rounds.versions import read_merged_version
 
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0

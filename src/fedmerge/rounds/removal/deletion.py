@@ -8,7 +8,8 @@ import hashlib
 
 from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.protocol.messages import ErrorDetail
-from fedmerge.rounds import administration, uploads
+from fedmerge.rounds import uploads
+from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Federation, Round, Version
 from fedmerge.rounds.repository import Reader, Repository, Transaction
@@ -46,7 +47,7 @@ async def find_erasure_bound(reader: Reader, federation: Federation, member: str
         if member not in federation.reused_names:
             message = f"Member {member!r} is still in the federation. Run `fedmerge member remove` first."
             raise ConflictError("member_not_removed", message)
-    elif member not in (await administration.read_token_table(reader, federation.name)).removed_members:
+    elif member not in (await read_token_table(reader, federation.name)).removed_members:
         raise NotFoundError("member_not_found", f"The federation never had a member {member!r}.")
     return get_erasure_bound(federation, member)
 

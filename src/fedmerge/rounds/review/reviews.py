@@ -12,7 +12,8 @@ from functools import partial
 
 from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.protocol.operator_messages import Review
-from fedmerge.rounds import administration
+from fedmerge.rounds import versions
+from fedmerge.rounds.administration.rollback import restore_version
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
@@ -62,7 +63,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     reports = {origin: await _read_reports(repository, federation, origin)}
     if len(reports[origin]) < get_required_report_count(len(active_ids), is_round_over):
         return
-    base_number = (await administration.read_version(repository, name, origin)).manifest.base_version
+    base_number = (await versions.read_version(repository, name, origin)).manifest.base_version
     base, reference, best = (
         None if item is None else federation.get_origin(item)
         for item in (base_number, federation.get_reference_number(), federation.get_best_number())
@@ -106,7 +107,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     if base is not None and is_refit_harmful(scores.pair_scores(Model(base, is_refitted=True), Model(base))):
         review = review.model_copy(update={"is_refit_rejected": True})
     transaction.put_record(keys.get_review_key(origin), review)
-    read_version = partial(administration.read_version, repository)
+    read_version = partial(versions.read_version, repository)
     incumbent = reference if best is None else best
     refit_source = await find_deployed_refit(repository, read_version, federation, incumbent)
     winner = _select_best(scores, review, base, has_best_refit=refit_source is not None)
@@ -116,7 +117,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
 async def _read_active_ids(repository: Repository, federation: Federation) -> set[str]:
     """Return the ids of the current members that took part in the last merged round."""
     number = max(map(federation.get_origin, federation.list_version_numbers()))
-    manifest = (await administration.read_version(repository, federation.name, number)).manifest
+    manifest = (await versions.read_version(repository, federation.name, number)).manifest
     return {
         federation.get_member_id(item.member)
         for item in manifest.inputs
@@ -198,7 +199,7 @@ async def _apply_review(
         if review.verdict == "withdrawn" and is_latest and reference is not None:
             message = f"{reason} Version {reference} was restored. Train from the latest version."
             detail = ErrorDetail(code="round_cancelled", message=message)
-            changed = await administration.restore_version(
+            changed = await restore_version(
                 transaction, federation, reference, detail, reason, keeps_unused_round=True
             )
         changed = version_status.assign_status(changed, [origin], review.verdict)

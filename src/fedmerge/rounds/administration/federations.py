@@ -1,0 +1,95 @@
+"""Creates a federation and changes its limits."""
+
+from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.formats.manifest import compute_document_digest
+from fedmerge.protocol.operator_messages import (
+    ChangeLimits,
+    CreateFederation,
+    check_quorum_size,
+)
+from fedmerge.rounds import lifecycle
+from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
+from fedmerge.rounds.records import (
+    Federation,
+    Round,
+    StagedModelRecord,
+    TokenTable,
+    Version,
+    qualify_name,
+)
+from fedmerge.rounds.repository import Reader, Transaction
+from fedmerge.rounds.versions import read_version
+
+
+async def read_staged_model(reader: Reader, model_id: str) -> StagedModelRecord:
+    message = f"initial_model_id {model_id!r} is unknown, expired or already used."
+    return await reader.require_record(get_staged_model_key(model_id), "model_not_found", message)
+
+
+async def _is_created_by(reader: Reader, federation: Federation, request: CreateFederation) -> bool:
+    """A repeated call stages the initial model again, so any copy of that model matches."""
+    if request.initial_model_id is not None and federation.has_initial_model:
+        staged = await reader.read_record(get_staged_model_key(request.initial_model_id))
+        initial = await read_version(reader, federation.name, 0)
+        if staged is not None and staged.model_digest == initial.manifest.model_digest:
+            request = request.model_copy(update={"initial_model_id": initial.object_id})
+    return federation.creation_digest == compute_document_digest(request)
+
+
+async def create_federation(transaction: Transaction, request: CreateFederation) -> Federation:
+    existing = await transaction.read_record(FederationKeys(request.name).federation)
+    if existing is not None and not existing.is_deleted:
+        if not await _is_created_by(transaction, existing, request):
+            raise ConflictError("federation_exists", f"Federation {request.name!r} already exists.")
+        return existing
+    check_quorum_size(request)
+    members = tuple(sorted(member.name for member in request.members))
+    lifecycle.validate_membership(members, request.quorum)
+    members_by_token_hash = {member.token_hash: member.name for member in request.members}
+    if len(members_by_token_hash) != len(members):
+        raise InvalidInputError("duplicate_token", "Each member needs its own token_hash.")
+    name = qualify_name(request.name, existing.generation + 1 if existing else 0)
+    keys = FederationKeys(name)
+    federation = Federation(
+        name=name,
+        creation_digest=compute_document_digest(request),
+        spec_digest=request.spec.digest,
+        settings=request.settings,
+        max_rounds_per_week=request.max_rounds_per_week,
+        members=members,
+        quorum=request.quorum,
+        deadline_seconds=request.deadline_seconds,
+        round=Round(number=1),
+        has_initial_model=request.initial_model_id is not None,
+        has_labeled_credentials=True,
+    )
+    if request.initial_model_id is not None:
+        staged = await read_staged_model(transaction, request.initial_model_id)
+        manifest = lifecycle.create_manifest(
+            federation, staged.model_digest, transaction.now, version=0, round=0
+        )
+        federation = lifecycle.append_version(federation, manifest)
+        transaction.put_record(
+            keys.get_version_key(0), Version(manifest=manifest, object_id=request.initial_model_id)
+        )
+        transaction.delete_record(get_staged_model_key(request.initial_model_id))
+    federation = lifecycle.open_round_if_allowed(federation, transaction.now)
+    transaction.put_record(keys.get_spec_key(request.spec.digest), request.spec)
+    transaction.put_record(keys.tokens, TokenTable(generation=0, members_by_token_hash=members_by_token_hash))
+    transaction.add_audit_entry(
+        "federation_created", request.name, member_count=len(members), quorum=request.quorum
+    )
+    transaction.put_federation(None, federation)
+    return federation
+
+
+async def change_federation(transaction: Transaction, name: str, request: ChangeLimits) -> Federation:
+    check_quorum_size(request)
+    federation = await transaction.read_federation(name)
+    changes = request.model_dump(exclude_none=True, exclude={"allow_small_quorum"})
+    changed = federation.model_copy(update=changes)
+    lifecycle.validate_membership(changed.members, changed.quorum)
+    if changed != federation:
+        transaction.put_federation(federation, changed)
+        transaction.add_audit_entry("federation_changed", name, **changes)
+    return changed
