@@ -1,11 +1,11 @@
 """Creating a member's update from its trained model and its data."""
 
 import math
-import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from functools import partial
 from itertools import chain
-from typing import Any, Protocol, get_args
+from typing import Any, get_args
 
 import numpy as np
 import torch
@@ -14,14 +14,13 @@ from torch import Tensor, nn
 
 from fedmerge.client.noise_seed import read_noise_seed
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import RowNames
-from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.integers import parse_sample_count
-from fedmerge.formats.omission import find_omissible_names, omit_tensors
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.omission import omit_tensors
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest, describe_array
+from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update import Update, encode_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
@@ -35,6 +34,7 @@ from fedmerge.importance import (
     compute_log_prior,
 )
 from fedmerge.importance.probe import holds_frequencies, validate_class_counts
+from fedmerge.system import get_memory_limit
 from fedmerge.torch.data.batches import (
     LOSS_FUNCTION_HINT,
     Batch,
@@ -53,6 +53,7 @@ from fedmerge.torch.importance.classification import refuse_embedding_output
 from fedmerge.torch.importance.classifier_features import FeatureCollector
 from fedmerge.torch.importance.estimation import ImportanceEstimator
 from fedmerge.torch.importance.loss_estimation import estimate_loss_importance
+from fedmerge.torch.importance.screening import SampleScreen
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
 from fedmerge.torch.model.losses import (
@@ -60,7 +61,9 @@ from fedmerge.torch.model.losses import (
     count_batch_samples,
     refuse_classifier_options,
     sample_batches,
+    split_batches,
 )
+from fedmerge.torch.model.memory import BatchSizeLimit
 from fedmerge.torch.model.state import (
     ModelSource,
     convert_to_numpy,
@@ -72,18 +75,12 @@ from fedmerge.torch.model.state import (
 )
 from fedmerge.torch.spec.layers import describe_layers
 from fedmerge.torch.spec.tracing import Trace, trace_model
+from fedmerge.torch.update_base import NumberedVersion, find_base_digest, select_omitted_names
 
 # A batch holds at most this many activations, unless the member trains with larger batches anyway.
 _BATCH_ELEMENT_COUNT = 2**24
 _MAX_BATCH_SIZE = 512
 _MAX_INHERITED_BATCH_SIZE = 32
-
-
-class NumberedVersion(Protocol):
-    """The part of ``fedmerge.Version`` that an update records."""
-
-    @property
-    def number(self) -> int: ...
 
 
 def create_update(
@@ -159,39 +156,116 @@ def create_update(
     if noise_seed is None and importance == "kronecker" and published and published.path:
         noise_seed = read_noise_seed(published.path)
 
-    generator = np.random.default_rng(version_number or 0)  # Each round draws other samples.
-    with isolate_model(model, loader) as root:
+    if isinstance(class_names, Iterator):
+        class_names = list(class_names)  # Each attempt reads them.
+    size_limit = BatchSizeLimit()
+    builder = _UpdateBuilder(
+        model=model,
+        loader=loader,
+        base_version=base_version,
+        base_model=base_model,
+        published=published,
+        importance=importance,
+        class_counts=counts,
+        sample_count=sample_count,
+        unpack_batch=unpack_batch,
+        importance_sample_count=importance_sample_count,
+        class_names=class_names,
+        spec=spec,
+        sample_labels=sample_labels,
+        noise_seed=noise_seed,
+        loss_function=loss_function,
+        size_limit=size_limit,
+        screen=SampleScreen(size_limit),
+    )
+    unit = "samples" if loss_function is None else "batches"
+    return size_limit.run_attempts(partial(builder.screen.run_attempts, builder.build_update, unit))
+
+
+@dataclass(frozen=True)
+class _UpdateBuilder:
+    """The validated arguments of ``create_update``. After a failure, ``build_update`` can be called again."""
+
+    model: nn.Module
+    loader: Iterable[Any]
+    base_version: NumberedVersion | int | None
+    base_model: ModelSource | None
+    published: ModelArrays | None
+    importance: ImportanceKind
+    class_counts: Array | None
+    sample_count: int | None
+    unpack_batch: BatchUnpacker | None
+    importance_sample_count: int
+    class_names: ClassNames | None
+    spec: ModelSpec | None
+    sample_labels: ArrayLike | Tensor | None
+    noise_seed: int | None
+    loss_function: LossFunction | None
+    size_limit: BatchSizeLimit
+    screen: SampleScreen
+
+    @property
+    def _version_number(self) -> Any:
+        return getattr(self.base_version, "number", self.base_version)
+
+    def build_update(self) -> Update:
+        generator = np.random.default_rng(self._version_number or 0)  # Each round draws other samples.
+        with isolate_model(self.model, self.loader) as root:
+            # A forward pass may change tensors, so they are copied before the first one.
+            weights = {name: convert_to_numpy(tensor) for name, tensor in get_state_tensors(root).items()}
+            if self.loss_function is None:
+                return self._build_classifier_update(root, weights, generator)
+            return self._build_loss_update(root, weights, generator, self.loss_function)
+
+    def _build_loss_update(
+        self,
+        root: nn.Module,
+        weights: Mapping[str, Array],
+        generator: np.random.Generator,
+        loss_function: LossFunction,
+    ) -> Update:
+        base_version, base_model, spec = self.base_version, self.base_model, self.spec
         tensors = get_state_tensors(root)
-        # A forward pass may change tensors, so they are copied before the first one.
-        weights = {name: convert_to_numpy(tensor) for name, tensor in tensors.items()}
         arrays = {WEIGHT_PREFIX + name: weight for name, weight in weights.items()}
-        if loss_function is not None:
-            if spec is not None:
-                validate_model_entries(spec, [describe_array(*item) for item in weights.items()])
-            base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
-            loader = limit_stream(loader, lambda item: np.zeros(count_batch_samples(item)), sample_count)
-            whole_batches = sample_batches(loader, importance_sample_count, generator)
-            base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, None)
-            select_names = partial(_select_omitted_names, base_version, base_model, base_digest, weights)
-            layout, omitted_names, importance_arrays = estimate_loss_importance(
-                root, tensors, loss_function, whole_batches, importance, spec, generator, select_names
-            )
-            _validate_arrays(layout, arrays | importance_arrays)
-            arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
-            return Update(arrays, sample_count or whole_batches.total_count, version_number, base_digest)
+        if spec is not None:
+            validate_model_entries(spec, [describe_array(*item) for item in weights.items()])
+        base_arrays = None if base_model is None else read_model_arrays(base_model, tensors)
+        loader = limit_stream(
+            self.loader, lambda item: np.zeros(count_batch_samples(item)), self.sample_count
+        )
+        sample = sample_batches(loader, self.importance_sample_count, generator)
+        batches = split_batches(sample.batches, self.size_limit)
+        sample = sample._replace(batches=self.screen.select_batches(root, loss_function, batches))
+        base_digest = find_base_digest(base_version, base_model, base_arrays, arrays, None)
+        select_names = partial(select_omitted_names, base_version, base_model, base_digest, weights)
+        layout, omitted_names, importance_arrays = estimate_loss_importance(
+            root, tensors, loss_function, sample, self.importance, spec, generator, select_names
+        )
+        _validate_arrays(layout, arrays | importance_arrays)
+        arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
+        return Update(arrays, self.sample_count or sample.total_count, self._version_number, base_digest)
+
+    def _build_classifier_update(
+        self, root: nn.Module, weights: Mapping[str, Array], generator: np.random.Generator
+    ) -> Update:
+        base_version, base_model, spec = self.base_version, self.base_model, self.spec
+        counts, sample_count, unpack_batch = self.class_counts, self.sample_count, self.unpack_batch
+        tensors = get_state_tensors(root)
+        arrays = {WEIGHT_PREFIX + name: weight for name, weight in weights.items()}
         # Only a sum above 100 is certain to count samples, and not to add up frequencies or percentages.
         known_count = sample_count or (
             round(counts.sum()) if counts is not None and counts.sum() > 101 else None
         )
         read_labels = partial(read_item_labels, root, unpack_batch)
-        loader = limit_stream(loader, read_labels, known_count, counts, 2 * importance_sample_count)
-        sample = sample_loader(root, loader, unpack_batch, importance_sample_count, generator)
+        loader = limit_stream(self.loader, read_labels, known_count, counts, 2 * self.importance_sample_count)
+        sample = sample_loader(root, loader, unpack_batch, self.importance_sample_count, generator)
         if counts is not None:
             if holds_frequencies(counts, sample_count or sample.total_count):
                 counts = counts * ((sample_count or sample.total_count) / float(counts.sum()))
             elif sample_count is None:
                 sample_count = round(float(counts.sum()))
-        first_batch = next(sample.batches, None)
+        uniform_batches = self.screen.select_samples(root, sample.batches)
+        first_batch = next(uniform_batches, None)
         if first_batch is None:
             raise InvalidInputError("invalid_loader", "loader yielded no samples when it was read again.")
         pair = first_batch.select_rows([0, len(first_batch) - 1])
@@ -204,24 +278,24 @@ def create_update(
         layout = describe_layers(root, tensors, trace)
         _validate_arrays(layout, arrays)
         row_names, mapping = get_recorded_classes(root)[0], None
-        if class_names is not None:
+        if self.class_names is not None:
             read_samples = partial(predict_samples, root, loader, unpack_batch)
             mapping = resolve_mapping(
-                root, layout.class_tensor_names, class_names, spec, published, read_samples
+                root, layout.class_tensor_names, self.class_names, spec, self.published, read_samples
             )
             row_names = mapping.row_names
             counts = None if counts is None else mapping.map_class_counts(counts)
             arrays[CLASS_NAMES_KEY] = encode_row_names(row_names)
         log_prior = None if counts is None else compute_log_prior(counts)
         base_arrays = None if base_model is None else read_model_arrays(base_model, tensors, row_names, spec)
-        base_digest = _find_base_digest(base_version, base_model, base_arrays, arrays, row_names)
-        omitted_names = _select_omitted_names(base_version, base_model, base_digest, weights, layout)
+        base_digest = find_base_digest(base_version, base_model, base_arrays, arrays, row_names)
+        omitted_names = select_omitted_names(base_version, base_model, base_digest, weights, layout)
 
         estimator = ImportanceEstimator(
             root,
             tensors,
             layout,
-            importance,
+            self.importance,
             pair,
             sample.selected_count,
             log_prior,
@@ -229,14 +303,15 @@ def create_update(
             omitted_names,
         )
         collector = None
-        if importance == "kronecker" and layout.classifier is not None:
+        if self.importance == "kronecker" and layout.classifier is not None:
             collector = FeatureCollector(root, tensors, layout, base_arrays, log_prior, omitted_names)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
+        batch_size = self.size_limit.limit_size(batch_size)
 
         def prepare_batches(batches: Iterable[Batch]) -> Iterable[Batch]:
             return batches if mapping is None else mapping.map_batches(batches)
 
-        for batch in merge_batches(prepare_batches(chain([first_batch], sample.batches)), batch_size):
+        for batch in merge_batches(prepare_batches(chain([first_batch], uniform_batches)), batch_size):
             features = estimator.add_batch(batch)
             if collector is not None and features is not None:
                 collector.add_uniform_batch(batch, features)
@@ -250,64 +325,15 @@ def create_update(
             fraction = sample.selected_count / sample.total_count
             if (fraction < 1 or isinstance(loader, SelectedSamples)) and missing_counts.any():
                 items = create_stratified_loader(
-                    loader, sample_labels, fraction, generator, shuffle=uses_batch_statistics(root)
+                    loader, self.sample_labels, fraction, generator, shuffle=uses_batch_statistics(root)
                 )
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
-                stratified = merge_batches(select_class_samples(candidates, missing_counts), batch_size)
-            importance_arrays.update(collector.compute_arrays(stratified, sample_count, noise_seed))
-    _validate_arrays(layout, importance_arrays)
-    arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
-    return Update(arrays, sample_count, version_number, base_digest)
-
-
-def _select_omitted_names(
-    base_version: NumberedVersion | int | None,
-    base_model: ModelSource | None,
-    base_digest: str | None,
-    weights: Mapping[str, Array],
-    layout: ModelSpec,
-) -> frozenset[str]:
-    """Omit tensors only if ``base_model`` is the published model from which the merge will read them.
-
-    The number 0 also stands for a member's own start, which no cluster has.
-    """
-    is_published = hasattr(base_version, "number") or bool(base_version)
-    if base_model is None or base_digest is None or not is_published:
-        return frozenset()
-    published = read_model_source(base_model)
-    if not (names := find_omissible_names(layout, weights, published)):
-        return names
-    digest = (
-        compute_model_digest(published)
-        if isinstance(base_model, Mapping)
-        else compute_file_digest(base_model)
-    )
-    return names if digest == base_digest else frozenset()
-
-
-def _find_base_digest(
-    base_version: NumberedVersion | int | None,
-    base_model: ModelSource | None,
-    base_arrays: Mapping[str, Array] | None,
-    arrays: Mapping[str, Array],
-    row_names: RowNames | None,
-) -> str | None:
-    base_digest: str | None = getattr(base_version, "model_digest", None)
-    if base_digest is None and base_version is not None and base_arrays is not None:
-        if isinstance(base_model, str | os.PathLike):
-            return compute_file_digest(base_model)
-        # Arrays reveal neither an initial model's file layout nor the class names of a file.
-        if getattr(base_version, "number", base_version) and row_names is None:
-            return _compute_base_digest(base_arrays, arrays)
-    return base_digest
-
-
-def _compute_base_digest(base_arrays: Mapping[str, Array], arrays: Mapping[str, Array]) -> str | None:
-    """Return None if ``base_arrays`` were converted to other dtypes, which changes the digest."""
-    is_converted = any(
-        array.dtype != arrays[WEIGHT_PREFIX + name].dtype for name, array in base_arrays.items()
-    )
-    return None if is_converted else compute_model_digest(base_arrays)
+                selected = self.screen.select_samples(root, select_class_samples(candidates, missing_counts))
+                stratified = merge_batches(selected, batch_size)
+            importance_arrays.update(collector.compute_arrays(stratified, sample_count, self.noise_seed))
+        _validate_arrays(layout, importance_arrays)
+        arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
+        return Update(arrays, sample_count, self._version_number, base_digest)
 
 
 def _validate_arrays(spec: ModelSpec, arrays: Mapping[str, Array]) -> None:
@@ -322,4 +348,7 @@ def _choose_batch_size(pair_trace: Trace, loader_batch_size: int, device: torch.
     element_limit = _BATCH_ELEMENT_COUNT
     if device.type == "cuda":  # Calls cost more than arithmetic there: use a quarter of the free memory.
         element_limit = torch.cuda.mem_get_info(device)[0] // 4 // torch.float32.itemsize
+    else:  # The kernel kills a process that exceeds its memory, so the batch could not be repeated.
+        memory_size = get_memory_limit() // 4 // torch.float32.itemsize // element_count
+        inherited_size = max(1, min(inherited_size, memory_size))
     return min(max(element_limit // element_count, inherited_size), _MAX_BATCH_SIZE)

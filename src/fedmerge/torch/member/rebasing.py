@@ -86,7 +86,8 @@ def recompute_statistics(
             for batch in merge_batches(shuffled, sample.loader_batch_size):
                 compute_logits(root, batch, mode)
     for module in modules:
-        if batches := mode.statistics[id(module.running_mean)]:
+        # One non-finite sample makes the statistics of its batch non-finite.
+        if batches := [item for item in mode.statistics[id(module.running_mean)] if item[1].isfinite().all()]:
             means = sum(count * values for count, values in batches) / sum(count for count, _ in batches)
             for name, values in zip(("running_mean", "running_var"), torch.as_tensor(means), strict=True):
                 module.get_buffer(name).copy_(values)

@@ -44,7 +44,8 @@ from fedmerge.torch.model.state import (
     unwrap_model,
 )
 from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model, select_margin
-from fedmerge.torch.updates import NumberedVersion, create_update
+from fedmerge.torch.update_base import NumberedVersion
+from fedmerge.torch.updates import create_update
 
 LARGE_DISCOUNT = 0.25
 """A member resets its correction if the merge gave its update at most this weight factor."""

@@ -8,6 +8,7 @@ from torch import Tensor
 from torch.utils.checkpoint import CheckpointError
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.torch.model.memory import is_out_of_memory
 
 _CHECKPOINT_MESSAGE = "The model uses activation checkpointing in eval mode; turn it off for create_update."
 
@@ -52,9 +53,9 @@ def compute_gradients(
         return torch.autograd.grad(logits, leaves, probe, retain_graph=keep_graph, allow_unused=True)
     except CheckpointError as error:  # The recomputation runs outside the OperationMode.
         raise InvalidInputError("unsupported_model", _CHECKPOINT_MESSAGE) from error
-    except torch.OutOfMemoryError:
-        raise
     except RuntimeError as error:
+        if is_out_of_memory(error):
+            raise
         raise InvalidInputError(
             "unsupported_model", f"The backward pass of the model fails in eval mode: {error}"
         ) from error

@@ -1,7 +1,7 @@
 """A member's own loss function: calling it, and selecting whole batches for it.
 
-A loss may couple the samples of a batch, and its targets may have any format. So a batch is never parsed,
-split or regrouped.
+A loss may couple the samples of a batch, and its targets may have any format. So a batch is never parsed
+or regrouped, and is split only if it exceeds the memory.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -24,7 +24,9 @@ from fedmerge.torch.data.samplers import (
     list_sample_indices,
     rebuild_loader,
 )
+from fedmerge.torch.data.slicing import slice_item
 from fedmerge.torch.model.inference import run_model
+from fedmerge.torch.model.memory import BatchSizeLimit
 from fedmerge.torch.model.operations import OperationMode
 
 LossFunction = Callable[[Any, Any], Tensor]
@@ -156,3 +158,14 @@ def sample_batches(loader: Iterable[Any], sample_limit: int, generator: np.rando
             (item, count_batch_samples(item)) for index, item in enumerate(loader) if index in selected
         )
     return BatchSample(total_count or sum(sizes), sum(sizes[index] for index in selected), batches)
+
+
+def split_batches(batches: Iterable[tuple[Any, int]], limit: BatchSizeLimit) -> Iterator[tuple[Any, int]]:
+    """Split each batch that exceeds ``limit``, if all of its fields have one row per sample."""
+    for batch, size in batches:
+        part_size = limit.limit_size(size)
+        if part_size == size or slice_item(batch, size, slice(0)) is None:
+            yield batch, size
+            continue
+        for start in range(0, size, part_size):
+            yield slice_item(batch, size, slice(start, start + part_size)), min(part_size, size - start)
