@@ -1,12 +1,11 @@
 import asyncio
 import json
+import signal
 import socket
-
-import pytest
 
 from fedmerge.membership.disk import load_disk_id
 from tests.support.etcd import run_voters, wait_for_voters
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
 def test_aborted_and_malformed_requests_log_no_traceback(start_cluster):
@@ -33,12 +32,14 @@ def test_aborted_and_malformed_requests_log_no_traceback(start_cluster):
     assert lines and [line for line in lines if "exception" in line] == []
 
 
-@pytest.mark.xfail(reason="etcd can write gRPC warnings as plain text.", raises=ValueError, strict=False)
 def test_voter_logs_only_json_lines(tmp_path):
     with run_voters(tmp_path) as cluster:
         asyncio.run(wait_for_voters(cluster))
         for node in cluster.nodes.values():
             offset = node.log_path.stat().st_size  # The file starts with the node's standard output.
+            cluster.find_etcd_process(node.name).send_signal(signal.SIGQUIT)  # Go prints its stacks as text.
+            wait_until(lambda node=node: "member exited" in node.log_path.read_text(), "the exit of etcd")
             node.stop()
+            assert "goroutine" in node.log_path.read_text()
             for line in node.log_path.read_bytes()[offset:].splitlines():
                 json.loads(line)

@@ -15,10 +15,9 @@ from fedmerge.cluster.ports import LOOPBACK_ADDRESS, reserve_free_ports
 from fedmerge.cluster.provisioning import NodeLocation
 from fedmerge.node.config import VoterList
 from fedmerge.node.revocations import RevocationRecord
-from tests.cluster.test_safe_return import KEYS, A, B, C, find_log_file, read_keys, write_keys
+from tests.cluster.test_safe_return import KEYS, A, B, C, read_keys, write_keys
 from tests.support.etcd import connect_gateway, run_voters, wait_for_voters
 from tests.support.waiting import wait_until
-from tests.support.wal import STATE, decode_log, encode_log
 
 pytestmark = pytest.mark.anyio
 
@@ -248,19 +247,3 @@ async def test_learner_whose_etcd_does_not_run_does_not_block_a_voter(cluster):
         cluster.delete_disk(A)
         cluster.start(A)
         await wait_for_voters(cluster, A)
-
-
-@pytest.mark.xfail(reason="A copy from before a vote resumes. A later election hides that.", strict=False)
-async def test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term(cluster):
-    members = await list_members(cluster)
-    cluster.kill(A)
-    path = find_log_file(cluster, A)
-    records = decode_log(path.read_bytes())
-    path.write_bytes(
-        encode_log([(kind, fields | {2: 0} if kind == STATE else fields) for kind, fields in records])
-    )
-    cluster.start(A)
-    await wait_for_voters(cluster, A)
-    cluster.nodes[A].stop()
-    *_, state = (fields for kind, fields in decode_log(path.read_bytes()) if kind == STATE)
-    assert state[2] != 0 or await list_members(cluster) != members

@@ -7,6 +7,10 @@ quorum needs, those with the most recent logs first. No older log can win an ele
 winner has every committed write. The others start once that quorum works.
 
 Each member counts votes by the voters in its own log, so quorums are computed from the logs.
+
+An old disk also lacks votes. So before a member resumes, it gives up its vote in every term in which a lost
+vote can still count: up to ``find_latest_term``, or up to the term of a barrier write. A lost vote in a later
+term went to a candidate without the barrier, which the barrier's quorum refuses.
 """
 
 from collections import Counter
@@ -89,6 +93,12 @@ def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decisi
         return Decision.BOOTSTRAP if own_url in voters and agreeing_urls >= {*voters} else Decision.WAIT
     is_selected = own_url in _select_quorum(_select_logs(reports), voters)
     return Decision.RESUME if is_selected and not own_report.is_running else Decision.WAIT
+
+
+def find_latest_term(reports: Mapping[str, VoterReport]) -> int:
+    """No lost vote has a later term, because a candidate stores its term before it asks for votes."""
+    terms = (report.membership.term for report in reports.values() if report.membership)
+    return max(0, *terms, *(_get_position(report)[0] for report in reports.values()))
 
 
 def can_resume(membership: LogMembership, voters: VoterSet) -> bool:

@@ -24,7 +24,8 @@ class LogMembership(Schema):
     """``voter_sets`` are the voters at the log's commit index, and after each later change.
 
     The member campaigns with the first. ``removed_ids`` are the members whose removal is committed.
-    With ``ends_with_change``, the log's last entry is a change of the members.
+    With ``ends_with_change``, the log's last entry is a change of the members. ``term`` is the latest that
+    the member has seen, which can exceed that of its last entry.
     """
 
     cluster_id: int
@@ -32,6 +33,7 @@ class LogMembership(Schema):
     voter_sets: tuple[VoterSet, ...]
     removed_ids: frozenset[int]
     ends_with_change: bool = False
+    term: int = 0
 
     @property
     def is_voter(self) -> bool:
@@ -131,6 +133,7 @@ def _apply_changes(
         voter_sets=tuple(voter_sets),
         removed_ids=frozenset(removed_ids),
         ends_with_change=any(index == log.position[1] for index, _ in log.member_changes),
+        term=log.term,
     )
     return LogState(log.position, membership)
 

@@ -28,12 +28,13 @@ class MemberClient:
     def __init__(self, gateway: EtcdGateway) -> None:
         self.gateway = gateway
 
-    async def write_barrier(self, url: str) -> None:
-        """Commit an entry. A quorum of the running voters then holds every earlier write.
+    async def write_barrier(self, url: str) -> int:
+        """Commit an entry, and return its term. A quorum then holds every earlier write.
 
         The entry is a deletion, because etcd refuses a put once its database has exceeded the quota.
         """
-        await self.gateway.call_member(url, "/v3/kv/deleterange", {"key": _BARRIER_KEY})
+        response = await self.gateway.call_member(url, "/v3/kv/deleterange", {"key": _BARRIER_KEY})
+        return int(response["header"]["raft_term"])
 
     async def get_status(self, url: str) -> tuple[str, int]:
         """Return the member's id and the index of the last entry that it applied."""

@@ -1,6 +1,8 @@
 """The process of an etcd member, and the URLs that follow from its client URL."""
 
 import asyncio
+import json
+import logging
 import os
 import re
 import shutil
@@ -18,6 +20,8 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.metadata.etcd_gateway import derive_member_name
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from fedmerge.node.config import NodeConfig, format_url
+
+logger = logging.getLogger(__name__)
 
 # Admission reads etcd's private log format, so a series is accepted only after the tests have run on it.
 _OLDEST_TESTED_PATCHES = {"3.4": 23, "3.5": 16}
@@ -92,8 +96,10 @@ async def run_member(command: Sequence[str]) -> AsyncIterator[asyncio.subprocess
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
     process = await asyncio.create_subprocess_exec(
-        *command, env=environment, stdin=asyncio.subprocess.DEVNULL
+        *command, env=environment, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
     )
+    assert process.stdout is not None
+    forwarding = asyncio.create_task(_forward_output(process.stdout))
     try:
         yield process
     finally:
@@ -104,6 +110,25 @@ async def run_member(command: Sequence[str]) -> AsyncIterator[asyncio.subprocess
                 await asyncio.wait_for(process.wait(), _STOP_TIMEOUT_SECONDS)
             process.kill()
         await process.wait()
+        await forwarding
+
+
+async def _forward_output(output: asyncio.StreamReader) -> None:
+    """etcd logs JSON lines, but its gRPC library and Go's runtime write plain text."""
+    while not output.at_eof():
+        with suppress(ValueError, OSError):  # The line exceeds the reader's limit, or the log is unwritable.
+            line = (await output.readline()).decode(errors="replace").rstrip()
+            if _is_json_object(line):
+                sys.stderr.write(line + "\n")
+            elif line:
+                logger.warning("etcd: %s", line)
+
+
+def _is_json_object(text: str) -> bool:
+    try:
+        return isinstance(json.loads(text), dict)
+    except ValueError:
+        return False
 
 
 def build_resume_command(config: NodeConfig) -> list[str]:

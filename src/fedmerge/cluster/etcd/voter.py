@@ -24,6 +24,7 @@ from fedmerge.cluster.etcd.admission import (
     are_all_new,
     can_resume,
     decide_admission,
+    find_latest_term,
     list_required_urls,
     select_voters,
 )
@@ -41,6 +42,7 @@ from fedmerge.cluster.etcd.process import (
 )
 from fedmerge.cluster.etcd.voter_api import create_session
 from fedmerge.cluster.etcd.voter_list import VoterListUpdater
+from fedmerge.cluster.etcd.wal import spend_votes
 from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.errors import ConflictError, FedmergeError, IntegrityError
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
@@ -221,7 +223,7 @@ class Voter:
         if decision is Decision.RESUME:
             logger.info("Resuming the etcd member after comparing the logs of all %d voters", len(reports))
             self._has_passed_trial = False
-            return build_resume_command(self._config)
+            return await self._prepare_resumption(find_latest_term(reports))
         running_urls = [url for url, report in reports.items() if report.is_running]
         if quorum_url := await self._client.find_quorum(running_urls):
             return await self._join_quorum(quorum_url, reports)
@@ -230,6 +232,12 @@ class Voter:
         with suppress(OSError):  # --assume-lost accepts only known voters.
             self._known_voters.add_urls(missing_urls.difference(self._config.load_voter_list().voters))
         return None
+
+    async def _prepare_resumption(self, term: int) -> list[str]:
+        assert self._report.membership is not None
+        directory, member_id = get_member_directory(self._config), self._report.membership.member_id
+        await asyncio.to_thread(spend_votes, directory, member_id, term)
+        return build_resume_command(self._config)
 
     def _bootstrap_cluster(self, reports: dict[str, VoterReport]) -> list[str] | None:
         announced_ids = (report.bootstrap_run_ids for report in reports.values())
@@ -261,7 +269,7 @@ class Voter:
         membership = self._report.membership
         if membership and can_resume(membership, voters) and not await self._is_log_refused():
             logger.info("Resuming the etcd member after a barrier write through the other voters")
-            return build_resume_command(self._config)
+            return await self._prepare_resumption(await self._client.write_barrier(quorum_url))
         if self._url in voters:
             self._is_known_to_voters = True
         else:

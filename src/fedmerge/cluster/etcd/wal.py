@@ -1,4 +1,4 @@
-"""A member's write-ahead log: the position of its last entry, its commit index and its member changes.
+"""A member's write-ahead log: the position of its last entry, its hard state and its member changes.
 
 etcd reports them only while it runs, and then it also votes. A log file is a sequence of frames: a 64-bit
 little-endian word with the record's length in its low 56 bits and the padding in the next three, then a
@@ -8,8 +8,9 @@ A position that is too low can erase acknowledged writes. So only a torn write a
 ignored, one that etcd discards too (``isTornEntry`` in its ``wal/decoder.go``). Anything else raises.
 """
 
+import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice, pairwise, zip_longest
 from pathlib import Path
@@ -18,7 +19,6 @@ from typing import Any, NamedTuple
 import google_crc32c
 
 from fedmerge.errors import IntegrityError
-from fedmerge.formats.files import write_file_durably
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES
 
 LogPosition = tuple[int, int]  # (term, index), which orders logs as Raft's election rule does.
@@ -47,12 +47,19 @@ class _Record(NamedTuple):
     stop: int  # The offset of the next frame.
 
 
+class _HardState(NamedTuple):
+    term: int
+    vote: int  # The id of the member that got the vote of ``term``, or 0.
+    commit_index: int
+
+
 @dataclass
 class LogSummary:
     """``member_changes`` holds the index and the protobuf ``ConfChange`` of each such entry, in order."""
 
     cluster_id: int = 0
     member_id: int = 0
+    term: int = 0
     commit_index: int = 0
     entry_position: LogPosition = (0, 0)
     snapshot_position: LogPosition = (0, 0)
@@ -89,19 +96,41 @@ def read_log_position(directory: Path) -> LogPosition | None:
 
 
 def write_commit_index(directory: Path, commit_index: int) -> None:
-    """Append a state record with ``commit_index`` to a log that ``read_log_position`` has accepted."""
-    path = _list_log_files(directory)[-1]
-    content = path.read_bytes()
-    records = list(_read_records(content, is_last_file=True))
-    state = next(record for record in reversed(records) if record.record_type == _STATE_RECORD)
-    term, vote, _ = parse_message(state.data, _STATE_FIELDS)
-    data = b"\x08%b\x10%b\x18%b" % tuple(map(_encode_varint, (term, vote, commit_index)))
-    header_values = (_STATE_RECORD, google_crc32c.extend(records[-1].checksum, data), len(data))
-    message = b"\x08%b\x10%b\x1a%b" % tuple(map(_encode_varint, header_values)) + data
-    padding = -len(message) % _WORD_BYTES
-    word = (padding and 0x80 | padding) << 56 | len(message)
-    frame = word.to_bytes(_WORD_BYTES, "little") + message + bytes(padding)
-    write_file_durably(path, (content[: records[-1].stop] + frame).ljust(len(content), b"\0"))
+    _change_hard_state(directory, lambda state: state._replace(commit_index=commit_index))
+
+
+def spend_votes(directory: Path, member_id: int, term: int) -> None:
+    """Make the member refuse a new vote in each term up to ``term``, by recording a vote for itself."""
+
+    def spend_vote(state: _HardState) -> _HardState:
+        is_spent = (state.term, state.vote) > (term, 0)
+        return state if is_spent else state._replace(term=term, vote=member_id)
+
+    _change_hard_state(directory, spend_vote)
+
+
+def _change_hard_state(directory: Path, change: Callable[[_HardState], _HardState]) -> None:
+    """Append a state record to the log of a stopped member, which ``read_log`` has accepted."""
+    with _list_log_files(directory)[-1].open("r+b") as file:
+        content = file.read()
+        records = list(_read_records(content, is_last_file=True))
+        stored = next((record.data for record in records[::-1] if record.record_type == _STATE_RECORD), b"")
+        state = _HardState(*parse_message(stored, _STATE_FIELDS))
+        if change(state) == state:
+            return
+        data = b"\x08%b\x10%b\x18%b" % tuple(map(_encode_varint, change(state)))
+        header_values = (_STATE_RECORD, google_crc32c.extend(records[-1].checksum, data), len(data))
+        message = b"\x08%b\x10%b\x1a%b" % tuple(map(_encode_varint, header_values)) + data
+        padding = -len(message) % _WORD_BYTES
+        word = (padding and 0x80 | padding) << 56 | len(message)
+        frame = word.to_bytes(_WORD_BYTES, "little") + message + bytes(padding)
+        # A torn write is recognizable only by the zeros in it, so the rest of an earlier one goes first.
+        zeros = bytes(len(content[records[-1].stop :].rstrip(b"\0")))
+        for part in filter(None, (zeros, frame)):
+            file.seek(records[-1].stop)
+            file.write(part)
+            file.flush()
+            os.fsync(file.fileno())
 
 
 def _list_log_files(directory: Path) -> list[Path]:
@@ -130,7 +159,7 @@ def _summarize_file(summary: LogSummary, content: bytes, is_last_file: bool) -> 
             index, term, _ = parse_message(data, _SNAPSHOT_FIELDS)
             summary.snapshot_position = max(summary.snapshot_position, (term, index))
         elif record_type == _STATE_RECORD:
-            _, _, summary.commit_index = parse_message(data, _STATE_FIELDS)
+            summary.term, _, summary.commit_index = parse_message(data, _STATE_FIELDS)
         else:
             raise ValueError(f"a record has the unexpected type {record_type}")
 
