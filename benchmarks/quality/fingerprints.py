@@ -1,6 +1,6 @@
 """A digest of the code that an object depends on, for the cache key.
 
-Functions, classes and constants of the benchmark and of the demo's data are followed by name, without
+Functions, classes and constants of ``FOLLOWED_PACKAGES`` are followed by name, without
 comments, docstrings and formatting. Any other use of fedmerge depends on ``PRODUCT_PATTERNS``.
 """
 
@@ -14,7 +14,7 @@ from pathlib import Path
 
 import fedmerge
 
-FOLLOWED_PACKAGES = ("benchmarks.", "fedmerge.demo")
+FOLLOWED_PACKAGES = ("benchmarks.", "fedmerge.demo", "fedmerge.errors", "fedmerge.torch.augmentation")
 PRODUCT_PATTERNS = (
     *(f"{name}/**/*.py" for name in ("formats", "importance", "merge", "torch")),
     "rounds/in_memory.py",

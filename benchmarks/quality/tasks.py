@@ -7,6 +7,7 @@ from functools import partial
 import torch
 
 from benchmarks.quality import catalog, datasets, fine_grained, models, pretrained, product_images
+from fedmerge.torch.augmentation import jitter_colors
 
 
 @dataclass(frozen=True)
@@ -82,6 +83,7 @@ TASKS = {
         product_images.create_model,
         64,
         step_count=1000,
+        augment_inputs=jitter_colors,
         warm_up_share=0.03,
     ),
     "fine-grained-resnet": FINE_GRAINED_RESNET,
