@@ -16,9 +16,14 @@ SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"
 class FaultCluster(LocalCluster):
     """Every method takes node names. A signal reaches a node's etcd member too."""
 
-    def __init__(self, data_directory, node_count=3, metadata="sqlite", thread_count=1, environment=None):
+    def __init__(
+        self, data_directory, node_count=3, metadata="sqlite", thread_count=1, environment=None, **options
+    ):
         environment = SINGLE_THREAD_ENVIRONMENT | (environment or {})
-        super().__init__(data_directory, node_count, metadata, thread_count, environment)
+        super().__init__(data_directory, node_count, metadata, thread_count, environment, **options)
+
+    def list_zone_nodes(self, zone):
+        return [name for name, node in self.nodes.items() if node.config.zone == zone]
 
     def kill(self, *names):
         """SIGKILL all of ``names`` at once."""

@@ -105,10 +105,18 @@ def run_local_cluster(
 def initialize_cluster(
     hosts: Annotated[
         list[str],
-        typer.Option(metavar="H1,H2,...", help="DNS names or IP addresses. The first 3 or 5 run etcd."),
+        typer.Option(metavar="HOST[@ZONE],...", help="DNS names or IP addresses, and their sites."),
     ],
     output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR", help="Gets the bundles.")],
     port: PortOption = DEFAULT_PORT,
+    replica_count: Annotated[
+        int | None,
+        typer.Option(
+            "--replicas",
+            metavar="N",
+            help="Replicas before a receipt. Default: 3 from five hosts on, else 2.",
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write one bundle per host, the certificate authority and operator.toml."""
@@ -116,10 +124,16 @@ def initialize_cluster(
     from fedmerge.node.config import NodeConfig
 
     directory = ClusterDirectory(output_directory)
-    directory.provision_hosts(split_names(hosts), port)
+    directory.provision_hosts(split_names(hosts), port, replica_count)
     configs = {path: NodeConfig.load(path) for path in directory.list_config_paths()}
     nodes = [
-        {"name": config.name, "url": config.url, "is_voter": bool(config.etcd_url), "config": str(path)}
+        {
+            "name": config.name,
+            "zone": config.zone,
+            "url": config.url,
+            "is_voter": bool(config.etcd_url),
+            "config": str(path),
+        }
         for path, config in configs.items()
     ]
     print_result({"operator_config": str(directory.operator_config_path), "nodes": nodes}, as_json)

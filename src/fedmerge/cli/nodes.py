@@ -59,7 +59,7 @@ def list_nodes(
 
 @commands.command("add-node")
 def add_node(
-    host: Annotated[str, typer.Argument(help="DNS name or IP address.")],
+    host: Annotated[str, typer.Argument(metavar="HOST[@ZONE]", help="DNS name or IP address, and its site.")],
     cluster_directory: DirectoryOption,
     is_voter: Annotated[bool, typer.Option("--voter", help="Run an etcd member on the node.")] = False,
     port: PortOption = DEFAULT_PORT,

@@ -122,6 +122,7 @@ class NodeAdministration:
             url=config.url,
             peer_url=config.peer_url,
             etcd_url=config.etcd_url,
+            zone=config.zone,
             revoked_serials=revoked_serials,
         )
         try:

@@ -126,6 +126,7 @@ class LocalCluster:
 
     ``node_count`` and ``metadata`` default to the stored values, or else to 3 and SQLite. ``thread_count``
     is each node's number of merge threads. ``operator_config_path`` exists only while the cluster runs.
+    The nodes of a new cluster get ``zones`` in rotation, and a receipt needs ``replica_count`` replicas.
     """
 
     def __init__(
@@ -135,6 +136,9 @@ class LocalCluster:
         metadata: MetadataBackend | None = None,
         thread_count: int | None = None,
         environment: Mapping[str, str] | None = None,
+        *,
+        zones: Sequence[str] = (),
+        replica_count: int | None = None,
     ) -> None:
         if node_count is not None and not 2 <= node_count <= MAX_NODE_COUNT:
             raise InvalidInputError(
@@ -147,6 +151,8 @@ class LocalCluster:
         self.nodes: dict[str, NodeProcess] = {}
         self._node_count = node_count
         self._metadata = metadata
+        self._zones = zones
+        self._replica_count = replica_count
         self._thread_count = thread_count
         self._environment = environment or {}
         self._resources = ExitStack()
@@ -233,10 +239,11 @@ class LocalCluster:
         for index in range(self._node_count or DEFAULT_NODE_COUNT):
             ports = reserve_free_ports()
             self._resources.callback(ports.release)
+            zone = self._zones[index % len(self._zones)] if self._zones else None
             locations.append(
-                NodeLocation(f"node-{index + 1}", LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, ports.port)
+                NodeLocation(f"node-{index + 1}", LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, ports.port, zone)
             )
-        self.bundles.provision(locations, sqlite)
+        self.bundles.provision(locations, sqlite, self._replica_count)
 
     def _resume_bundles(self) -> None:
         configs = [NodeConfig.load(path) for path in self.bundles.list_config_paths()]

@@ -4,17 +4,19 @@ import ipaddress
 import os
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
+
+from pydantic import TypeAdapter, ValidationError
 
 from fedmerge.cluster.certificates import CertificateAuthority, locate_tls_files
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.files import create_directory, write_file_durably
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import Identifier, Schema
 from fedmerge.membership.tls import TlsFiles
 from fedmerge.node.config import EtcdConfig, NodeConfig, SqliteConfig, format_url
-from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, Serial
+from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, MAX_REPLICA_COUNT, Serial
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 # In order: the public API, the internal API, and a voter's three ports.
@@ -31,6 +33,7 @@ class NodeLocation:
     address: str
     bind_address: str
     port: int
+    zone: str | None = None
 
     @property
     def etcd_url(self) -> str:
@@ -50,8 +53,26 @@ class IssuedSerials(Schema):
         return IssuedSerials(serials=(*self.serials, serial), is_complete=is_complete)
 
 
+def split_zone(argument: str) -> tuple[str, str | None]:
+    """Split ``NAME`` or ``NAME@ZONE``."""
+    name, separator, zone = argument.partition("@")
+    try:
+        return name, TypeAdapter(Identifier).validate_python(zone) if separator else None
+    except ValidationError:
+        raise InvalidInputError(
+            "invalid_zone",
+            f"The zone of {argument!r} is {zone!r}; expected 1 to 64 letters, digits, '_', '.' or '-', "
+            "starting with a letter or a digit.",
+        ) from None
+
+
 def locate_host(host: str, port: int) -> NodeLocation:
-    """Place a node on ``host``, a DNS name or an IP address, and name the node after it."""
+    """Place a node on ``host``, a DNS name or IP address with an optional ``@ZONE``, and name it after it."""
+    address, zone = split_zone(host)
+    return replace(_locate_address(address, port), zone=zone)
+
+
+def _locate_address(host: str, port: int) -> NodeLocation:
     if not 1 <= port <= 65536 - PORTS_PER_NODE:
         raise InvalidInputError("invalid_port", f"port is {port}; expected 1 to {65536 - PORTS_PER_NODE}.")
     try:
@@ -71,6 +92,17 @@ def locate_host(host: str, port: int) -> NodeLocation:
 
 def choose_voter_count(node_count: int) -> int:
     return 5 if node_count >= 5 else 3 if node_count >= 3 else 1
+
+
+def choose_replica_count(node_count: int, replica_count: int | None) -> int:
+    """Five nodes keep their quorum, and three nodes for new replicas, after the loss of any two."""
+    if replica_count is None:
+        return 3 if node_count >= 5 else 2
+    max_count = min(node_count, MAX_REPLICA_COUNT)
+    if not 2 <= replica_count <= max_count:
+        message = f"replicas is {replica_count}; expected 2 to {max_count} for {node_count} nodes."
+        raise InvalidInputError("invalid_replica_count", message)
+    return replica_count
 
 
 class ClusterDirectory:
@@ -103,7 +135,7 @@ class ClusterDirectory:
         self._save_issued_serials(name, issued)
         return issued
 
-    def provision_hosts(self, hosts: Sequence[str], port: int) -> None:
+    def provision_hosts(self, hosts: Sequence[str], port: int, replica_count: int | None = None) -> None:
         """Write the bundles of a cluster that survives the loss of a host."""
         locations = [locate_host(host, port) for host in hosts]
         if len({location.name for location in locations}) != len(locations):
@@ -112,10 +144,20 @@ class ClusterDirectory:
             raise InvalidInputError(
                 "too_few_hosts", f"hosts has {len(locations)} entries; expected 3 or more."
             )
-        self.provision(locations)
+        self.provision(locations, replica_count=replica_count)
 
-    def provision(self, locations: Sequence[NodeLocation], sqlite: SqliteConfig | None = None) -> None:
+    def provision(
+        self,
+        locations: Sequence[NodeLocation],
+        sqlite: SqliteConfig | None = None,
+        replica_count: int | None = None,
+    ) -> None:
         """Create the CA and the bundles. Without ``sqlite``, the first ``locations`` are etcd voters."""
+        replica_count = choose_replica_count(len(locations), replica_count)
+        names = [location.name for location in locations if location.zone is None]
+        if 0 < len(names) < len(locations):
+            message = f"These hosts have no zone, although others have one: {', '.join(names)}."
+            raise InvalidInputError("zone_missing", message)
         bundle_paths = [*self.list_config_paths(), *self.path.glob("*/node.pem")]
         for path in filter(os.path.lexists, [self.operator_config_path, self._authority_path, *bundle_paths]):
             raise ConflictError(
@@ -131,7 +173,7 @@ class ClusterDirectory:
         voter_urls = [voter.etcd_url for voter in voters]
         for location in locations:
             metadata = sqlite or _configure_etcd(location, voter_urls, is_voter=location in voters)
-            self._write_bundle(location, metadata, token)
+            self._write_bundle(location, metadata, token, replica_count)
         self._write_dashboard_ca()
         Credentials(
             endpoints=tuple(format_url(location.address, location.port) for location in locations),
@@ -203,7 +245,11 @@ class ClusterDirectory:
         write_file_durably(self.dashboard_ca_path, authority.encode_constrained_certificate(addresses))
 
     def _write_bundle(
-        self, location: NodeLocation, metadata: SqliteConfig | EtcdConfig, token: str
+        self,
+        location: NodeLocation,
+        metadata: SqliteConfig | EtcdConfig,
+        token: str,
+        replica_count: int | None = None,
     ) -> NodeConfig:
         config_path = self.get_config_path(location.name)
         authority = CertificateAuthority.load(self._authority_path)
@@ -212,6 +258,8 @@ class ClusterDirectory:
         config = NodeConfig(
             name=location.name,
             host=location.name,
+            zone=location.zone,
+            replicas=replica_count,
             address=location.address,
             bind_address=location.bind_address,
             api_port=location.port,

@@ -40,6 +40,9 @@ class NodeRecord(StoredRecord):
     newest that the node's release implements, as of its last start. Nodes with the same ``memory_scope``
     share one memory limit.
 
+    ``zone`` is the node's site. ``required_replica_count`` is the cluster's number of replicas before a
+    receipt, and equal in all members' records. A node's configuration gives both only their first value.
+
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
     ``certificate_serials``: those with which a node has started, and those that the operator has registered.
     ``replaced_disk_ids`` are the earlier disks of this generation.
@@ -60,6 +63,8 @@ class NodeRecord(StoredRecord):
     revoked_serials: tuple[str, ...] = ()
     replaced_disk_ids: tuple[str, ...] = ()
     is_restored: bool = False
+    zone: str | None = None
+    required_replica_count: int | None = None
 
     @property
     def is_member(self) -> bool:

@@ -21,6 +21,7 @@ from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
 from fedmerge.metadata.store import MetadataStore
+from fedmerge.protocol.node_messages import ReplicaCount
 from fedmerge.system import get_core_count, get_memory_scope
 
 logger = logging.getLogger(__name__)
@@ -76,11 +77,14 @@ def _parse_voter_list(path: Path, content: bytes) -> VoterList | None:
 class NodeConfig(Schema):
     """``address`` is how others reach the node, and ``host`` its failure domain.
 
-    ``operator_token_hash`` is the SHA-256 of the operator's token, in hexadecimal.
+    ``operator_token_hash`` is the SHA-256 of the operator's token, in hexadecimal. ``zone`` and ``replicas``
+    apply only while the node's record has no such value.
     """
 
     name: Identifier
     host: str
+    zone: Identifier | None = None
+    replicas: ReplicaCount | None = None
     address: str
     bind_address: str
     api_port: Port
@@ -152,6 +156,8 @@ class NodeConfig(Schema):
         return NodeRecord(
             name=self.name,
             host=self.host,
+            zone=self.zone,
+            required_replica_count=self.replicas,
             url=self.url,
             peer_url=self.peer_url,
             disk_id=load_disk_id(self.data_directory),

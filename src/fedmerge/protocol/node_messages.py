@@ -8,10 +8,12 @@ from urllib.parse import urlsplit
 from pydantic import AfterValidator, Field, StringConstraints
 
 from fedmerge.formats.credentials import Endpoint
-from fedmerge.formats.schema import Schema
+from fedmerge.formats.schema import Identifier, Schema
 
 NodeStateName = Literal["active", "draining", "lost", "removed"]
 
+MAX_REPLICA_COUNT = 5
+ReplicaCount = Annotated[int, Field(ge=2, le=MAX_REPLICA_COUNT)]
 
 HOSTNAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,62}(\.[a-z0-9][a-z0-9-]{0,62})*")
 
@@ -52,6 +54,7 @@ class NewNode(Schema):
     url: NodeUrl
     peer_url: NodeUrl
     etcd_url: Annotated[NodeUrl, AfterValidator(_check_etcd_port)] | None = None
+    zone: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
     revoked_serials: tuple[Serial, ...] | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
@@ -81,6 +84,7 @@ class NodeDetail(Schema):
     is_voting: bool
     replica_count: int
     free_bytes: int | None
+    zone: str | None = None
 
 
 class NodeList(Schema):

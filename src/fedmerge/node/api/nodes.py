@@ -5,7 +5,7 @@ The storage service then moves the replicas, and the nodes' etcd supervisors cha
 
 import asyncio
 
-from fedmerge.errors import ConflictError, NotFoundError, UnavailableError
+from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.membership.records import (
     NODE_PREFIX,
     NodeRecord,
@@ -14,6 +14,7 @@ from fedmerge.membership.records import (
     decode_records,
     list_retired_urls,
 )
+from fedmerge.membership.topology import get_required_replica_count, list_zones
 from fedmerge.membership.transitions import check_transition
 from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
@@ -49,6 +50,7 @@ async def list_nodes(call: Call) -> NodeList:
                 is_voting=record.is_member and record.etcd_url in voting_urls,
                 replica_count=health.replica_count_by_node.get(record.name, 0),
                 free_bytes=heartbeat.free_bytes if heartbeat else None,
+                zone=record.zone,
             )
         )
     return NodeList(
@@ -64,7 +66,8 @@ async def add_node(call: Call) -> None:
     record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump(exclude={"revoked_serials"}))
 
     async def prepare(transaction: StoreTransaction) -> None:
-        changes, records = {}, await _read_guarded_records(call.node, transaction)
+        records = await _read_guarded_records(call.node, transaction)
+        changes: dict[str, object] = {"required_replica_count": get_required_replica_count(records)}
         for other in records:
             if other.is_member and (other.name == name or other.url == record.url):
                 if (other.name, other.url, other.etcd_url) == (name, record.url, record.etcd_url):
@@ -75,7 +78,10 @@ async def add_node(call: Call) -> None:
                 if other.etcd_url not in (None, record.etcd_url):
                     await _check_member_removed(call.node, other, records)
                 retired = other.add_serials(_select_new_serials(records, request.revoked_serials or ()))
-                changes = {"generation": other.generation + 1, "revoked_serials": retired.known_serials}
+                changes |= {"generation": other.generation + 1, "revoked_serials": retired.known_serials}
+        if record.zone is None and (zones := list_zones(records)):
+            message = f"The cluster has the zones {', '.join(zones)}. Add the node as {name}@ZONE."
+            raise InvalidInputError("zone_missing", message)
         transaction.include_operations([], build_record_writes(record.model_copy(update=changes)))
         transaction.add_audit_entry("node_added", None, node=name, url=record.url, etcd_url=record.etcd_url)
 
