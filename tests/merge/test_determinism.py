@@ -66,7 +66,7 @@ def test_other_cpu_target_gives_the_same_result():
     assert run_on_other_target(compute_merge_summary, CASES) == list(map(compute_merge_summary, CASES))
 
 
-def summarize_signed_zero_buffer(dtype, algorithm_version=3):
+def summarize_signed_zero_buffer(dtype, algorithm_version=4):
     """Return the model's digest, and how many zeros of its buffer are negative."""
     spec = create_linear_spec(extra_tensors=[create_tensor_spec("levels", (64, 64), "buffer", dtype)])
     members = create_members(spec, "diagonal", member_count=5)

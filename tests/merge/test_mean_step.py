@@ -51,9 +51,7 @@ def test_mean_step_weights_the_changes_by_share_and_leaves_the_model_unchanged(i
             )
             for seed, count in enumerate([20, 100, 110, 300])
         ]
-        return updates, merge_updates(
-            SMALL_SPEC, updates, base_model=BASE, thread_count=thread_count, algorithm_version=3
-        )
+        return updates, merge_updates(SMALL_SPEC, updates, base_model=BASE, thread_count=thread_count)
 
     updates, result = merge(True, 1)
     fitted_names = SMALL_SPEC.class_tensor_names if importance == "kronecker" else ()
@@ -71,7 +69,7 @@ def test_mean_step_weights_the_changes_by_share_and_leaves_the_model_unchanged(i
 )
 def test_no_subtraction_isolates_fewer_than_three_inputs(corrected_count, other_count, averaged_count):
     updates = [create_trained_update(i, i < corrected_count) for i in range(corrected_count + other_count)]
-    mean_step = merge_updates(SMALL_SPEC, updates, base_model=BASE, algorithm_version=3).mean_step
+    mean_step = merge_updates(SMALL_SPEC, updates, base_model=BASE).mean_step
     if averaged_count:
         assert_mean_step(mean_step, [compute_changes(update) for update in updates[:averaged_count]])
     else:
@@ -130,7 +128,7 @@ def test_classifier_row_that_an_input_lacks_counts_as_unchanged():
     ]
     held_names = [names, names[::-1], names[:3], names[3::-2], names[:1] + names[2:3]]
     inputs = [select_update_classes(spec, *item) for item in zip(updates, held_names, strict=True)]
-    mean_step = merge_updates(spec, inputs, base_model=BASE, algorithm_version=3).mean_step
+    mean_step = merge_updates(spec, inputs, base_model=BASE).mean_step
     assert mean_step.class_names == names
     for name in spec.class_tensor_names:
         changes = np.array([compute_changes(update)[name] for update in updates])

@@ -61,7 +61,7 @@ def scale_arrays(update, factor, prefix="weight/"):
 
 
 def merge_members(updates, spec=SPEC, base_model=BASE, **arguments):
-    return merge_updates(spec, updates, base_model=base_model, algorithm_version=3, **arguments)
+    return merge_updates(spec, updates, base_model=base_model, **arguments)
 
 
 def get_weight_factor(update, peers, **arguments):

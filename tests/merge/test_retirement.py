@@ -33,7 +33,7 @@ def create_updates(spec, base, importance="diagonal"):
 
 def merge_model(spec, base, importance="diagonal"):
     updates = create_updates(spec, base, importance)
-    return merge_updates(spec, updates, base_model=base, algorithm_version=3, thread_count=1).tensors
+    return merge_updates(spec, updates, base_model=base, thread_count=1).tensors
 
 
 def list_predicted_rows(model):
@@ -86,7 +86,7 @@ def test_training_on_a_retired_class_does_not_reach_the_model():
     updates = create_updates(spec, base)
     updates[0].arrays[f"weight/{WEIGHT}"][RETIRED_ROWS] += 3
     updates[0].arrays[f"weight/{BIAS}"][RETIRED_ROWS] += 16
-    result = merge_updates(spec, updates, base_model=base, algorithm_version=3, thread_count=1)
+    result = merge_updates(spec, updates, base_model=base, thread_count=1)
     assert all(report.weight_factor == 1 for report in result.input_reports.values())
     for name, expected in merge_model(spec, base).items():
         np.testing.assert_allclose(result.tensors[name], expected, atol=1e-5)

@@ -1,22 +1,25 @@
 """The registry of merge algorithms. A released entry never changes, because stored versions replay with it.
 
-To add a version, add an entry with its own subclass of ``MergeRules``.
+Only the newest entry may change, until a release ships it. Its code then moves to ``released``.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import Any
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.merge.algorithm_3 import Algorithm3Rules
-from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.algorithm_4 import Algorithm4Rules
 from fedmerge.merge.builder import build_guarded_graph
 from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
 from fedmerge.merge.memory import MemoryEstimate, estimate_guarded_merge
-from fedmerge.merge.released.algorithm_1 import Algorithm1Rules
-from fedmerge.merge.released.algorithm_2 import Algorithm2Rules
-from fedmerge.merge.rules import MergeRules
+from fedmerge.merge.released import builder as released_builder
+from fedmerge.merge.released import memory as released_memory
+from fedmerge.merge.released.algorithm_3 import Algorithm3Rules
+from fedmerge.merge.released.algorithms_1_2.algorithm_1 import Algorithm1Rules
+from fedmerge.merge.released.algorithms_1_2.algorithm_2 import Algorithm2Rules
 
 
 @dataclass(frozen=True)
@@ -28,7 +31,9 @@ class Algorithm:
     """
 
     version: int
-    rules: MergeRules
+    rules: Any
+    build_graph: Callable[[MergePlan, Any], TaskGraph] = released_builder.build_guarded_graph
+    estimate_bytes: Callable[..., tuple[int, int, str]] = released_memory.estimate_guarded_merge
     accepts_carried_inputs: bool = False
     accepts_old_bases: bool = False
     blinds_repeated_merges: bool = False
@@ -36,13 +41,13 @@ class Algorithm:
     accepts_reduced_updates: bool = False
 
     @property
-    def parameters(self) -> AveragingParameters:
+    def parameters(self) -> Any:
         return self.rules.parameters
 
     def estimate_memory(
         self, spec: ModelSpec, importance: ImportanceKind, input_count: int
     ) -> MemoryEstimate:
-        return estimate_guarded_merge(spec, importance, input_count, self.rules.kronecker_bytes)
+        return MemoryEstimate(*self.estimate_bytes(spec, importance, input_count, self.rules.kronecker_bytes))
 
 
 ALGORITHMS = {
@@ -53,6 +58,16 @@ ALGORITHMS = {
         Algorithm(
             3,
             Algorithm3Rules(),
+            accepts_old_bases=True,
+            blinds_repeated_merges=True,
+            retires_classes=True,
+            accepts_reduced_updates=True,
+        ),
+        Algorithm(
+            4,
+            Algorithm4Rules(),
+            build_guarded_graph,
+            estimate_guarded_merge,
             accepts_old_bases=True,
             blinds_repeated_merges=True,
             retires_classes=True,
@@ -75,8 +90,8 @@ def get_algorithm(version: int) -> Algorithm:
     return ALGORITHMS[version]
 
 
-def build_task_graph(plan: MergePlan, parameters: AveragingParameters | None = None) -> TaskGraph:
+def build_task_graph(plan: MergePlan, parameters: Any = None) -> TaskGraph:
     """Return the graph of ``plan``. Benchmarks replace the algorithm's ``parameters``, for ablations."""
-    rules = get_algorithm(plan.algorithm_version).rules
-    rules = replace(rules, parameters=parameters or rules.parameters)
-    return fuse_tiny_tasks(plan.spec, build_guarded_graph(plan, rules))
+    algorithm = get_algorithm(plan.algorithm_version)
+    rules = replace(algorithm.rules, parameters=parameters or algorithm.parameters)
+    return fuse_tiny_tasks(plan.spec, algorithm.build_graph(plan, rules))

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedmerge.formats.dtypes import NUMPY_DTYPES
-from fedmerge.merge.released.algorithm_1 import SAMPLE_COUNT_CAP
+from fedmerge.merge.released.algorithms_1_2.algorithm_1 import SAMPLE_COUNT_CAP
 from tests.merge.averaging.support import (
     SHARES,
     create_batch_norm_spec,

@@ -26,7 +26,7 @@ def create_round(spec, importance="kronecker"):
 
 
 def merge_with_base(spec, members, base):
-    return merge_members(spec, members, [100] * 3, base, algorithm_version=3).tensors
+    return merge_members(spec, members, [100] * 3, base, algorithm_version=4).tensors
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):

@@ -73,7 +73,7 @@ class GaussianFederation:
         return [self.create_update(classes[(classes + k) % 4 < 2], **options) for k in range(4)]
 
     def merge_updates(self, updates, **options):
-        return merge_updates(self.spec, updates, base_model=self.base, algorithm_version=3, **options)
+        return merge_updates(self.spec, updates, base_model=self.base, **options)
 
     def run_round(self, classes=None, change=0.0):
         backbone = self.draw_backbone(change)

@@ -80,7 +80,9 @@ def test_shrinkage_removes_much_of_the_noise_of_rare_classes(monkeypatch):
     problem = Problem(class_count=300, feature_count=64)
     updates = [problem.create_update(np.arange(300), count=2) for _ in range(3)]
     shrunk = merge_with_algorithm_2(problem.spec, updates, base_model=problem.base).tensors
-    monkeypatch.setattr("fedmerge.merge.released.discriminant._shrink_means", lambda means, *_: means)
+    monkeypatch.setattr(
+        "fedmerge.merge.released.algorithms_1_2.discriminant._shrink_means", lambda means, *_: means
+    )
     unshrunk = merge_with_algorithm_2(problem.spec, updates, base_model=problem.base).tensors
     assert problem.score(shrunk) > problem.score(unshrunk) + 0.1
 
@@ -88,9 +90,9 @@ def test_shrinkage_removes_much_of_the_noise_of_rare_classes(monkeypatch):
 def test_a_very_wide_classifier_is_solved_in_the_span_of_its_class_means(monkeypatch):
     problem = Problem(class_count=12, feature_count=400)
     updates = problem.create_updates(count=100)
-    monkeypatch.setattr("fedmerge.merge.released.discriminant.choose_weight", lambda *_: 64.0)
+    monkeypatch.setattr("fedmerge.merge.released.algorithms_1_2.discriminant.choose_weight", lambda *_: 64.0)
     dense = merge_with_algorithm_2(problem.spec, updates, base_model=problem.base).tensors
-    monkeypatch.setattr("fedmerge.merge.released.discriminant._MAX_DENSE_SIZE", 100)
+    monkeypatch.setattr("fedmerge.merge.released.algorithms_1_2.discriminant._MAX_DENSE_SIZE", 100)
     wide = merge_with_algorithm_2(problem.spec, updates, base_model=problem.base).tensors
     assert problem.score(wide) > 0.9
     assert 0 < np.linalg.norm(wide["weight"] - dense["weight"]) < 0.01 * np.linalg.norm(dense["weight"])

@@ -1,4 +1,5 @@
-"""What only algorithms 1 and 2 need. Stored versions replay with this code, so its results never change.
+"""Algorithms 1 to 3. Stored versions replay with this code, so it never changes.
 
-Only the registry imports this package. tests/merge/released holds the digests that pin it.
+It shares only the task graph, the thread pool and the kernels with the current algorithm, and only the
+registry imports it. tests/merge/released pins its source and its results.
 """

@@ -1,7 +1,6 @@
-"""Chooses the inputs and the classifier rows of algorithm 2's mean step u.
+"""Computes the mean step u = Σ n_k (w_k - base), which members use for momentum and drift correction.
 
-The model and u are two equations in the inputs, so u needs one input more than a model does. For the same
-reason, the inputs that the model has and u lacks must not be few enough for a subtraction to isolate them.
+The model and u are two equations in the inputs, so u needs one input more than a model does.
 """
 
 from collections.abc import Sequence
@@ -9,61 +8,74 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.mean_step import quantize_change
-from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
-from fedmerge.merge.averaging.components import Component
-from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.catalog import read_row_weights
-from fedmerge.merge.graph import Arrays, MergePlan
-from fedmerge.merge.mean_step import list_mean_step_tensors, sum_changes
+from fedmerge.formats.mean_step import (
+    LOGIT_SCALE_KEY,
+    SCALES_PREFIX,
+    VALUES_PREFIX,
+    encode_missing_step,
+    quantize_change,
+)
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+from fedmerge.merge.kernels.averaging import BATCH_SIZE, add_differences, create_permuted_matrix
+from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.released.averaging.components import Component
+from fedmerge.merge.released.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.released.shares import find_hiding_inputs
 
 MIN_AVERAGED_COUNT = 4
-MIN_OMITTED_COUNT = 3
 
 
-def _is_private(averaged_count: int | Array, omitted_count: int | Array) -> Array:
-    is_remainder_private = (omitted_count == 0) | (omitted_count >= MIN_OMITTED_COUNT)
-    return np.asarray((averaged_count >= MIN_AVERAGED_COUNT) & is_remainder_private)
-
-
-def select_averaged_inputs(plan: MergePlan) -> list[int]:
-    """Return the indices of the inputs that the mean step averages; none if there is no mean step.
-
-    The corrections of the averaged inputs sum to 0, so an input without one biases the others toward itself.
-    Such inputs, and late or carried ones, are therefore omitted whenever privacy permits it.
-    """
-    corrected = [index for index, summary in enumerate(plan.inputs) if DRIFT_CORRECTED_KEY in summary.keys]
-    if not plan.has_base or len(corrected) < MIN_AVERAGED_COUNT:
+def list_mean_step_tensors(plan: MergePlan, component: Component) -> list[str]:
+    """Return the names of the parameters of ``component``; none if the plan has no mean step."""
+    corrected_count = sum(DRIFT_CORRECTED_KEY in summary.keys for summary in plan.inputs)
+    if not plan.has_base or corrected_count < MIN_AVERAGED_COUNT:
         return []
-    current = [i for i in corrected if plan.inputs[i].age == 0 and not plan.inputs[i].is_carried]
-    is_private = _is_private(len(current), len(plan.inputs) - len(current))
-    return current if is_private else list(range(len(plan.inputs)))
+    tensors = (plan.spec.tensors_by_name[name] for name in component.tensor_names)
+    return [tensor.name for tensor in tensors if tensor.has_importance and tensor.element_count]
+
+
+def list_mean_step_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
+    """Return what ``compute_mean_step`` reads besides the inputs' weights."""
+    names = list_mean_step_tensors(plan, component)
+    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
 
 
 def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
-    """Return the tensors of the mean step's file for the parameters of ``component``."""
-    arrays: Arrays = {}
-    if indices := select_averaged_inputs(inputs.plan):
-        for name in list_mean_step_tensors(inputs.plan, component):
-            arrays |= quantize_change(name, _average_changes(inputs, indices, name))
+    """Return the tensors of the mean step's file for ``component``.
+
+    With Kronecker importance the model holds no member's classifier rows, so each of them has the scale 0.
+    """
+    plan, arrays = inputs.plan, Arrays()
+    if sum(find_hiding_inputs(inputs.shares)) < MIN_AVERAGED_COUNT:
+        return arrays
+    for name in list_mean_step_tensors(plan, component):
+        shape = inputs.get_tensor_spec(name).shape
+        if plan.settings.importance == "kronecker" and name in plan.spec.class_tensor_names:
+            arrays |= encode_missing_step(name, shape)
+        else:
+            arrays |= quantize_change(name, sum_changes(inputs, inputs.indices, name).reshape(shape))
     return arrays
 
 
-def _average_changes(inputs: AlignedInputs, indices: Sequence[int], name: str) -> Array:
-    """A classifier row is averaged over the inputs that hold it, and is 0 unless that is private too."""
-    tensor = inputs.get_tensor_spec(name)
-    total = sum_changes(inputs, indices, name)
-    row_count = tensor.shape[0] if tensor.shape else 1
-    share_sums, (averaged_counts, omitted_counts) = np.zeros(row_count), np.zeros((2, row_count), np.int64)
-    for index in inputs.indices:
-        row_weights = read_row_weights(inputs.context, inputs.plan, index, name)
-        is_held = True if row_weights is None else row_weights == 1
-        if index in indices:
-            share_sums += inputs.shares[index] * is_held
-            averaged_counts += is_held
-        else:
-            omitted_counts += is_held
-    rows, is_private = total.reshape(row_count, -1), _is_private(averaged_counts, omitted_counts)
-    rows /= np.where(is_private, share_sums, 1).astype(np.float32)[:, None]
-    rows[~is_private] = 0
-    return total.reshape(tensor.shape)
+def select_mean_step(result: Arrays) -> Arrays:
+    """Return the entries of a task's ``result`` that belong in the mean step's file."""
+    arrays = {key: array for key, array in result.items() if key.startswith((VALUES_PREFIX, SCALES_PREFIX))}
+    if arrays and WEIGHT_PREFIX + LOGIT_SCALE_KEY in result:
+        arrays[LOGIT_SCALE_KEY] = result[WEIGHT_PREFIX + LOGIT_SCALE_KEY]
+    return arrays
+
+
+def sum_changes(inputs: AlignedInputs, indices: Sequence[int], name: str) -> Array:
+    """Return Σ n_k (w_k - base) over the inputs ``indices``, as a float32 matrix, without ``inputs.step``."""
+    total = np.zeros(get_matrix_shape(inputs.get_tensor_spec(name)), np.float32)
+
+    def add_changes(rows: slice) -> None:
+        base = create_permuted_matrix(inputs.read_stored_rows(BASE_INDEX, name, rows))
+        for start in range(0, len(indices), BATCH_SIZE):  # A row that an input lacks reads as the base's.
+            batch = indices[start : start + BATCH_SIZE]
+            matrices = [inputs.read_matrix(index, name, rows) for index in batch]
+            add_differences(matrices, base, [inputs.shares[i] / inputs.step for i in batch], total[rows])
+
+    map_row_blocks(add_changes, total.shape)
+    return total

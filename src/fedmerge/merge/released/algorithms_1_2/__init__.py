@@ -1,0 +1,1 @@
+"""What only algorithms 1 and 2 need."""

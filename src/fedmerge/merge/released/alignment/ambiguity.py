@@ -1,0 +1,48 @@
+"""Decides whether the inputs need matching to each other after each was matched to its base.
+
+A match is *ambiguous* if another unit of the base is nearer than the assigned one. Unlike the number of moved
+units, that does not depend on the order in which a member stored them.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
+from fedmerge.merge.kernels.matching import gather_units
+from fedmerge.merge.released.alignment.attachments import Step
+from fedmerge.merge.released.alignment.matching import InputReader, compute_margins
+from fedmerge.merge.released.alignment.pinning import get_movable_key, get_own_base_index
+from fedmerge.merge.released.alignment.tasks import MOVABLE_KEY, Locations, read_permutations
+
+_SAMPLED_UNIT_COUNT = 32
+
+
+def find_ambiguous_units(
+    plan: MergePlan, step: Step, inputs: Mapping[int, Locations], context: TaskContext
+) -> Arrays:
+    """Return bool ``is_ambiguous`` (inputs, units), for evenly spaced units of the base."""
+    units = np.arange(0, step.size, -(-step.size // _SAMPLED_UNIT_COUNT))
+    is_ambiguous = np.zeros((len(plan.inputs), units.size), np.bool_)
+    is_movable = context.get_result(MOVABLE_KEY).get(get_movable_key(plan, step.group), ())
+    for index in np.flatnonzero(is_movable).tolist():
+        reader, base = (InputReader(context, plan, i) for i in (index, get_own_base_index(plan, index)))
+        permutations = read_permutations(context, inputs[index])
+        sources = permutations[step.group][units].astype(np.int64)
+        features = [
+            gather_units(
+                reader.read_weights(attachment.tensor.name),
+                sources * attachment.unit_stride,
+                attachment.compute_offsets(permutations),
+            )
+            for attachment in step.attachments
+        ]
+        is_ambiguous[index] = compute_margins(step, base, units, features) < 0
+    return {"is_ambiguous": is_ambiguous}
+
+
+def find_ambiguous_inputs(keys: Sequence[str], min_fraction: float, context: TaskContext) -> Arrays:
+    """Mark the inputs with more than ``min_fraction`` of ambiguous units; return nothing if there is none."""
+    mask = np.concatenate([context.get_result(key)["is_ambiguous"] for key in keys], axis=1)
+    is_ambiguous = mask.sum(axis=1) > min_fraction * mask.shape[1]
+    return {"is_ambiguous": is_ambiguous} if is_ambiguous.any() else {}

@@ -1,0 +1,157 @@
+"""Decides, before any matching, which inputs keep the order of a group.
+
+A tensor that is identical in every input must be published bit for bit, but matching could
+swap two nearly dead units to suit the next layer. So every input keeps the order of its groups. With
+``align_equal_units``, units whose frozen slices are equal form a class, within which they may still move.
+
+The same pass measures the distances that ``certificate.py`` needs.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import Segment, TensorSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
+from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differences
+from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
+from fedmerge.merge.released.alignment.attachments import Step
+from fedmerge.merge.released.alignment.parameters import AlignmentParameters
+from fedmerge.merge.released.omission import is_omitted_by_all
+
+_PREFIX_LENGTH = 1024  # Trained tensors differ within their first elements, so the rest is never compared.
+
+
+def get_classes_key(group: str) -> str:
+    return f"classes/{group}"
+
+
+def get_movable_key(plan: MergePlan, group: str) -> str:
+    """The bare name can equal another group's ``get_classes_key``. Algorithms 1 and 2 must replay that."""
+    return group if plan.algorithm_version <= 2 else f"movable/{group}"
+
+
+def get_anchor_index(plan: MergePlan) -> int:
+    return BASE_INDEX if plan.has_base else 0
+
+
+def get_own_base_index(plan: MergePlan, input_index: int) -> int:
+    """Return the index of the model that the input was trained from, or else that of the round's base."""
+    base_index = plan.get_base_index(input_index)
+    return BASE_INDEX if base_index is None else base_index
+
+
+def inspect_tensors(
+    plan: MergePlan, parameters: AlignmentParameters, tensors: Iterable[TensorSpec], context: TaskContext
+) -> Arrays:
+    """Return ``classes/<group>`` as (units,), ``trained/<group>``, and ``distances/<group>`` (inputs, units).
+
+    Units of different classes must not be exchanged. A group is trained if a parameter of it is not frozen.
+    The distances are the part that ``tensors`` contribute to each unit's squared distance from the anchor.
+    """
+    result: Arrays = {}
+    for tensor in tensors:
+        is_unchanged = is_omitted_by_all(plan, [tensor.name])
+        is_frozen = is_unchanged or (
+            _is_frozen(plan, tensor, context)
+            and not (parameters.align_reordered_tensors and _is_reordered(plan, tensor, context))
+        )
+        for axis, segment in _list_segments(tensor):
+            size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
+            if is_frozen:
+                array = context.read_tensor(BASE_INDEX if is_unchanged else 0, WEIGHT_PREFIX + tensor.name)
+                classes = _classify_units(array, axis, segment, size)
+                if classes.any():
+                    classes = classes if parameters.align_equal_units else np.arange(size)
+                    result[key] = _intersect_classes([classes, result.get(key, classes)])
+            elif tensor.has_importance:
+                result[f"trained/{segment.group}"] = np.array(True)
+        if tensor.has_importance:
+            _add_distances(plan, tensor, context, result)
+    return result
+
+
+def find_restrictions(step: Step, inspections: Sequence[Arrays]) -> Arrays | None:
+    """Return the group's classes if frozen tensors restrict the matching, or None if they forbid it."""
+    key = get_classes_key(step.group)
+    partitions = [inspection[key] for inspection in inspections if key in inspection]
+    if not partitions:
+        return {}
+    classes = _intersect_classes(partitions)
+    is_trained = any(f"trained/{step.group}" in inspection for inspection in inspections)
+    return {key: classes} if is_trained and classes.max() < step.size - 1 else None
+
+
+def _list_segments(tensor: TensorSpec) -> list[tuple[int, Segment]]:
+    return [(axis, segment) for axis, segments in enumerate(tensor.axes) for segment in segments]
+
+
+def _add_distances(plan: MergePlan, tensor: TensorSpec, context: TaskContext, result: Arrays) -> None:
+    key, row_count, column_count = WEIGHT_PREFIX + tensor.name, tensor.shape[0], math.prod(tensor.shape[1:])
+    targets = []
+    for axis, segment in _list_segments(tensor):
+        size = plan.spec.group_sizes[segment.group]
+        # The unit that owns each row (axis 0) or column of the matrix; ``size`` stands for none.
+        positions = np.indices(tensor.shape[1:])[axis - 1].reshape(-1) if axis else np.arange(row_count)
+        units = (positions - segment.offset) // segment.block_size
+        units[(units < 0) | (units >= size)] = size
+        distances = result.setdefault(
+            f"distances/{segment.group}", np.zeros((len(plan.inputs), size), np.float32)
+        )
+        targets.append((min(axis, 1), units, distances))
+    anchor_blocks = [
+        (rows, flatten_tensor(context.read_tensor(get_anchor_index(plan), key, rows)))
+        for rows in list_streaming_blocks(row_count, column_count)
+    ]
+
+    def add_input_distances(index: int) -> None:
+        sums = np.zeros(row_count, np.float32), np.zeros(column_count, np.float32)
+        for rows, anchor in anchor_blocks:
+            weights = flatten_tensor(context.read_tensor(index, key, rows))
+            sum_squared_differences(weights, anchor, sums[0][rows], sums[1])
+        for side, units, distances in targets:
+            distances[index] += np.bincount(units, sums[side])[: distances.shape[1]]  # Adds in index order.
+
+    map_in_parallel(add_input_distances, range(len(plan.inputs)), tensor.element_count)
+
+
+def _is_frozen(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
+    """Return whether all inputs hold the same tensor. A single input is compared with the anchor."""
+    indices = range(len(plan.inputs)) if len(plan.inputs) > 1 else (0, get_anchor_index(plan))
+    arrays = (context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in indices)
+    first = next(arrays)
+    return all(_is_equal(first, array) for array in arrays)
+
+
+def _is_reordered(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
+    """Return whether the first input holds the anchor's values in another order."""
+    first, anchor = [
+        context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in (0, get_anchor_index(plan))
+    ]
+    return not _is_equal(first, anchor) and np.array_equal(np.sort(first, None), np.sort(anchor, None))
+
+
+def _is_equal(first: Array, second: Array) -> bool:
+    is_prefix_equal = np.array_equal(first.flat[:_PREFIX_LENGTH], second.flat[:_PREFIX_LENGTH])
+    return is_prefix_equal and np.array_equal(first, second)
+
+
+def _classify_units(array: Array, axis: int, segment: Segment, unit_count: int) -> Array:
+    """Return (units,) class numbers from 0, which are equal for units with equal slices."""
+    slices = np.moveaxis(array, axis, 0)[segment.offset : segment.offset + unit_count * segment.block_size]
+    units = slices.reshape(unit_count, -1)
+    classes = _number_keys(unit[:_PREFIX_LENGTH] for unit in units)
+    return classes if classes.max() == unit_count - 1 else _number_keys(units)
+
+
+def _intersect_classes(partitions: Sequence[Array]) -> Array:
+    return _number_keys(np.column_stack(partitions))
+
+
+def _number_keys(keys: Iterable[Array]) -> Array:
+    numbers: dict[bytes, int] = {}
+    # Adding 0 gives -0.0 the bytes of 0.0.
+    return np.array([numbers.setdefault((key + 0).tobytes(), len(numbers)) for key in keys])

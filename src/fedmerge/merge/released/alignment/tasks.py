@@ -1,0 +1,163 @@
+"""The functions of the alignment's tasks. A result holds int32 permutations (inputs, units) by group."""
+
+import functools
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec, TensorSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
+from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
+from fedmerge.merge.released.alignment.attachments import Step
+from fedmerge.merge.released.alignment.matching import (
+    BaseReader,
+    InputReader,
+    compute_references,
+    match_group,
+)
+from fedmerge.merge.released.alignment.pinning import get_classes_key, get_movable_key, get_own_base_index
+from fedmerge.merge.released.permutation import Permutations, create_identity, is_identity
+
+MOVABLE_KEY = "align/movable"
+"""The task whose result says, by group, which inputs need matching. It is empty if none does."""
+
+DISTANT_KEY = "align/distant"
+"""The task whose result ``is_distant`` (inputs,) marks the inputs that the base replaces in references."""
+
+AMBIGUITY_KEY = "align/ambiguity"
+"""The task whose result is empty if the inputs' matches to their bases are final."""
+
+DECISION_KEY = "align/decision"
+"""The task whose result is empty unless realignment runs."""
+
+MOVED_KEY = "align/moved"
+"""The task whose result is empty if every final permutation is the identity."""
+
+Locations = Mapping[str, tuple[str, int]]
+"""Where one input's permutations are: the task key and the row, by group. Absent groups keep their order."""
+
+
+def read_permutations(context: TaskContext, locations: Locations) -> dict[str, Array]:
+    """Return one input's permutations, without those of skipped tasks, which are the identity."""
+    results = ((group, context.get_result(key), row) for group, (key, row) in locations.items())
+    return {group: result[group][row] for group, result, row in results if result}
+
+
+def run_conditionally(
+    condition_key: str, function: Callable[[TaskContext], Arrays], context: TaskContext
+) -> Arrays:
+    return function(context) if context.get_result(condition_key) else {}
+
+
+def merge_results(keys: Sequence[str], context: TaskContext) -> Arrays:
+    return {name: array for key in keys for name, array in context.get_result(key).items()}
+
+
+@dataclass(frozen=True)
+class MatchInputs:
+    """Runs ``steps`` for each of ``inputs``. ``reference_keys`` is by tensor name, or None for the base.
+
+    With ``matches_own_base``, the reference is each input's own base, and the cost is the Euclidean one.
+    With ``needs_ambiguity``, the inputs keep their permutations if the result of ``AMBIGUITY_KEY`` is empty.
+    """
+
+    plan: MergePlan
+    steps: Sequence[Step]
+    inputs: Mapping[int, Locations]
+    reference_keys: Mapping[str, str] | None
+    movable_key: str
+    matches_own_base: bool
+    needs_ambiguity: bool
+
+    def __call__(self, context: TaskContext) -> Arrays:
+        @functools.cache
+        def read_reference(base_index: int, name: str) -> FlatTensor:
+            if self.reference_keys is None:
+                return flatten_tensor(context.read_tensor(base_index, WEIGHT_PREFIX + name))
+            return flatten_tensor(context.get_result(self.reference_keys[name])[name])
+
+        is_final = self.needs_ambiguity and not context.get_result(AMBIGUITY_KEY)
+        movable = {} if is_final else context.get_result(self.movable_key)
+        result = {
+            step.group: np.tile(create_identity(step.size), (len(self.inputs), 1)) for step in self.steps
+        }
+        for row, (input_index, locations) in enumerate(self.inputs.items()):
+            reader = (BaseReader if self.matches_own_base else InputReader)(context, self.plan, input_index)
+            base_index = get_own_base_index(self.plan, input_index) if self.matches_own_base else BASE_INDEX
+            get_reference = functools.partial(read_reference, base_index)
+            permutations = read_permutations(context, locations)
+            for step in self.steps:
+                is_movable = movable.get(get_movable_key(self.plan, step.group))
+                if is_movable is not None and is_movable[input_index]:
+                    classes = movable.get(get_classes_key(step.group))
+                    permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
+                if step.group in permutations:
+                    result[step.group][row] = permutations[step.group]
+        return result
+
+
+@dataclass(frozen=True)
+class AverageInputs:
+    """Computes the references of ``tensors`` from ``inputs``. ``shares`` is by input index."""
+
+    plan: MergePlan
+    tensors: Sequence[tuple[LayerSpec, TensorSpec]]
+    inputs: Mapping[int, Locations]
+    shares: Sequence[float]
+    groups: Sequence[str]
+    replaces_distant_inputs: bool
+
+    def __call__(self, context: TaskContext) -> Arrays:
+        keys = (get_movable_key(self.plan, group) for group in self.groups)
+        if context.get_result(MOVABLE_KEY).keys().isdisjoint(keys):
+            return {}
+
+        def read_input(index: int) -> tuple[InputReader, float, Permutations]:
+            if self.replaces_distant_inputs and context.get_result(DISTANT_KEY)["is_distant"][index]:
+                return BaseReader(context, self.plan, BASE_INDEX), self.shares[index], {}
+            permutations = read_permutations(context, self.inputs[index])
+            return InputReader(context, self.plan, index), self.shares[index], permutations
+
+        return compute_references(self.tensors, map(read_input, self.inputs))
+
+
+def find_distant_inputs(inspection_keys: Sequence[str], context: TaskContext) -> Arrays:
+    """Weight factors depend on the alignment, so they cannot keep an outlier out of its references."""
+    items = (item for key in inspection_keys for item in sorted(context.get_result(key).items()))
+    parts = [array.T for name, array in items if name.startswith("distances/")]
+    squares = sum_rows(np.concatenate(parts).astype(np.float64, order="C"))
+    return {"is_distant": squares > 4 * np.sort(squares)[squares.size // 2]}
+
+
+def stack_permutations(group: str, size: int, inputs: Sequence[Locations], context: TaskContext) -> Arrays:
+    """Return the permutations of ``group`` for all inputs as one array."""
+    identity = create_identity(size)
+    return {group: np.stack([read_permutations(context, item).get(group, identity) for item in inputs])}
+
+
+def decide_realignment(
+    initial_keys: Sequence[str], min_moved_fraction: float, context: TaskContext
+) -> Arrays:
+    """From a shared start hardly any unit moves, and realignment would only repeat the first result."""
+    stacks = merge_results(initial_keys, context).values()
+    moved_counts = np.sum([(stack != np.arange(stack.shape[1])).sum(axis=1) for stack in stacks], axis=0)
+    is_moved = moved_counts > min_moved_fraction * sum(stack.shape[1] for stack in stacks)
+    is_needed = is_moved.sum() >= min_moved_fraction * is_moved.size
+    return {"moved_counts": moved_counts} if is_needed else {}
+
+
+def find_moved_groups(final_keys: Sequence[str], context: TaskContext) -> Arrays:
+    stacks = merge_results(final_keys, context)
+    return {group: np.array(True) for group, stack in stacks.items() if not all(map(is_identity, stack))}
+
+
+def select_permutations(
+    group: str, size: int, inputs: Sequence[Locations], initial_key: str, context: TaskContext
+) -> Arrays:
+    if context.get_result(DECISION_KEY):
+        return stack_permutations(group, size, inputs, context)
+    return context.get_result(initial_key)

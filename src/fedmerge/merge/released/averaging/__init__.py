@@ -1,0 +1,1 @@
+"""Importance-weighted averaging of aligned inputs, and the merge objective."""

@@ -1,0 +1,166 @@
+"""The partition of a model into components: sets of tensors that are merged together and add to J."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+from fedmerge.merge.released.averaging.batch_norm import (
+    VarianceScaling,
+    has_statistics,
+    pool_statistics,
+    refit_statistics,
+    shift_pooled_statistics,
+)
+from fedmerge.merge.released.averaging.buffers import (
+    compute_singular_vectors,
+    has_dissenting_minority,
+    is_discrete,
+)
+from fedmerge.merge.released.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.released.averaging.diagonal import merge_diagonal_layer
+from fedmerge.merge.released.averaging.inputs import AlignedInputs
+from fedmerge.merge.released.averaging.kronecker import KroneckerLayer, merge_layer_vectors
+from fedmerge.merge.released.averaging.rebasing import list_rebasing_reads
+from fedmerge.merge.released.importance import has_kronecker_factors, list_importance_reads
+from fedmerge.merge.released.omission import is_omitted_by_all
+
+
+@dataclass(frozen=True)
+class Component:
+    """A layer followed by the BatchNorms that read its output, or no layer and only buffers.
+
+    ``tensor_names`` includes the vectors of ``spectral_norms``, whose weights belong to ``layers``.
+    """
+
+    name: str
+    layers: tuple[LayerSpec, ...]
+    tensor_names: tuple[str, ...]
+    spectral_norms: tuple[SpectralNorm, ...] = ()
+
+
+@dataclass(frozen=True)
+class ComponentPart:
+    """A step of a component's merge that has a task of its own, and sees the same inputs as the rest."""
+
+    name: str
+    reads: tuple[TensorReference, ...]
+    compute: Callable[[AlignedInputs], Arrays]
+
+
+def list_components(spec: ModelSpec) -> list[Component]:
+    """Return components that hold every untied tensor once, in execution order."""
+    layers_by_source: dict[str, list[LayerSpec]] = defaultdict(list)
+    for layer in spec.layers:
+        source = spec.layers_by_name[layer.source_layer] if layer.source_layer else layer
+        if _is_source(spec, source, layer):
+            layers_by_source[source.name].append(layer)
+        else:
+            layers_by_source[layer.name].insert(0, layer)
+    components = [
+        Component(f"layer/{name}", tuple(layers), tuple(n for layer in layers for n in layer.tensor_names))
+        for name, layers in layers_by_source.items()
+    ]
+    components = [_add_spectral_norms(spec, component) for component in components]
+    layer_tensors = {name for component in components for name in component.tensor_names}
+    buffers = [tensor.name for tensor in spec.tensors if not (tensor.tied_to or tensor.name in layer_tensors)]
+    components.append(Component("buffers", (), tuple(buffers)))
+    return [component for component in components if component.tensor_names]
+
+
+def _add_spectral_norms(spec: ModelSpec, component: Component) -> Component:
+    norms = tuple(norm for norm in spec.spectral_norms if norm.weight in component.tensor_names)
+    vectors = (name for norm in norms for name in (norm.left_vector, norm.right_vector))
+    return replace(component, tensor_names=(*component.tensor_names, *vectors), spectral_norms=norms)
+
+
+def _is_source(spec: ModelSpec, source: LayerSpec, batch_norm: LayerSpec) -> bool:
+    """Return whether ``batch_norm`` has one running statistic for each row of the weight of ``source``."""
+    if source.kind not in ("linear", "convolution", "grouped_convolution") or source.weight is None:
+        return False
+    if batch_norm.running_mean is None or not has_statistics(spec, batch_norm):
+        return False
+    weight = spec.tensors_by_name[source.weight]
+    return (
+        weight.element_count > 0 and weight.shape[:1] == spec.tensors_by_name[batch_norm.running_mean].shape
+    )
+
+
+def list_component_reads(plan: MergePlan, component: Component) -> tuple[TensorReference, ...]:
+    keys = [read.key for layer in component.layers for read in list_importance_reads(plan, 0, layer)]
+    keys += [WEIGHT_PREFIX + name for name in component.tensor_names]
+    reads = [TensorReference(index, key) for index in range(len(plan.inputs)) for key in keys]
+    for layer in component.layers:
+        reads += list_classifier_reads(plan, layer)
+    reads += list_rebasing_reads(plan, component.tensor_names)
+    if plan.has_base:
+        names = (name for name in component.tensor_names if is_discrete(plan.spec.tensors_by_name[name]))
+        reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
+    return tuple(reads)
+
+
+def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:
+    """Return whether a member that plants a value in the component could read its share from the result."""
+    return not component.layers or any(
+        has_dissenting_minority(inputs, name) for name in component.tensor_names
+    )
+
+
+def merge_component(
+    inputs: AlignedInputs,
+    component: Component,
+    layer_type: type[KroneckerLayer],
+    merge_buffer: Callable[[AlignedInputs, str], Array],
+    compute_norm_ratios: VarianceScaling,
+) -> tuple[Arrays, float]:
+    """Return the component's tensors as they would be published, and their term of J."""
+    tensors: Arrays = {}
+    objective = 0.0
+    if component.layers:
+        source, *batch_norms = component.layers
+        tensors, objective = _merge_layers(inputs, source, batch_norms, layer_type, compute_norm_ratios)
+    for norm in component.spectral_norms:
+        tensors |= compute_singular_vectors(inputs, norm, tensors[norm.weight])
+    tensors |= {name: merge_buffer(inputs, name) for name in component.tensor_names if name not in tensors}
+    return tensors, objective
+
+
+def _merge_layers(
+    inputs: AlignedInputs,
+    source: LayerSpec,
+    batch_norms: list[LayerSpec],
+    layer_type: type[KroneckerLayer],
+    compute_norm_ratios: VarianceScaling,
+) -> tuple[Arrays, float]:
+    def merge_factored_layer(batch_norm: LayerSpec | None) -> tuple[Arrays, float]:
+        names = (name for name in source.tensor_names if inputs.get_tensor_spec(name).element_count)
+        if is_omitted_by_all(inputs.plan, names):  # The layer is empty or unchanged.
+            return merge_layer_vectors(inputs, source, batch_norm), 0.0
+        return layer_type(inputs, source, batch_norm).merge()
+
+    parameters = inputs.parameters
+    if not has_kronecker_factors(inputs.plan, source):
+        damping = parameters.batch_norm_source_damping if batch_norms else parameters.diagonal_damping
+        tensors, objective = merge_diagonal_layer(inputs, source, damping)
+    elif len(batch_norms) == 1 and batch_norms[0].is_only_consumer and not inputs.has_frozen_weight:
+        return merge_factored_layer(batch_norms[0])
+    else:
+        tensors, objective = merge_factored_layer(None)
+    if has_statistics(inputs.plan.spec, source):
+        tensors |= pool_statistics(inputs, source)
+    for batch_norm in batch_norms:
+        affine_tensors, affine_objective = merge_diagonal_layer(
+            inputs, batch_norm, parameters.diagonal_damping
+        )
+        tensors |= affine_tensors
+        objective += affine_objective
+        if inputs.has_frozen_weight:
+            tensors |= shift_pooled_statistics(inputs, source, batch_norm, tensors)
+        elif source.supports_kronecker:
+            tensors |= refit_statistics(inputs, source, batch_norm, tensors, compute_norm_ratios)
+        else:
+            tensors |= pool_statistics(inputs, batch_norm)
+    return tensors, objective

@@ -1,0 +1,230 @@
+"""Merges inputs whose classifiers hold different classes, by presenting each in the order of the catalog.
+
+An update names its rows, and may hold any subset of the catalog in any order. A base model, or an update
+from before the classes had names, holds a prefix of it. Tasks read every such tensor with one row per class
+of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmerge.formats.catalog import find_rows
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.model_file import build_model_metadata
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update import decode_row_names
+from fedmerge.formats.update_schema import (
+    CLASS_COUNTS_KEY,
+    CLASS_MEANS_KEY,
+    CLASS_NAMES_KEY,
+    CLASS_STATISTIC_KEYS,
+    FISHER_PREFIX,
+    WEIGHT_PREFIX,
+    get_kronecker_keys,
+)
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    Arrays,
+    MergePlan,
+    Rows,
+    Task,
+    TaskContext,
+    TaskGraph,
+    TensorReference,
+    select_rows,
+)
+from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.released.views import ContextView, apply_view, is_alignment_task
+
+ABSENT_ROW_WEIGHT = 2.0**-60
+"""It vanishes in rounding beside any held row, and keeps the mean of a row that no input holds defined."""
+
+_ROWS_KEY = "catalog/rows"  # Not stored: for each class, the input's row, or -1.
+
+
+def is_class_tensor(plan: MergePlan, name: str | None) -> bool:
+    """Return whether reading tensor ``name`` may reorder, and therefore copy, an input's rows."""
+    return plan.spec.class_names is not None and name in plan.spec.class_tensor_names
+
+
+def read_row_weights(context: TaskContext, plan: MergePlan, index: int, name: str | None) -> Array | None:
+    """Return the float64 factor (C,) of an input's weight in each row of tensor ``name``, or None for 1."""
+    if not is_class_tensor(plan, name):
+        return None
+    is_held = context.read_tensor(index, _ROWS_KEY) >= 0
+    return None if is_held.all() else np.where(is_held, 1.0, ABSENT_ROW_WEIGHT)
+
+
+def _list_class_axes(spec: ModelSpec) -> dict[str, int]:
+    """Return the axis that indexes the classes, for each tensor key that has one."""
+    factors = get_kronecker_keys(str(spec.classifier))
+    keys = [prefix + name for prefix in (WEIGHT_PREFIX, FISHER_PREFIX) for name in spec.class_tensor_names]
+    keys += [factors.output_diagonal, CLASS_COUNTS_KEY, CLASS_MEANS_KEY]
+    return dict.fromkeys(keys, 0) | {factors.output_basis: 1}
+
+
+def _compute_mean_row(array: Array) -> Array:
+    matrix = array.reshape(len(array), -1)
+    mean: Array = (sum_rows(matrix) / len(matrix)).reshape(array.shape[1:]).astype(array.dtype)
+    return mean
+
+
+def _translate_rows(own_rows: Array, rows: Array) -> Array:
+    """Return the class of each of an input's ``own_rows``, or -1 for a row that the input does not have."""
+    classes = np.full(rows.size, -1, np.int32)
+    classes[rows[rows >= 0]] = np.flatnonzero(rows >= 0)
+    return classes[own_rows]
+
+
+class _InputRows(NamedTuple):
+    """``rows`` has, for each class, its index among the input's ``stored_count`` rows, or -1."""
+
+    rows: Array
+    stored_count: int
+
+
+class _Catalog:
+    """The rows of a plan's inputs. They are a function of the inputs, so all tasks share one cache."""
+
+    def __init__(self, plan: MergePlan) -> None:
+        self.plan, self.class_names = plan, plan.spec.class_names or ()
+        self.axes = _list_class_axes(plan.spec)
+        self._rows: dict[tuple[int, bytes | None], _InputRows] = {}
+
+    def get_row_source(self, index: int) -> TensorReference:
+        """Return the tensor that tells which classes an input holds."""
+        is_named = index >= 0 and CLASS_NAMES_KEY in self.plan.inputs[index].keys
+        weight_key = WEIGHT_PREFIX + self.plan.spec.class_tensor_names[0]
+        return TensorReference(index, CLASS_NAMES_KEY if is_named else weight_key)
+
+    def get_fill_index(self, index: int) -> int | None:
+        """Return the base model whose rows stand in for those that input ``index`` lacks."""
+        base_index = self.plan.get_base_index(index)
+        return BASE_INDEX if base_index is None and self.plan.has_base else base_index
+
+    def has_classes(self, key: str) -> bool:
+        return key in self.axes or key == CLASS_STATISTIC_KEYS.classes
+
+    def list_sources(self, reference: TensorReference) -> list[TensorReference]:
+        """Return the stored tensors from which ``_CatalogReader`` builds ``reference``."""
+        index, key = reference
+        if not self.has_classes(key):
+            return [reference]
+        base_index = self.get_fill_index(index) if index >= 0 and key.startswith(WEIGHT_PREFIX) else None
+        base_sources = [] if base_index is None else self.list_sources(TensorReference(base_index, key))
+        return [reference, self.get_row_source(index), *base_sources]
+
+    def read_rows(self, context: TaskContext, index: int) -> _InputRows:
+        """The cache key includes the bytes of the names, because each task verifies only its own reads."""
+        source = self.get_row_source(index)
+        encoded_names = context.read_tensor(*source).tobytes() if source.key == CLASS_NAMES_KEY else None
+        if (key := (index, encoded_names)) not in self._rows:
+            names = (
+                self.class_names[: len(context.read_tensor(*source))]
+                if encoded_names is None
+                else decode_row_names(np.frombuffer(encoded_names, np.uint8))
+            )
+            self._rows[key] = _InputRows(np.array(find_rows(self.class_names, names)), len(names))
+        return self._rows[key]
+
+
+@dataclass(frozen=True)
+class _CatalogReader(ContextView):
+    """A task's context in catalog order.
+
+    An absent weight row is that of the input's base, so that the input's norm and its distance from the base
+    are those of a member that left the row unchanged. For alignment it is 0, which favours no permutation.
+    """
+
+    catalog: _Catalog
+    is_alignment: bool = False
+    _input_rows: dict[int, _InputRows] = field(default_factory=dict)
+    _mean_rows: dict[TensorReference, Array] = field(default_factory=dict)
+
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        if key != _ROWS_KEY and not self.catalog.has_classes(key):
+            return self.context.read_tensor(input_index, key, rows)
+        if input_index not in self._input_rows:
+            self._input_rows[input_index] = self.catalog.read_rows(self.context, input_index)
+        own_rows, stored_count = self._input_rows[input_index]
+        if key == _ROWS_KEY:
+            return select_rows(own_rows, rows)
+        if key == CLASS_STATISTIC_KEYS.classes:
+            return _translate_rows(self.context.read_tensor(input_index, key, rows), own_rows)
+        axis = self.catalog.axes[key]
+        if np.array_equal(own_rows, np.arange(stored_count)):
+            return self.context.read_tensor(input_index, key, rows)
+        classes = select_rows(np.arange(own_rows.size), None if axis else rows)
+        is_absent = own_rows[classes] < 0
+        # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
+        sources = np.where(is_absent, classes % stored_count, own_rows[classes])
+        if axis:
+            ordered = self.context.read_tensor(input_index, key, rows).take(sources, axis)
+        else:
+            ordered = self.context.read_tensor(input_index, key, sources)
+        if not is_absent.any():
+            return ordered
+        ordered = np.require(ordered, requirements="W")
+        if input_index < 0:
+            ordered[is_absent] = self._read_mean_row(TensorReference(input_index, key))
+        elif self.is_alignment or not key.startswith(WEIGHT_PREFIX):
+            np.moveaxis(ordered, axis, 0)[is_absent] = 0
+        elif (base_index := self.catalog.get_fill_index(input_index)) is not None:
+            ordered[is_absent] = self.read_tensor(base_index, key, classes[is_absent])
+        return ordered
+
+    def _read_mean_row(self, reference: TensorReference) -> Array:
+        if reference not in self._mean_rows:
+            self._mean_rows[reference] = _compute_mean_row(self.context.read_tensor(*reference))
+        return self._mean_rows[reference]
+
+
+def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: TaskContext) -> Arrays:
+    """A class that no input holds keeps the base's row, or else starts as the mean of the merged rows."""
+    plan = catalog.plan
+    input_rows = [catalog.read_rows(context, index).rows for index in range(len(plan.inputs))]
+    is_held = np.any([rows >= 0 for rows in input_rows], axis=0)
+    tensors = {name: context.get_result(key)[name] for name, key in task_keys.items()}
+    if is_held.all():
+        return tensors
+    for name, merged in tensors.items():
+        tensors[name] = filled = merged.copy()
+        filled[~is_held] = _compute_mean_row(merged[is_held])
+        if plan.has_base:
+            base = context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)
+            kept_rows = np.flatnonzero(~is_held[: len(base)])
+            filled[kept_rows] = base[kept_rows]
+            restored_rows = np.flatnonzero(plan.retirement_masks.get(BASE_INDEX, ()))
+            filled[restored_rows] = merged[restored_rows]  # The base has them in their retired form.
+    return tensors
+
+
+def apply_catalog(plan: MergePlan, graph: TaskGraph, fill_absent_rows: bool) -> TaskGraph:
+    """Return ``graph`` for inputs in their own class orders. A spec without class names changes nothing."""
+    spec = plan.spec
+    if spec.class_names is None:
+        return graph
+    catalog = _Catalog(plan)
+    tasks = [task for task in graph.tasks.values() if any(catalog.has_classes(key) for _, key in task.reads)]
+    for is_alignment in (False, True):
+        selected_tasks = (task for task in tasks if is_alignment_task(task) == is_alignment)
+        create_view = partial(_CatalogReader, catalog=catalog, is_alignment=is_alignment)
+        graph = apply_view(graph, selected_tasks, create_view, catalog.list_sources)
+    graph = replace(graph, metadata=build_model_metadata(spec))
+    if not fill_absent_rows:
+        return graph
+    task_keys = {name: graph.output_keys[name] for name in spec.class_tensor_names}
+    reads = [catalog.get_row_source(index) for index in range(len(plan.inputs))]
+    reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in task_keys if plan.has_base]
+    fill = Task(
+        "catalog/fill",
+        partial(_fill_absent_rows, catalog, task_keys),
+        tuple(reads),
+        tuple(dict.fromkeys(task_keys.values())),
+    )
+    output_keys = {**graph.output_keys, **dict.fromkeys(task_keys, fill.key)}
+    return replace(graph, tasks={**graph.tasks, fill.key: fill}, output_keys=output_keys)

@@ -1,0 +1,91 @@
+"""Turns Gaussian classes into the weight and the bias of a linear layer."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.kernels.cholesky import divide_by_damped
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.released.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
+from fedmerge.merge.released.classifier.margins import NeighborPairs
+from fedmerge.merge.released.classifier.parameters import ClassifierParameters
+from fedmerge.merge.released.classifier.pooling import sample_evenly
+
+_TINY = np.finfo(np.float32).tiny
+_MIN_BLENDED_SEPARATION_RATIO = 0.75
+
+
+def compute_discriminant(
+    classes: GaussianClasses,
+    pairs: NeighborPairs,
+    trained_weight: Array | None,
+    choose_deviation: Callable[[float], float],
+    parameters: ClassifierParameters,
+) -> tuple[Array, Array]:
+    """Return the float32 weight (C, D) and the float64 bias (C,).
+
+    For whitened features x, the logit of a class with the mean z is proportional to z · (x - z / 2). The
+    samples of a class are further from an uncertain mean than from an exact one, and would go to its
+    neighbours, so the bias adds a part of the mean's squared error. ``choose_deviation`` sets the scale: it
+    maps the separation of the result's ``Margin`` to its deviation.
+    """
+    means = classes.means
+    squared_norms = dot_rows(means, means)
+    rows = means if trained_weight is None else _blend_rows(classes, pairs, trained_weight, squared_norms)
+    weight = classes.whitening.restore_weight(rows)
+    bias = parameters.uncertainty_bias * np.minimum(classes.errors, squared_norms)
+    # A class that was never described lies at the origin, and would take the samples between all others.
+    bias -= np.maximum(squared_norms, squared_norms[classes.measured_classes].min()) / 2
+    bias -= multiply_vector(weight, classes.center)
+    margin = pairs.measure_margin(weight)
+    scale = choose_deviation(margin.separation) / (margin.deviation or 1.0)
+    weight *= np.float32(scale)
+    return weight, scale * (bias - sum_floats(bias) / len(bias))
+
+
+def _blend_rows(
+    classes: GaussianClasses, pairs: NeighborPairs, trained_weight: Array, squared_norms: Array
+) -> Array:
+    """Return whitened rows between the means and ``trained_weight``, which suits non-Gaussian features.
+
+    The trained rows have the weight ρ², where ρ is their separation over the discriminant's.
+    Only their part that is orthogonal to the class's mean is used, and less of one above the median norm,
+    as of a new class. The means are returned if the result separates the classes far worse, as when most
+    pairs are new classes with nearly equal trained rows.
+    """
+    means, trained, best = classes.means, pairs.measure_margin(trained_weight), pairs.measure_discriminant()
+    if not trained.separation > 0:
+        return means
+    ratio = trained.separation / best.separation
+    fraction = min(ratio * ratio, 1)
+    rows = classes.whitening.whiten_weight(trained_weight)
+    mean_row = (sum_rows(rows[classes.measured_classes]) / classes.measured_classes.size).astype(np.float32)
+
+    def project_rows(block: slice) -> None:
+        rows[block] -= mean_row
+        lengths = dot_rows(rows[block], means[block]) / np.maximum(squared_norms[block], _TINY)
+        rows[block] -= lengths.astype(np.float32)[:, None] * means[block]
+
+    map_row_blocks(project_rows, rows.shape)
+    squared_changes = np.maximum(dot_rows(rows, rows), _TINY)
+    factors = np.minimum(np.median(squared_changes[classes.measured_classes]) / squared_changes, 1)
+    rows *= (factors * (fraction * trained.separation / trained.deviation)).astype(np.float32)[:, None]
+    rows += means
+    separation = pairs.measure_whitened_margin(rows).separation
+    return rows if separation >= _MIN_BLENDED_SEPARATION_RATIO * best.separation else means
+
+
+def absorb_bias(
+    weight: Array, bias: Array, classes: GaussianClasses, parameters: ClassifierParameters
+) -> None:
+    """Add to each row of ``weight`` its ``bias`` times the linear function of the features nearest to 1."""
+    sample = classes.means[sample_evenly(classes.measured_classes, parameters.large_sample_size)]
+    center = classes.whitening.whiten_features(classes.center[None])
+    covariance = multiply_by_transpose(sample) / np.float32(len(sample))
+    damping = 1 + MIN_RELATIVE_VARIANCE * sum_floats(covariance.diagonal())
+    direction = divide_by_damped(center, covariance, damping)
+    multiples = (bias / (1 + dot_all(direction, center))).astype(np.float32)
+    multiply_matrices(multiples[:, None], classes.whitening.restore_weight(direction), add_to=weight)

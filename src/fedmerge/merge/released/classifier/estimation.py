@@ -1,0 +1,211 @@
+"""Estimates every class's mean in the base's features, also of classes that no input describes."""
+
+import math
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.kernels.cholesky import invert_damped_factor
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
+from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.released.classifier.boundaries import fit_boundaries
+from fedmerge.merge.released.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Whitening
+from fedmerge.merge.released.classifier.offsets import remove_member_offsets
+from fedmerge.merge.released.classifier.parameters import ClassifierParameters
+from fedmerge.merge.released.classifier.pooling import (
+    ClassMeans,
+    InputStatistics,
+    average_means,
+    compute_covariance,
+    round_counts,
+    sample_classes,
+    sample_evenly,
+)
+from fedmerge.merge.released.classifier.transport import transport_vectors
+
+_EPSILON = float(np.finfo(np.float32).eps)
+_MIN_TRAINED_CORRELATION = 0.3
+_MIN_RELATIVE_SQUARED_NORM = 0.2
+_MAX_NEW_CLASS_CORRELATION = 0.5
+_MIN_SHARED_CLASS_COUNT = 8
+"""Fewer shared classes determine neither the map from older features nor its error. A late mean then
+describes only a class that the base's rows do not encode, or a shared one."""
+
+
+def estimate_classes(
+    groups: Sequence[Sequence[InputStatistics]],
+    base_weight: Array,
+    base_bias: Array,
+    parameters: ClassifierParameters,
+) -> GaussianClasses:
+    """``groups`` is the result of ``group_statistics``. ``base_weight`` is float32 (C, D).
+
+    The rows of a discriminant encode the class means, so the base's rows give a prior for every mean. The
+    inputs' samples then correct it, as far as their number allows.
+    """
+    pooled = average_means(groups[0], base_weight.shape)
+    remove_member_offsets(groups[0], pooled, parameters)
+    covariance = compute_covariance(groups[0], pooled.means, parameters.scatter_weight, parameters)
+    class_count = np.count_nonzero(pooled.counts)
+    mean_square = dot_all(pooled.means, pooled.means) / (class_count * len(covariance))
+    covariance[np.diag_indices(len(covariance))] += np.float32(MIN_RELATIVE_VARIANCE * mean_square)
+    whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
+    center = (sum_rows(pooled.means) / class_count).astype(np.float32)
+
+    def whiten_means(group: ClassMeans) -> ClassMeans:
+        return group._replace(means=whitening.whiten_features(np.subtract(group.means, center, group.means)))
+
+    pooled = whiten_means(pooled)
+    rows = whitening.whiten_weight(base_weight)
+    for group in groups[1:]:
+        late = whiten_means(average_means(group, base_weight.shape))
+        if group[0].age and np.count_nonzero(pooled.counts * late.counts) < _MIN_SHARED_CLASS_COUNT:
+            late.counts[(pooled.counts == 0) & _find_encoded_classes(rows)] = 0
+        _add_late_means(pooled, late, parameters)
+    errors = _shrink_means(pooled, parameters)
+    fitted_counts = _exclude_new_classes(rows, pooled, parameters)
+    if np.count_nonzero(fitted_counts) < 2:
+        means = _rescale_rows(rows, base_bias + multiply_vector(base_weight, center), pooled, parameters)
+    else:
+        correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
+        is_trained = correlation >= _MIN_TRAINED_CORRELATION
+        means = transport_vectors(rows, pooled.means, fitted_counts, parameters)
+        _correct_prior(means, pooled, fitted_counts, errors, is_trained, parameters)
+    return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
+
+
+def _add_late_means(pooled: ClassMeans, late: ClassMeans, parameters: ClassifierParameters) -> None:
+    """Add means from older features to ``pooled``. The error of their transport lowers their counts."""
+    shared = np.flatnonzero(pooled.counts * late.counts)
+    shared_counts = np.zeros(len(late.counts))
+    shared_counts[shared] = 1 / (1 / pooled.counts[shared] + 1 / late.counts[shared])
+    means = transport_vectors(late.means, pooled.means, shared_counts, parameters)
+    residuals = means[shared] - pooled.means[shared]
+    # Sampling noise alone would add 1 for each shared class to this sum.
+    excess = dot_all(shared_counts[shared], dot_rows(residuals, residuals)) / means.shape[1] - shared.size
+    error = max(excess, 0) / (sum_floats(shared_counts) or 1)
+    classes = np.flatnonzero(late.counts)
+    counts = 1 / (1 / late.counts[classes] + error)
+    pooled.counts[classes] += counts
+    fractions = (counts / pooled.counts[classes]).astype(np.float32)
+    pooled.means[classes] += fractions[:, None] * (means[classes] - pooled.means[classes])
+
+
+def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+    """Replace each mean z of n samples by z B (B + I / n)⁻¹, and return the expected squared errors (C,).
+
+    B is the covariance between classes. This removes the noise in directions in which classes do not differ.
+    """
+    classes, means = np.flatnonzero(pooled.counts), pooled.means
+    sample, weights = sample_classes(pooled.counts, parameters)
+    between = multiply_by_transpose(np.sqrt(weights)[:, None] * means[sample])
+    min_variance = MIN_RELATIVE_VARIANCE * sum_floats(between.diagonal())
+    variances = np.maximum(1 / round_counts(pooled.counts[classes]), min_variance)
+
+    def shrink_rows(indices: Array, matrix: Array, rows: slice) -> None:
+        means[indices[rows]] = multiply_matrices(means[indices[rows]], matrix)
+
+    errors = np.zeros(len(means))
+    for variance in np.unique(variances).tolist():
+        root = invert_damped_factor(between, variance)
+        matrix = np.eye(len(root), dtype=np.float32)
+        matrix -= np.float32(variance) * multiply_by_transpose(root, is_triangular=True)
+        indices = classes[variances == variance]
+        errors[indices] = variance * max(sum_floats(matrix.diagonal()), 0)
+        map_row_blocks(partial(shrink_rows, indices, matrix), (indices.size, len(root)))
+    return errors
+
+
+def _center_rows(rows: Array) -> Array:
+    centered: Array = rows - (sum_rows(rows) / len(rows)).astype(np.float32)
+    return centered
+
+
+def _find_encoded_classes(rows: Array) -> Array:
+    """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
+    centered = _center_rows(rows)
+    squared_norms = dot_rows(centered, centered)
+    return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
+
+
+def _exclude_new_classes(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+    """Return ``pooled.counts`` with 0 for the new classes.
+
+    A few distant classes put all other ``rows`` near the mean row. Those still correlate with their means.
+    """
+    is_encoded = _find_encoded_classes(rows)
+    classes = sample_evenly(np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size)
+    if classes.size > 1:
+        correlation = _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
+        is_encoded |= correlation > _MAX_NEW_CLASS_CORRELATION
+    counts: Array = pooled.counts * is_encoded
+    return counts
+
+
+def _compute_cosine(first: Array, second: Array) -> float:
+    return dot_all(first, second) / (math.sqrt(dot_all(first, first) * dot_all(second, second)) or 1.0)
+
+
+def _rescale_rows(rows: Array, biases: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+    """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
+
+    The encoded classes get the centre and the variance of the measured ones. A few measured classes give
+    both poorly, so the boundaries between the others correct them.
+    """
+    means, is_measured = _center_rows(rows), pooled.counts > 0
+    measured = pooled.means[is_measured]
+    is_encoded = _find_encoded_classes(rows)
+    row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
+    means *= np.float32(math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance))
+    classes = sample_evenly(np.flatnonzero(is_encoded & ~is_measured), parameters.large_sample_size)
+    if classes.size > 1:
+        fit_boundaries(means, rows, biases, classes)
+    means[is_measured] = measured
+    return means
+
+
+def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> float:
+    """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
+    classes, weights = sample_classes(pooled.counts, parameters)
+    rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
+    return _compute_cosine(rows, means)
+
+
+def _correct_prior(
+    means: Array,
+    pooled: ClassMeans,
+    fitted_counts: Array,
+    errors: Array,
+    is_trained: bool,
+    parameters: ClassifierParameters,
+) -> None:
+    """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
+
+    A prior's error is the mean squared difference of the two, or more where the class's own difference
+    exceeds it, as for a new product. Priors that explain none of the variance between classes get no weight.
+    The base may have been fitted to the same samples, so the average keeps the error of the measured mean.
+    ``fitted_counts`` (C,) weights the classes in the mean squared difference and in the variances.
+    """
+    sample, weights = sample_classes(fitted_counts, parameters)
+    variance = dot_all(weights.astype(np.float64), dot_rows(pooled.means, pooled.means)[sample]) + _EPSILON
+    differences, is_measured = np.subtract(pooled.means, means, pooled.means), pooled.counts > 0
+    squared_differences = dot_rows(differences, differences)
+    prior_error = dot_all(weights.astype(np.float64), squared_differences[sample])
+    prior_errors = np.maximum(squared_differences - errors, prior_error) + _EPSILON
+    fractions = is_measured * prior_errors / (prior_errors + errors * max(1 - prior_error / variance, 0))
+    errors[~is_measured] = prior_error
+    # A regression shortens the means. The resulting rise of their biases would identify an absent
+    # member's classes, so they regain the part of the variance that the priors of measured classes lack.
+    prior_variance = dot_all(weights.astype(np.float64), dot_rows(means, means)[sample])
+    scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
+    if not is_trained and prior_error >= variance:  # A random row would put its class beside a measured one.
+        scales[~is_measured] = 0
+
+    def correct_rows(rows: slice) -> None:
+        means[rows] *= scales[rows, None].astype(np.float32)
+        means[rows] += fractions[rows, None].astype(np.float32) * differences[rows]
+
+    map_row_blocks(correct_rows, means.shape)

@@ -1,0 +1,54 @@
+"""Classes as Gaussians with one covariance S, in the *whitened* coordinates in which S is the identity."""
+
+from dataclasses import dataclass
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
+from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.floats import sum_floats
+
+MIN_RELATIVE_VARIANCE = 1 / (1 << 18)
+"""The squared rounding error of bfloat16, in which updates hold their class means."""
+
+
+@dataclass(frozen=True)
+class Whitening:
+    """float32 (D, D) matrices with rootᵀ root = S and inverse_rootᵀ inverse_root = S⁻¹."""
+
+    root: Array
+    inverse_root: Array
+
+    @classmethod
+    def from_covariance(cls, covariance: Array, relative_damping: float) -> Self:
+        """S is ``covariance`` plus ``relative_damping`` times its mean variance."""
+        damping = relative_damping * sum_floats(covariance.diagonal()) / len(covariance) or 1.0
+        damped = covariance + np.diag(np.full(len(covariance), damping, np.float32))
+        inverse_root = invert_cholesky_factor(damped, damping)
+        return cls(multiply_matrices(inverse_root, damped), inverse_root)
+
+    def whiten_features(self, features: Array) -> Array:
+        return multiply_matrices(features, self.inverse_root.T)
+
+    def whiten_weight(self, weight: Array) -> Array:
+        """Return the rows that give the logits of ``weight`` (C, D) from whitened features."""
+        return multiply_matrices(weight, self.root.T)
+
+    def restore_weight(self, whitened_weight: Array) -> Array:
+        return multiply_matrices(whitened_weight, self.inverse_root)
+
+
+class GaussianClasses(NamedTuple):
+    """float32 ``means`` (C, D) are whitened, and relative to ``center`` (D,), a point among the features.
+
+    ``errors`` (C,) is the expected squared error of each mean. The round's inputs describe the ascending
+    ``measured_classes``.
+    """
+
+    whitening: Whitening
+    center: Array
+    means: Array
+    errors: Array
+    measured_classes: Array

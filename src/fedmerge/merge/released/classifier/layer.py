@@ -1,0 +1,176 @@
+"""The classifier of the new version, and the refitted classifier of its base."""
+
+from itertools import groupby
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import (
+    FEATURE_MAP_KEYS,
+    OVERCONFIDENCE_KEY,
+    SCALES_LOGITS_KEY,
+    WEIGHT_PREFIX,
+    can_fit_classifier,
+)
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+from fedmerge.merge.released.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.released.averaging.components import Component
+from fedmerge.merge.released.averaging.inputs import AlignedInputs, round_to_tensor
+from fedmerge.merge.released.classifier.calibration import measure_calibration
+from fedmerge.merge.released.classifier.discriminant import absorb_bias, compute_discriminant
+from fedmerge.merge.released.classifier.estimation import estimate_classes
+from fedmerge.merge.released.classifier.gaussians import GaussianClasses
+from fedmerge.merge.released.classifier.margins import NeighborPairs
+from fedmerge.merge.released.classifier.mixed_features import mix_statistics
+from fedmerge.merge.released.classifier.neighbors import Neighborhoods
+from fedmerge.merge.released.classifier.parameters import ClassifierParameters
+from fedmerge.merge.released.classifier.pooling import InputStatistics, read_statistics
+from fedmerge.merge.released.classifier.prediction import predict_classes
+from fedmerge.merge.released.classifier.trained_rows import add_trained_changes
+from fedmerge.merge.released.classifier.training_scale import compute_row_norm, compute_training_scale
+from fedmerge.merge.released.classifier.transport import inherit_errors
+
+_MIN_CURRENT_INPUT_COUNT = 3
+
+
+def supports_discriminant(plan: MergePlan, component: Component) -> bool:
+    """Return whether ``component`` is a plain linear classifier with class statistics."""
+    if len(component.layers) != 1 or not list_classifier_reads(plan, component.layers[0]):
+        return False
+    return can_fit_classifier(plan.spec)
+
+
+def list_discriminant_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    """Return what ``merge_classifier`` reads besides the inputs' weights and class statistics."""
+    reads = [
+        TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in layer.tensor_names if plan.has_base
+    ]
+    for index, summary in enumerate(plan.inputs):
+        keys = (key for key in (*FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY) if key in summary.keys)
+        reads += [TensorReference(index, key) for key in keys]
+    return reads
+
+
+def group_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
+) -> list[list[InputStatistics]]:
+    """Return the inputs' statistics by the features that they describe. The others are mapped to the first.
+
+    Unless three quarters have a feature map, all are converted to the features of earlier SDKs. Return none
+    if the weight is frozen, or if too few inputs from the round's base describe too few classes.
+    """
+    if inputs.has_frozen_weight:
+        return []
+    members, weight = read_statistics(inputs, layer, parameters), inputs.get_tensor_spec(str(layer.weight))
+    groups = _group_by_features(members)
+    if groups and 4 * sum(member.has_feature_map for member in members) >= 3 * len(members):
+        return groups
+    return _group_by_features([mix_statistics(inputs, weight, member) for member in members])
+
+
+def _group_by_features(members: list[InputStatistics]) -> list[list[InputStatistics]]:
+    def get_key(member: InputStatistics) -> tuple[int, bool]:
+        return member.age, not member.has_feature_map
+
+    groups = [list(group) for _, group in groupby(sorted(members, key=get_key), get_key)]
+    has_current_input = groups and groups[0][0].age == 0
+    return groups if has_current_input and _can_map_means(groups[0], members) else []
+
+
+def _count_classes(members: list[InputStatistics]) -> int:
+    return np.unique(np.concatenate([member.statistics.classes for member in members])).size
+
+
+def _can_map_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:
+    """The ``current`` ones among ``members`` alone give the covariance and the regression for the others."""
+    min_count = min(_MIN_CURRENT_INPUT_COUNT, len(members) - len(current))
+    return len(current) >= min_count and _count_classes(current) >= max(_count_classes(members) / 2, 2)
+
+
+def correct_classifier(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    groups: list[list[InputStatistics]],
+    merged: Arrays,
+    parameters: ClassifierParameters,
+) -> Arrays:
+    """Return the mean of the ``merged`` tensors and a discriminant, for inputs from independent starts.
+
+    Their class means are those of different networks, and predict the merged features poorly.
+    """
+    weight = merged[str(layer.weight)].astype(np.float32)
+    bias = np.zeros(len(weight)) if layer.bias is None else merged[layer.bias].astype(np.float64)
+    classes = estimate_classes(groups, weight, bias, parameters)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    discriminant = compute_discriminant(
+        classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
+    )
+    tensors = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+    return {
+        name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
+        for name, array in tensors.items()
+    }
+
+
+def merge_classifier(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    groups: list[list[InputStatistics]],
+    parameters: ClassifierParameters,
+) -> tuple[Arrays, Arrays]:
+    """Return the tensors of ``layer`` for the merged model, and those for the base, which may be none.
+
+    If most members scale their logits, the former include ``LOGIT_SCALE_KEY`` for the mean step. Otherwise
+    the rows themselves get the training scale, but stay as long as the trained ones.
+    """
+    summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
+    base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
+    base_bias = np.zeros(len(base_weight))
+    if layer.bias is not None:
+        base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
+    classes = base_classes = estimate_classes(groups, base_weight, base_bias, parameters)
+    neighborhoods = Neighborhoods(
+        classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
+    )
+    inherit_errors(classes, neighborhoods, base_weight, base_bias, parameters)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    calibration = measure_calibration(inputs, pairs, base_weight, parameters)
+
+    refitted: Arrays = {}
+    if groups[0][0].has_feature_map:
+        discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
+        refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+        classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
+        pairs = NeighborPairs(classes, parameters.small_sample_size)
+    add_trained_changes(inputs, base_weight)
+    discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
+    scale, tensors = compute_training_scale(discriminant[0], base_classes, classes, parameters), Arrays()
+    if 2 * sum(SCALES_LOGITS_KEY in summary.keys for summary in summaries) > len(summaries):
+        tensors[LOGIT_SCALE_KEY] = np.array(scale, np.float32)
+    else:
+        ratio = compute_row_norm(base_weight, parameters) / compute_row_norm(discriminant[0], parameters)
+        for array in discriminant:
+            array *= min(max(scale, ratio), 1.0)
+    return tensors | _create_tensors(inputs, layer, classes, *discriminant, parameters), refitted
+
+
+def _create_tensors(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    classes: GaussianClasses,
+    weight: Array,
+    bias: Array,
+    parameters: ClassifierParameters,
+) -> Arrays:
+    """If the layer's bias is missing or frozen, the weight takes over its part."""
+    tensors = {str(layer.weight): weight}
+    if layer.bias is None:
+        absorb_bias(weight, bias, classes, parameters)
+    elif inputs.is_frozen(layer.bias):
+        tensors[layer.bias] = inputs.read_aligned(0, layer.bias).astype(np.float64)
+        absorb_bias(weight, bias - tensors[layer.bias], classes, parameters)
+    else:
+        tensors[layer.bias] = bias
+    return {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}

@@ -1,0 +1,28 @@
+"""The constants of the classifier. docs/internals/merge-method.md has the formulas in which they appear."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class ClassifierParameters:
+    max_sample_count: float = 64.0
+    """One input's mean of a class counts as at most so many samples."""
+    offset_ridge: float = 4.0
+    scatter_weight: float = 4.0
+    covariance_damping: float = 0.03
+
+    transport_ridge: float = 0.25
+    neighbor_count: int = 4
+    uncertainty_bias: float = 0.2
+
+    residual_weight: float = 0.5
+    residual_variance_weight: float = 2.0
+
+    scarce_confidence_factor: float = 0.6
+    initial_scale: float = 0.6
+    max_row_norm: float = 0.25
+
+    small_sample_size: int = 128
+    """The number of classes in a member's scatter, in the offsets' basis and in a margin."""
+    large_sample_size: int = 4096
+    """The number of classes in a regression or a covariance."""

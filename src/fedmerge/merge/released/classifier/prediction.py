@@ -1,0 +1,164 @@
+"""Predicts the classes in the merged model's features, which nobody can measure before it is published."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.residual_codes import decode_residuals
+from fedmerge.formats.spec import TensorSpec
+from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
+from fedmerge.merge.kernels.cholesky import divide_by_damped
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats
+from fedmerge.merge.released.averaging.factors import Factor, take_columns
+from fedmerge.merge.released.averaging.inputs import AlignedInputs
+from fedmerge.merge.released.classifier.calibration import compute_sample_fraction
+from fedmerge.merge.released.classifier.gaussians import GaussianClasses, Whitening
+from fedmerge.merge.released.classifier.neighbors import Neighborhoods
+from fedmerge.merge.released.classifier.parameters import ClassifierParameters
+from fedmerge.merge.released.classifier.pooling import InputStatistics, average_means, compute_covariance
+from fedmerge.merge.released.permutation import compute_column_index
+from fedmerge.merge.released.shares import MAX_SIZE_WEIGHT, normalize_weights
+
+
+def predict_classes(
+    inputs: AlignedInputs,
+    weight: TensorSpec,
+    members: Sequence[InputStatistics],
+    base: GaussianClasses,
+    neighborhoods: Neighborhoods,
+    parameters: ClassifierParameters,
+) -> GaussianClasses:
+    """Apply the mean of the feature maps of ``members`` to every class of ``base``.
+
+    One map for all classes keeps look-alike classes comparable, whoever stocks them. A class also moves by a
+    part of what the maps leave unexplained at the members that stock it, and that part widens the covariance.
+    A class without samples moves with its neighbours. ``members`` must have the age 0, because the map of
+    a late input is defined on the features of an older base.
+    """
+    matrix, offset = _average_maps(inputs, weight, members)
+    residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
+    counts, shifts = average_means(residuals, weight.shape)
+    root = multiply_matrices(base.whitening.root, matrix)
+    covariance = multiply_by_transpose(root, add_to=compute_covariance(residuals, shifts, 1, parameters))
+    multiply_by_transpose(_compute_center_deviations(inputs, weight, members, base.center), add_to=covariance)
+    whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
+    shifts *= (counts / (counts + 1)).astype(np.float32)[:, None]
+    neighborhoods.add_average(shifts, shifts)
+    holder_errors = np.zeros(len(shifts))
+    if len(shifts) <= parameters.small_sample_size:
+        changes = _follow_holders(inputs, weight, members, base, (matrix, offset))
+        changes = whitening.whiten_features(changes)
+        # The move's direction is unreliable, so only its squared norm is used, in the class's bias.
+        holder_errors = dot_rows(changes, changes) / parameters.uncertainty_bias
+    means = whitening.whiten_features(multiply_matrices(base.means, root, add_to=shifts))
+    contraction = dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
+    return base._replace(
+        whitening=whitening,
+        center=multiply_matrices(base.center[None], matrix)[0] + offset,
+        means=means,
+        errors=contraction * base.errors + holder_errors,
+    )
+
+
+def _compute_center_deviations(
+    inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics], center: Array
+) -> Array:
+    """Return the float32 standard deviations (1, D) between the members' maps of the base's ``center``.
+
+    An activation of the mean weights is not the mean of the members' activations. That error has the same
+    sign in most units and grows with their deviation, so the predicted centre is uncertain along this vector.
+    """
+    centers = np.empty((len(members), len(center)), np.float32)
+    for row, member in zip(centers, members, strict=True):
+        base_units, slopes, input_basis, output_basis, offset = _read_map(inputs, weight, member)
+        low_rank_part = multiply_matrices(multiply_matrices(center[None], input_basis.T), output_basis)
+        row[:] = slopes * center[base_units] + low_rank_part[0] + offset
+    shares = np.array([normalize_weights([member.share for member in members])], np.float32)
+    centers -= multiply_matrices(shares, centers)
+    deviations: Array = np.sqrt(multiply_matrices(shares, np.square(centers)))
+    return deviations
+
+
+def _follow_holders(
+    inputs: AlignedInputs,
+    weight: TensorSpec,
+    members: Sequence[InputStatistics],
+    base: GaussianClasses,
+    mean_map: tuple[Array, Array],
+) -> Array:
+    """Return each class's float32 move (C, D) from ``mean_map`` toward the maps of its holders.
+
+    The merged backbone follows a member on inputs that only it has. This ridge regression estimates that. Its
+    result vanishes with many classes, because no class then has a direction of its own. It is
+    reduced on scarce data, where the maps are overfitted.
+    """
+    means = multiply_matrices(base.means, base.whitening.root)
+    weights, targets = np.zeros(len(means), np.float32), np.zeros_like(means)
+    for member in members:
+        classes, (matrix, offset) = member.statistics.classes, _average_maps(inputs, weight, [member])
+        fractions = (member.share * member.counts / sum_floats(member.counts)).astype(np.float32)
+        changes = multiply_matrices(means[classes] + base.center, matrix - mean_map[0]) + (
+            offset - mean_map[1]
+        )
+        weights[classes] += fractions
+        targets[classes] += fractions[:, None] * changes
+    moment = multiply_by_transpose(np.concatenate([base.whitening.root, np.sqrt(weights)[:, None] * means]))
+    projections = divide_by_damped(means, moment, sum_floats(moment.diagonal()) / len(moment))
+    projections *= np.square(np.float32(compute_sample_fraction(inputs.plan, means.size)))
+    return multiply_matrices(multiply_matrices(projections, means.T), targets)
+
+
+def _average_maps(
+    inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics]
+) -> tuple[Array, Array]:
+    """Return float32 T (D, D) and t (D,), with which the merged features are about base features · T + t."""
+    size = weight.shape[1]
+    matrix, offset = np.eye(size, dtype=np.float32), np.zeros(size, np.float32)
+    for member, share in zip(members, normalize_weights([item.share for item in members]), strict=True):
+        base_units, slopes, input_basis, output_basis, own_offset = _read_map(inputs, weight, member)
+        factor = np.float32(share)
+        multiply_matrices((factor * input_basis).T, output_basis, add_to=matrix)
+        matrix[base_units, np.arange(size)] += factor * slopes
+        matrix[np.diag_indices(size)] -= factor
+        offset += factor * own_offset
+    return matrix, offset
+
+
+def _read_map(
+    inputs: AlignedInputs, weight: TensorSpec, member: InputStatistics
+) -> tuple[Array, Array, Array, Array, Array]:
+    """Return the aligned base units, slopes, input basis, output basis and offset of a member's map."""
+    index, keys = member.input_index, FEATURE_MAP_KEYS
+    columns = compute_column_index(weight, inputs.permutations[index])
+    base_units, slopes, output_basis, offset = (
+        take_columns(inputs.context.read_tensor(index, key), columns)
+        for key in (keys.base_units, keys.slopes, keys.output_basis, keys.offset)
+    )
+    input_basis = inputs.context.read_tensor(index, keys.input_basis)
+    return base_units, slopes, input_basis.astype(np.float32), output_basis.astype(np.float32), offset
+
+
+def _read_residuals(
+    inputs: AlignedInputs, weight: TensorSpec, member: InputStatistics, parameters: ClassifierParameters
+) -> InputStatistics:
+    """Return the weighted residuals of a member's map, in the form of its class statistics."""
+    index, size, keys = member.input_index, weight.shape[1], FEATURE_MAP_KEYS
+    columns = compute_column_index(weight, inputs.permutations[index])
+    scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32)
+    # The merged backbone does not follow a discounted input, even on classes that only it holds.
+    discount = min(MAX_SIZE_WEIGHT * member.share / max(inputs.shares), 1)
+    scales *= np.float32(parameters.residual_weight * discount)
+
+    def read_means(selection: slice | Array) -> Array:
+        rows = member.statistics.stored_rows[selection]
+        codes = inputs.context.read_tensor(index, keys.residual_codes, rows)
+        return take_columns(decode_residuals(codes, scales[rows], size), columns)
+
+    variances = take_columns(inputs.context.read_tensor(index, keys.residual_diagonal), columns)
+    variances = variances.astype(np.float64) * parameters.residual_variance_weight
+    covariance = Factor(np.zeros((0, size), np.float32), variances)
+    return member._replace(
+        statistics=member.statistics._replace(read_means=read_means, covariance=covariance)
+    )

@@ -1,0 +1,73 @@
+"""Sums the members' changes of the classifier's rows. No other part of the classifier reads their weights."""
+
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.update_schema import CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS, WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+from fedmerge.merge.kernels.averaging import add_scaled_rows
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
+from fedmerge.merge.released.averaging.class_statistics import list_classifier_reads, read_stocked_classes
+from fedmerge.merge.released.averaging.components import Component, ComponentPart
+from fedmerge.merge.released.averaging.inputs import AlignedInputs
+from fedmerge.merge.released.averaging.rebasing import list_rebasing_reads
+
+_PART_SIZE_MULTIPLE = 8  # About 16 MiB of each input. It does not affect the result.
+
+
+def list_row_parts(plan: MergePlan, component: Component) -> list[ComponentPart]:
+    """Return one part per block of rows, for a classifier with a base."""
+    name, count_keys = str(component.layers[0].weight), (CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.counts)
+    statistics = list_classifier_reads(plan, component.layers[0])
+    reads = [
+        TensorReference(index, WEIGHT_PREFIX + tensor_name)
+        for index in (BASE_INDEX, *range(len(plan.inputs)))
+        for tensor_name in component.tensor_names
+    ]
+    reads += [read for read in statistics if read.key in (*count_keys, CLASS_STATISTIC_KEYS.classes)]
+    reads += list_rebasing_reads(plan, component.tensor_names)
+    row_count, column_count = plan.spec.tensors_by_name[name].shape
+    return [
+        ComponentPart(
+            f"rows-{rows.start}", tuple(dict.fromkeys(reads)), partial(_sum_changes, component, rows)
+        )
+        for rows in list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
+    ]
+
+
+def _sum_changes(component: Component, rows: slice, inputs: AlignedInputs) -> Arrays:
+    """Return ``rows`` of Σ n_k (w_k - base) over the members that stock each class.
+
+    The sum is rounded to bfloat16, which halves what crosses the network.
+    """
+    layer, name = component.layers[0], str(component.layers[0].weight)
+    indices = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)})
+    classes_by_input = {index: read_stocked_classes(inputs, index)[0] for index in indices}
+    change = np.empty((rows.stop - rows.start, inputs.get_tensor_spec(name).shape[1]), NUMPY_DTYPES["BF16"])
+
+    def sum_block(block: slice) -> None:
+        start, stop = rows.start + block.start, rows.start + block.stop
+        base = inputs.read_stored_rows(BASE_INDEX, name, slice(start, stop)).astype(np.float32)
+        total = np.zeros_like(base)
+        for index, classes in classes_by_input.items():
+            stocked = classes[slice(*classes.searchsorted([start, stop]))] - start
+            shares = np.full(stocked.size, inputs.shares[index])
+            trained = inputs.read_float32_matrix(index, name, slice(start, stop))
+            add_scaled_rows(trained, shares, total, stocked, stocked)
+            add_scaled_rows(base, -shares, total, stocked, stocked)
+        change[block] = total
+
+    map_row_blocks(sum_block, change.shape)
+    return {"classes": np.arange(rows.start, rows.stop), "change": change}
+
+
+def add_trained_changes(inputs: AlignedInputs, base_weight: Array) -> None:
+    """Add the results of the parts to the float32 ``base_weight``."""
+
+    def add_part(key: str) -> None:
+        part = inputs.context.get_result(key)
+        add_scaled_rows(part["change"], np.ones(len(part["classes"])), base_weight, part["classes"])
+
+    map_in_parallel(add_part, inputs.part_keys, base_weight.size)

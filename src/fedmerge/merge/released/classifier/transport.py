@@ -1,0 +1,79 @@
+"""Predicts class means from other vectors per class: a classifier's rows, or the means in older features."""
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.merge.kernels.cholesky import invert_damped_factor
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
+from fedmerge.merge.released.classifier.gaussians import GaussianClasses
+from fedmerge.merge.released.classifier.neighbors import Neighborhoods
+from fedmerge.merge.released.classifier.parameters import ClassifierParameters
+from fedmerge.merge.released.classifier.pooling import sample_classes
+
+_TINY = np.finfo(np.float32).tiny
+
+
+def transport_vectors(sources: Array, means: Array, counts: Array, parameters: ClassifierParameters) -> Array:
+    """Return the prediction of ``means`` (C, D) from ``sources`` (C, D), which are overwritten; all float32.
+
+    The prediction is a shift and a scale, plus a ridge regression of the rest, fitted on the classes with
+    positive ``counts`` (C,). Each of those gets its leave-one-out prediction, so its error is like that of
+    any other class. Look-alike classes move together, so the others also get their neighbours' residuals.
+    """
+    classes, weights = sample_classes(counts, parameters)
+    if classes.size < 2:
+        return sources
+    source_center, mean_center = (
+        multiply_matrices(weights[None], rows[classes]) for rows in (sources, means)
+    )
+    sources -= source_center
+    roots = np.sqrt(weights)[:, None]
+    design, targets = roots * sources[classes], roots * (means[classes] - mean_center)
+    variance = dot_all(design, design) or 1.0
+    scale = np.float32(max(dot_all(design, targets), 0) / variance)
+    targets -= scale * design
+
+    root = invert_damped_factor(
+        multiply_by_transpose(design), parameters.transport_ridge * variance / classes.size
+    )
+    design = multiply_matrices(design, root.T)
+    moments = multiply_matrices(design.T, targets)
+    matrix = multiply_matrices(root.T, moments)
+    matrix[np.diag_indices(len(matrix))] += scale
+    predictions = multiply_matrices(sources, matrix)
+    predictions += mean_center
+    neighborhoods = Neighborhoods(predictions, means, np.flatnonzero(counts), parameters.neighbor_count)
+    neighborhoods.add_average(means, predictions)
+    neighborhoods.add_average(predictions, predictions, factor=-1)
+
+    complements = np.maximum(1 - weights - dot_rows(design, design), np.finfo(np.float16).eps)
+    residuals = means[classes] - predictions[classes]
+    predictions[classes] = means[classes] - residuals / complements.astype(np.float32)[:, None]
+    return predictions
+
+
+def inherit_errors(
+    classes: GaussianClasses,
+    neighborhoods: Neighborhoods,
+    base_weight: Array,
+    base_bias: Array,
+    parameters: ClassifierParameters,
+) -> None:
+    """Raise the ``errors`` of the classes without samples to those that the base's bias accounts for.
+
+    The transport's residuals measure only this round's error. The errors of earlier rounds without samples
+    show in the base: its boundary between such a class and a neighbour lies beyond their midpoint.
+    """
+    means, missing = classes.means, neighborhoods.missing_classes
+    total = np.zeros(missing.size)
+    for neighbors, weights in neighborhoods.columns:
+        rows, differences = base_weight[missing] - base_weight[neighbors], means[missing] - means[neighbors]
+        logits = base_bias[missing] - base_bias[neighbors] + multiply_vector(rows, classes.center)
+        rows = classes.whitening.whiten_weight(rows)
+        slopes = dot_rows(rows, differences)
+        logits += dot_rows(rows, means[missing]) - slopes / 2
+        biases = logits * np.maximum(slopes, 0) / (dot_rows(rows, rows) + _TINY)
+        # The base's boundary lies beyond the neighbour itself if that is a new class.
+        total += weights * np.minimum(biases, dot_rows(differences, differences) / 2)
+    classes.errors[missing] = np.maximum(classes.errors[missing], total / parameters.uncertainty_bias)

@@ -1,0 +1,112 @@
+"""Compares each input's weights with those of its base, in one streaming pass."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, MergePlan
+from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_squares_and_distance
+from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
+from fedmerge.merge.released.averaging.batch_norm import get_statistic_names
+from fedmerge.merge.released.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.released.omission import is_omitted
+from fedmerge.merge.released.permutation import is_identity
+
+NORM, BASE_NORM, DISTANCE, BASE_DISTANCE = range(4)
+"""The columns of a measurement: the root mean squares of w, of its base b, of w - b, and of b minus the
+plan's base. The last three are 0 for an input without a base."""
+
+_MAX_SQUARE_SUM = 1e76
+
+
+def list_base_indices(plan: MergePlan) -> list[int]:
+    indices = {plan.get_base_index(index) for index in range(len(plan.inputs))}
+    return sorted(
+        {index for index in indices if index is not None} | ({BASE_INDEX} if plan.has_base else set())
+    )
+
+
+def measure_in_nearer_order(inputs: AlignedInputs, names: list[str]) -> tuple[Array, AlignedInputs]:
+    """Measure each input aligned or unaligned, whichever is nearer its base. Also return it in that order.
+
+    Inputs are aligned to the first one. If that is broken, its units mislead the matching of the others.
+    """
+    aligned = _measure_parameters(inputs, names)
+    if all(is_identity(order) for by_group in inputs.permutations for order in by_group.values()):
+        return aligned, inputs
+    unaligned = _measure_parameters(replace(inputs, permutations=[{}] * len(aligned)), names)
+    is_nearer = aligned[:, DISTANCE] < unaligned[:, DISTANCE]
+    permutations = [inputs.permutations[index] if is_nearer[index] else {} for index in inputs.indices]
+    return np.where(is_nearer[:, None], aligned, unaligned), replace(inputs, permutations=permutations)
+
+
+def _measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
+    """Return the float64 measurements (K, 4) of the tensors ``names``, taken as one vector."""
+    plan = inputs.plan
+    sums = np.zeros((len(plan.inputs), 4))
+    for name in names:
+        sums += _sum_squares(inputs, name)
+    return np.sqrt(sums / sum(inputs.get_tensor_spec(name).element_count for name in names))
+
+
+def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
+    plan, tensor = inputs.plan, inputs.get_tensor_spec(name)
+
+    def read_base(index: int, rows: slice) -> Array:
+        with np.errstate(over="ignore"):
+            return inputs.read_stored_rows(index, name, rows).astype(np.float32, copy=False)
+
+    def compare_rows(index: int, base_index: int | None, rows: slice) -> tuple[float, float]:
+        values = read_base(index, rows) if index < 0 else inputs.read_float32_matrix(index, name, rows)
+        base = values if base_index is None else read_base(base_index, rows)
+        if index >= 0 and (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
+            # The base's rows stand in for absent classes, but alignment has permuted them with the input's.
+            values = np.where(row_weights == 1, values, base)
+        return sum_squares_and_distance(values, base)
+
+    def compare_with_base(index: int) -> Array:
+        """Return ‖w‖² and ‖w - b‖², saturated. The base b of a base is the plan's; without one, b = w."""
+        base_index = plan.get_base_index(index) if index >= 0 else BASE_INDEX if plan.has_base else None
+        sums = np.zeros(2)
+        for rows in list_streaming_blocks(*get_matrix_shape(tensor)):
+            sums += compare_rows(index, base_index, rows)
+        return np.where(sums < _MAX_SQUARE_SUM, sums, _MAX_SQUARE_SUM)
+
+    unchanged = {
+        index: base_index
+        for index in inputs.indices
+        if is_omitted(plan, index, name)
+        and not inputs.permutations[index]
+        and (base_index := plan.get_base_index(index)) is not None
+    }
+    indices = [*(index for index in inputs.indices if index not in unchanged), *list_base_indices(plan)]
+    sums = dict(zip(indices, map_in_parallel(compare_with_base, indices, tensor.element_count), strict=True))
+    sums |= {index: np.array([sums[base_index][0], 0.0]) for index, base_index in unchanged.items()}
+    result = np.zeros((len(plan.inputs), 4))
+    for index, row in enumerate(result):
+        row[NORM] = sums[index][0]
+        if (base_index := plan.get_base_index(index)) is not None:
+            row[DISTANCE], (row[BASE_NORM], row[BASE_DISTANCE]) = sums[index][1], sums[base_index]
+    return result
+
+
+def measure_running_statistics(inputs: AlignedInputs, layer: LayerSpec) -> Array:
+    """Return the measurements (K, 4) of one number: the root mean square activation √mean(μ² + var)."""
+
+    def measure_activation(index: int) -> float:
+        keys = (WEIGHT_PREFIX + name for name in get_statistic_names(layer))
+        mean, variance = (inputs.context.read_tensor(index, key).astype(np.float64) for key in keys)
+        return math.sqrt(min((dot_all(mean, mean) + sum_floats(variance)) / mean.size, _MAX_SQUARE_SUM))
+
+    plan = inputs.plan
+    base_norms = {index: measure_activation(index) for index in list_base_indices(plan)}
+    measurements = np.zeros((len(plan.inputs), 4))
+    for index, row in enumerate(measurements):
+        row[NORM] = measure_activation(index)
+        if (base_index := plan.get_base_index(index)) is not None:
+            row[BASE_NORM], row[DISTANCE] = base_norms[base_index], abs(row[NORM] - base_norms[base_index])
+    return measurements

@@ -1,0 +1,174 @@
+"""The tasks of the outlier stage:  align/*  ->  outliers/<component>  ->  outliers"""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import (
+    ACCURACY_GAIN_KEY,
+    LEARNING_RATE_KEY,
+    STEP_COUNT_KEY,
+)
+from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.kernels.floats import sum_floats, sum_rows
+from fedmerge.merge.released.alignment import Alignment
+from fedmerge.merge.released.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.released.averaging.components import list_components
+from fedmerge.merge.released.averaging.folding import divide_or_default
+from fedmerge.merge.released.averaging.inputs import AlignedInputs
+from fedmerge.merge.released.averaging.parameters import AveragingParameters
+from fedmerge.merge.released.outliers.distances import BASE_NORM, DISTANCE, NORM, list_base_indices
+from fedmerge.merge.released.outliers.measurements import (
+    list_class_measurement_reads,
+    list_measurement_reads,
+    measure_class_statistics,
+    measure_component,
+)
+from fedmerge.merge.released.outliers.parameters import OutlierParameters
+from fedmerge.merge.released.outliers.weight_factors import (
+    Measurements,
+    compute_step,
+    compute_weight_factors,
+    create_report,
+)
+from fedmerge.merge.released.permutation import get_tensor_groups
+
+ALL_REJECTED_CODE = "all_inputs_rejected"
+
+_SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
+
+
+def build_outlier_tasks(
+    plan: MergePlan, alignment: Alignment | None, parameters: OutlierParameters
+) -> list[Task]:
+    """Return a task per component, and last the one with ``weight_factors``, ``faults`` and ``step``."""
+    # Without a base only norms are compared, which no permutation changes, so nothing waits for alignment.
+    alignment = alignment if list_base_indices(plan) else None
+    tasks = []
+    for component in list_components(plan.spec):
+        tensors = [plan.spec.tensors_by_name[name] for name in component.tensor_names]
+        groups = get_tensor_groups(tensors)
+        task = Task(
+            f"outliers/{component.name}",
+            partial(
+                _run_measurement, plan, alignment, groups, partial(measure_component, component=component)
+            ),
+            tuple(list_measurement_reads(plan, component)),
+            alignment.get_dependencies(groups) if alignment else (),
+            _SECONDS_PER_ELEMENT * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
+        )
+        tasks.append(task)
+        for layer in component.layers:  # The statistics and the weights may be on different nodes.
+            if list_classifier_reads(plan, layer):
+                measure = partial(measure_class_statistics, layer=layer, parameters=parameters)
+                statistics = tuple(list_class_measurement_reads(plan, layer))
+                tasks.append(
+                    Task("outliers/classes", partial(_run_measurement, plan, None, (), measure), statistics)
+                )
+    keys = tuple(task.key for task in tasks)
+    reads = tuple(
+        TensorReference(index, key)
+        for index, summary in enumerate(plan.inputs)
+        for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY)
+        if key in summary.keys
+    )
+    function = partial(_weigh_inputs, plan, parameters, keys)
+    likely_result = {"weight_factors": np.ones(len(plan.inputs)), "step": np.array(1.0)}
+    return [*tasks, Task("outliers", function, reads, keys, likely_result=likely_result)]
+
+
+def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
+    """Return the reports in the last task's ``result``, by digest."""
+    reports = map(create_report, result["weight_factors"].tolist(), result["faults"].tolist())
+    return dict(zip((summary.digest for summary in plan.inputs), reports, strict=True))
+
+
+def convert_to_report(error: Exception) -> InputReport | None:
+    """Return the report of every input if ``error`` says that the merge rejected them all, or else None."""
+    if isinstance(error, FedmergeError) and error.code == ALL_REJECTED_CODE:
+        return InputReport(0.0, error.code, error.message)
+    return None
+
+
+def _run_measurement(
+    plan: MergePlan,
+    alignment: Alignment | None,
+    groups: Sequence[str],
+    measure: Callable[[AlignedInputs], Arrays],
+    context: TaskContext,
+) -> Arrays:
+    count = len(plan.inputs)
+    orders = [alignment.read_permutations(context, i, groups) if alignment else {} for i in range(count)]
+    inputs = AlignedInputs(context, plan, AveragingParameters(), [1 / count] * count, orders)
+    return measure(inputs)
+
+
+def _weigh_inputs(
+    plan: MergePlan, parameters: OutlierParameters, keys: Sequence[str], context: TaskContext
+) -> Arrays:
+    measured = _collect_measurements(plan, keys, context)
+    factors, faults = compute_weight_factors(measured, parameters)
+    if not factors.any():
+        message = create_report(0.0, faults.min()).message
+        raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
+    step = compute_step(measured, factors, plan.noise_variance, parameters)
+    return {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+
+
+def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
+    def read_scalars(key: str) -> Array:
+        items = enumerate(plan.inputs)
+        return np.array([float(context.read_tensor(i, key)) if key in s.keys else np.nan for i, s in items])
+
+    def read_class_result(name: str, dtype: type) -> Array:
+        return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), dtype))
+
+    def concatenate_results(name: str) -> Array:
+        return np.concatenate([result[name] for result in results if name in result])
+
+    results = [context.get_result(key) for key in keys]
+    layers, sizes, is_classifier = map(concatenate_results, ("layers", "sizes", "is_classifier"))
+    row_counts, row_fractions = map(concatenate_results, ("matrix_row_counts", "row_fractions"))
+    activations, buffers = map(concatenate_results, ("magnitudes", "buffers"))
+    squares, has_matrix = np.square(layers) * sizes[:, None, None], row_counts > 0
+    # The classifier's change depends on the number of classes that a member stocks.
+    is_hidden = ~is_classifier | is_classifier.all()
+    # The gains of normalisation layers are near 1 even in unrelated models.
+    hidden, matrices = squares[is_hidden], squares[is_hidden & has_matrix]
+    matrix_squares, base_squares = sum_rows(matrices[..., NORM]), sum_rows(matrices[..., BASE_NORM])
+    products = (matrix_squares + base_squares - sum_rows(matrices[..., DISTANCE])) / 2
+    base_scales = divide_or_default(products, base_squares, 1.0)
+    magnitudes = np.concatenate([layers[..., [NORM, BASE_NORM]], activations, buffers])
+    layer_floors = np.where(has_matrix, np.sqrt(row_counts / sizes), 1)
+    ages = np.array([summary.age for summary in plan.inputs])
+    return Measurements(
+        magnitudes=magnitudes[..., NORM],
+        base_magnitudes=magnitudes[..., BASE_NORM],
+        magnitude_floors=np.r_[layer_floors, np.ones(len(activations)), np.full(len(buffers), np.inf)],
+        is_activation=np.repeat([False, True, False], [len(layers), len(activations), len(buffers)]),
+        norms=np.sqrt(sum_rows(squares[..., NORM])),
+        base_norms=np.sqrt(sum_rows(squares[..., BASE_NORM])),
+        hidden_norms=np.sqrt(sum_rows(hidden[..., NORM])),
+        parameter_count=sum_floats(sizes),
+        # PyTorch's default initialisation gives each row the squared norm 1/3.
+        standard_norm=math.sqrt(sum_floats(row_counts[~is_classifier]) / 3),
+        squared_distances=divide_or_default(hidden[..., DISTANCE], row_fractions[is_hidden], 0.0)
+        / np.square(1 + ages),
+        squared_base_norms=hidden[..., BASE_NORM],
+        base_scales=base_scales,
+        matrix_base_norms=np.sqrt(base_squares),
+        orthogonal_norms=np.sqrt(np.maximum(matrix_squares - base_scales * products, 0)),
+        label_excesses=read_class_result("label_excesses", float),
+        has_matching_classes=read_class_result("has_matching_classes", bool),
+        has_single_class=read_class_result("has_single_class", bool),
+        base_accuracies=np.fmax(read_class_result("base_accuracies", float), 0),
+        ages=ages,
+        sample_counts=np.array([summary.sample_count for summary in plan.inputs], np.float64),
+        step_counts=read_scalars(STEP_COUNT_KEY),
+        learning_rates=read_scalars(LEARNING_RATE_KEY),
+        accuracy_gains=np.clip(read_scalars(ACCURACY_GAIN_KEY), -1, 1),
+    )
