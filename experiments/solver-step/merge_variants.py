@@ -9,8 +9,8 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.quality import runs, settings
-from fedmerge.merge.algorithm_3 import Algorithm3Rules
-from fedmerge.merge.averaging.extrapolation import ExtrapolatedLayer
+from fedmerge.merge.released.algorithm_3 import Algorithm3Rules
+from fedmerge.merge.released.averaging.extrapolation import ExtrapolatedLayer
 
 
 def override_parameters(**overrides):
