@@ -43,6 +43,12 @@ class Version:
         return self.number
 
 
+def resolve_base_number(versions: Sequence[VersionOverview], number: int, model_digest: str | None) -> int:
+    """Return ``number``, or if a recovery lost that version and published its model again, the new number."""
+    first = next((item for item in versions if item.version >= number), None)
+    return first.version if first and first.model_digest == model_digest else number
+
+
 def is_base_revoked(versions: Sequence[VersionOverview], number: int) -> bool:
     """Whether a rollback has undone version ``number``, which is then withdrawn or lost in a restore."""
     return all(item.status == "withdrawn" for item in versions if item.version == number) and any(

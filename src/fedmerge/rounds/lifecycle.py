@@ -273,8 +273,7 @@ def append_version(federation: Federation, manifest: Manifest) -> Federation:
         manifest_digest=manifest.digest,
         manifest_format_version=manifest.format_version,
     )
-    oldest = manifest.version if manifest.first_lost_version else federation.oldest_base_version
-    return federation.model_copy(update={"latest_version": latest, "oldest_base_version": oldest})
+    return federation.model_copy(update={"latest_version": latest})
 
 
 def publish_round(
@@ -301,11 +300,30 @@ def count_lost_publication(federation: Federation, now: float) -> Federation:
     return federation.model_copy(update={"publication_times": publication_times})
 
 
-def restore_version(federation: Federation, manifest: Manifest) -> Federation:
-    """Append a rollback. It merges no update, so the weekly publication limit does not apply."""
+def restore_version(
+    federation: Federation, manifest: Manifest, oldest_base_version: int | None = None
+) -> Federation:
+    """Append a rollback. It merges no update, so the weekly publication limit does not apply.
+
+    It invalidates all earlier bases. A recovery that republishes the latest model has undone no known merge,
+    so it passes ``oldest_base_version``, and invalidates only the bases before that.
+    """
+    assert federation.latest_version is not None
+    if oldest_base_version is None or manifest.model_digest != federation.latest_version.model_digest:
+        oldest_base_version = manifest.version
+    oldest_base_version = max(oldest_base_version, federation.oldest_base_version)
     return append_version(federation, manifest).model_copy(
-        update={"oldest_base_version": manifest.version, "discounts": ()}
+        update={"oldest_base_version": min(oldest_base_version, manifest.version), "discounts": ()}
     )
+
+
+def _list_merged_versions(federation: Federation) -> list[int]:
+    return [n for n in federation.list_version_numbers() if n and n not in federation.rollback_origins]
+
+
+def count_merges(federation: Federation, base_version: int, last_version: int) -> int:
+    """Return the number of merges after ``base_version``, up to and including ``last_version``."""
+    return sum(base_version < number <= last_version for number in _list_merged_versions(federation))
 
 
 def check_current_round(federation: Federation, number: int) -> None:
@@ -347,16 +365,13 @@ def check_base_version(
 ) -> None:
     """Accept the previous version, and any that was the latest within a week, but none before a rollback.
 
-    An omitted base counts as 0 but can be any version, so it does not get the week.
+    An omitted base counts as 0 but can be any version, so it does not get the week. A recovery's version
+    is no merge, so it makes no base older.
     """
     latest = federation.latest_version.number if federation.latest_version else 0
     recent_count = sum(time >= now - MAX_BASE_AGE_SECONDS for time in federation.publication_times)
-    oldest = max(latest - (1 if is_omitted else max(recent_count, 1)), federation.oldest_base_version)
-    if federation.is_lost_version(base_version):
-        raise UploadRejectedError(
-            "unknown_base_version",
-            f"base_version {base_version} was lost in a restore. Train from the latest version.",
-        )
+    max_age = 1 if is_omitted else max(recent_count, 1)
+    oldest = max([*_list_merged_versions(federation)[:-max_age], federation.oldest_base_version])
     if base_version > latest:
         raise UploadRejectedError(
             "unknown_base_version", f"base_version {base_version} does not exist; the latest is {latest}."

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.membership.records import NodeRecord
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
-from fedmerge.rounds import uploads
+from fedmerge.rounds import lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, Upload
 from fedmerge.rounds.repository import Reader, Repository
@@ -92,7 +92,6 @@ async def read_accepted_uploads(repository: Repository, name: str, round_number:
 async def _describe_uploads(
     reader: Reader, federation: Federation, accepted: Sequence[Upload], base_version: int | None
 ) -> list[RequestInput]:
-    """No rollback lies between an accepted base and ``base_version``, so their difference counts merges."""
     models = await _read_models(reader, federation.name, {upload.base_version for upload in accepted})
     model_digests = {model.version: model.model_digest for model in models}
     return [
@@ -102,7 +101,7 @@ async def _describe_uploads(
             spec_digest=federation.get_upload_spec_digest(upload),
             base_version=upload.base_version,
             base_digest=model_digests.get(upload.base_version),
-            age=(base_version or 0) - upload.base_version,
+            age=lifecycle.count_merges(federation, upload.base_version, base_version or 0),
             round=upload.round,
             upload_id=upload.upload_id,
         )

@@ -2,7 +2,7 @@
 
 Members may have seen versions that the store no longer knows. So each federation skips every number that
 those can have had, and rolls back to its latest known version that was not withdrawn. The rollback ends the
-current round, which may have been published already, and refuses every update that was trained before it.
+current round, which may have been published already. Updates from the restored model stay valid.
 """
 
 import math
@@ -149,7 +149,9 @@ async def _recover_federation(
         # Members need a model to train from, also if every one that survives was withdrawn.
         restored_number = max(usable_numbers or numbers)
         request = Rollback(version=restored_number, round=round_number, reason=_REASON)
-        await roll_back(transaction, name, request, approves=False)
+        # A lost rollback still invalidates the bases before it.
+        oldest_base_version = snapshot.federation.oldest_base_version if snapshot else 0
+        await roll_back(transaction, name, request, approves=False, oldest_base_version=oldest_base_version)
 
     async def withdraw_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)

@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 
 from fedmerge.errors import ConflictError, NotFoundError, UploadRejectedError
 from fedmerge.formats.digest import UpdateDescriptor
-from fedmerge.formats.update_schema import find_omitted_names
 from fedmerge.protocol.messages import ErrorDetail, Receipt, UploadStatus
 from fedmerge.rounds import lifecycle
+from fedmerge.rounds.bases import identify_base
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repository import Reader, Transaction
@@ -122,10 +122,7 @@ async def start_upload(
         if reference.digest == descriptor.digest:
             upload = await read_upload(transaction, federation_name, reference.upload_id)
             return await resolve_upload(transaction, federation, upload), False
-    lifecycle.check_base_version(
-        federation, descriptor.base_version, transaction.now, descriptor.is_base_omitted
-    )
-    await _check_base_digest(transaction, federation, descriptor)
+    base_version = await identify_base(transaction, federation, descriptor, transaction.now)
     if participation.upload_count >= MAX_UPLOAD_COUNT:
         raise ConflictError(
             "too_many_uploads",
@@ -142,7 +139,7 @@ async def start_upload(
         member_index=current.members.index(member),
         round=current.number,
         digest=descriptor.digest,
-        base_version=descriptor.base_version,
+        base_version=base_version,
         spec_digest=spec_digest,
     )
     pending = (*participation.pending, UploadReference(upload_id=upload.upload_id, digest=upload.digest))
@@ -256,29 +253,6 @@ def write_rejection(
     rejected = upload.model_copy(update={"state": "rejected", "reason": reason})
     transaction.put_record(FederationKeys(federation_name).get_upload_key(upload.upload_id), rejected)
     delete_upload_data(transaction, federation_name, upload.upload_id)
-
-
-async def _check_base_digest(reader: Reader, federation: Federation, descriptor: UpdateDescriptor) -> None:
-    number, latest = descriptor.base_version, federation.latest_version
-    if descriptor.base_digest is None:
-        return
-    expected_digest = latest.model_digest if latest else None
-    if latest is not None and number != latest.number:
-        version = await reader.read_record(FederationKeys(federation.name).get_version_key(number))
-        expected_digest = version.manifest.model_digest if version else None
-    # Base 0 of a federation without an initial model is the member's own start.
-    if latest is None or expected_digest is None:
-        if find_omitted_names(descriptor.tensors_by_key):
-            raise UploadRejectedError(
-                "wrong_base_digest",
-                f"The update omits the tensors of version {number}, which has no model. Send a full update.",
-            )
-    elif descriptor.base_digest != expected_digest:
-        raise UploadRejectedError(
-            "wrong_base_digest",
-            f"base_digest is {descriptor.base_digest}, but version {number} has the model digest "
-            f"{expected_digest}. Download version {latest.number} and train from it.",
-        )
 
 
 def _reject_upload(

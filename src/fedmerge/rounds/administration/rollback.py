@@ -17,8 +17,17 @@ from fedmerge.rounds.review import version_status
 from fedmerge.rounds.versions import read_version
 
 
-async def roll_back(transaction: Transaction, name: str, request: Rollback, approves: bool = True) -> int:
-    """Return the number of the new version. With ``approves``, the restored model becomes approved."""
+async def roll_back(
+    transaction: Transaction,
+    name: str,
+    request: Rollback,
+    approves: bool = True,
+    oldest_base_version: int | None = None,
+) -> int:
+    """Return the number of the new version. With ``approves``, the restored model becomes approved.
+
+    ``oldest_base_version`` is as in ``lifecycle.restore_version``.
+    """
     federation = await transaction.read_federation(name)
     outcome = await transaction.read_record(FederationKeys(name).get_outcome_key(request.round))
     message = f"The operator cancelled round {request.round} and restored version {request.version}."
@@ -26,7 +35,14 @@ async def roll_back(transaction: Transaction, name: str, request: Rollback, appr
     if outcome is not None and outcome.version is not None and outcome.reason == reason:
         return outcome.version
     lifecycle.check_current_round(federation, request.round)
-    changed = await restore_version(transaction, federation, request.version, reason, request.reason)
+    changed = await restore_version(
+        transaction,
+        federation,
+        request.version,
+        reason,
+        request.reason,
+        oldest_base_version=oldest_base_version,
+    )
     if approves:
         changed = await version_status.approve_restored_version(
             transaction, changed, request.version, request.reason
@@ -44,6 +60,7 @@ async def restore_version(
     reason: ErrorDetail,
     comment: str,
     keeps_unused_round: bool = False,
+    oldest_base_version: int | None = None,
 ) -> Federation:
     """Cancel the round for ``reason``, and publish the model of version ``number`` again.
 
@@ -83,7 +100,7 @@ async def restore_version(
         version=manifest.version,
         model_digest=manifest.model_digest,
     )
-    changed = lifecycle.restore_version(federation, manifest)
+    changed = lifecycle.restore_version(federation, manifest, oldest_base_version)
     if keeps_round:
         changed = lifecycle.restart_deadline(changed, transaction.now)
     else:

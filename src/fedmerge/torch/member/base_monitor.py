@@ -5,7 +5,7 @@ import threading
 import time
 
 from fedmerge.client import Client, Version
-from fedmerge.client.versions import is_base_revoked
+from fedmerge.client.versions import is_base_revoked, resolve_base_number
 from fedmerge.errors import FedmergeError, UploadRejectedError
 
 logger = logging.getLogger("fedmerge")
@@ -17,7 +17,7 @@ class BaseMonitor:
     """Polls the status of ``base`` only while ``check_base`` is being called, so it needs no shutdown."""
 
     def __init__(self, client: Client, base: Version) -> None:
-        self._client, self._number = client, base.number
+        self._client, self._number, self._digest = client, base.number, base.model_digest
         self._next_poll_time = time.monotonic() + POLL_INTERVAL_SECONDS
         self._thread: threading.Thread | None = None
         self._is_revoked = False
@@ -37,6 +37,8 @@ class BaseMonitor:
 
     def _poll_status(self) -> None:
         try:
-            self._is_revoked = is_base_revoked(self._client.list_versions(), self._number)
+            versions = self._client.list_versions()
+            number = resolve_base_number(versions, self._number, self._digest)
+            self._is_revoked = is_base_revoked(versions, number)
         except FedmergeError as error:  # Training needs no connection.
             logger.debug("The status of version %d is unknown: %s", self._number, error)

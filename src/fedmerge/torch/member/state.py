@@ -12,7 +12,7 @@ from pydantic import Field
 
 from fedmerge.client import Client, Version
 from fedmerge.client.files import translate_state_errors
-from fedmerge.client.versions import is_base_revoked
+from fedmerge.client.versions import is_base_revoked, resolve_base_number
 from fedmerge.errors import (
     ConflictError,
     FedmergeError,
@@ -140,7 +140,8 @@ class MemberState:
             if started.base_version is None:
                 base, is_mergeable = None, not is_base_revoked(versions, 0)
             else:
-                base = self._client.get_version(started.base_version)
+                number = resolve_base_number(versions, started.base_version, started.base_digest)
+                base = self._client.get_version(number)
                 is_replaced = base.model_digest != started.base_digest
                 is_mergeable = not (is_replaced or is_base_revoked(versions, base.number))
             if is_mergeable and bool(spec.class_names) == bool(self._client.get_spec().class_names):
@@ -246,9 +247,19 @@ class MemberState:
             try:
                 return receipt, self._client.wait_for_version(receipt)
             except UploadRejectedError as error:
-                if error.code != "input_lost" or (update := self.read_update()) is None:
+                if not self._has_lost_upload(error, receipt) or (update := self.read_update()) is None:
                     raise
             receipt = self._send_update(update)
+
+    def _has_lost_upload(self, error: UploadRejectedError, receipt: Receipt) -> bool:
+        """Whether a fault of the cluster caused ``error``, rather than the update or the operator."""
+        if error.code != "round_cancelled":
+            return error.code == "input_lost"
+        return any(
+            self._client.get_version(item.version).manifest.first_lost_version
+            for item in self._client.list_versions()
+            if item.round == receipt.round and item.restores_version is not None
+        )
 
     def read_mean_step(self, version: Version) -> MeanStep | None:
         path = self._client.download_mean_step(version) if version.manifest.mean_step_digest else None

@@ -1,0 +1,57 @@
+"""Identifies the model that an update was trained from. See journal/design/bases-after-a-recovery.md."""
+
+from fedmerge.errors import UploadRejectedError
+from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.update_schema import find_omitted_names
+from fedmerge.rounds import lifecycle
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Reader
+
+
+async def identify_base(
+    reader: Reader, federation: Federation, descriptor: UpdateDescriptor, now: float
+) -> int:
+    """Return the number of the stored version that is the update's base, or reject the update."""
+    number = descriptor.base_version
+    if federation.is_lost_version(number):
+        number = await _find_republished_base(reader, federation, descriptor)
+    lifecycle.check_base_version(federation, descriptor.base_version, now, descriptor.is_base_omitted)
+    if descriptor.base_digest is None:
+        return number
+    expected_digest = await _read_model_digest(reader, federation, number)
+    # Base 0 of a federation without an initial model is the member's own start.
+    if federation.latest_version is None or expected_digest is None:
+        if find_omitted_names(descriptor.tensors_by_key):
+            raise UploadRejectedError(
+                "wrong_base_digest",
+                f"The update omits the tensors of version {number}, which has no model. Send a full update.",
+            )
+    elif descriptor.base_digest != expected_digest:
+        raise UploadRejectedError(
+            "wrong_base_digest",
+            f"base_digest is {descriptor.base_digest}, but version {number} has the model digest "
+            f"{expected_digest}. Download version {federation.latest_version.number} and train from it.",
+        )
+    return number
+
+
+async def _find_republished_base(reader: Reader, federation: Federation, descriptor: UpdateDescriptor) -> int:
+    """A lost rollback, such as that of an earlier recovery, can have had the restored model."""
+    number = min(stop for _, stop in federation.lost_version_ranges if stop > descriptor.base_version)
+    digest = await _read_model_digest(reader, federation, number)
+    if digest is None or digest != descriptor.base_digest:
+        raise UploadRejectedError(
+            "unknown_base_version",
+            f"base_version {descriptor.base_version} was lost in a restore. Train from the latest version.",
+        )
+    return number
+
+
+async def _read_model_digest(reader: Reader, federation: Federation, number: int) -> str | None:
+    if (latest := federation.latest_version) is None:
+        return None
+    if number == latest.number:
+        return latest.model_digest
+    version = await reader.read_record(FederationKeys(federation.name).get_version_key(number))
+    return version.manifest.model_digest if version else None
