@@ -19,7 +19,7 @@ import psutil
 
 from fedmerge import Client, UnavailableError, create_mlp_spec
 from fedmerge.cluster.local import LocalCluster
-from fedmerge.formats.spec import MAX_TENSOR_COUNT
+from fedmerge.formats.entries import MAX_TENSOR_COUNT
 from fedmerge.merge.compilation import compile_kernels
 from tests.support.federations import start_federation
 

@@ -8,9 +8,8 @@ from typing import Literal, Self
 
 from pydantic import Field, model_validator
 
-from fedmerge.formats.entries import TensorEntry
+from fedmerge.formats.entries import MAX_TENSOR_COUNT, TensorEntry
 from fedmerge.formats.schema import Digest, Schema, encode_canonical_json
-from fedmerge.formats.spec import MAX_TENSOR_COUNT
 
 BLOCK_BYTES = 16 * 2**20
 MAX_SAMPLE_COUNT = 10**12

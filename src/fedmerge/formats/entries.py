@@ -9,6 +9,10 @@ from fedmerge.formats.schema import Schema
 
 DtypeName = Literal["F64", "F32", "F16", "BF16", "I64", "I32", "I16", "I8", "U8", "BOOL"]
 
+MAX_TENSOR_COUNT = 4096
+WEIGHT_PREFIX = "weight/"
+"""Precedes the name of a model's tensor in its key in an update."""
+
 FLOAT_DTYPES: tuple[DtypeName, ...] = ("F64", "F32", "F16", "BF16")
 _ITEM_BYTES = {
     "F64": 8,

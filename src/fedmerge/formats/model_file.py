@@ -19,6 +19,9 @@ from fedmerge.formats.catalog import (
     parse_class_names,
 )
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.head import ClassTensors, HeadSpec
+from fedmerge.formats.head_rows import decode_rows, encode_rows
+from fedmerge.formats.schema import encode_canonical_json
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import ArraysWithMetadata, read_tensor_file
 
@@ -28,6 +31,7 @@ SAVE_MODEL_HINT = (
 )
 _CLASS_NAMES_FIELD = "class_names"
 _CLASS_TENSORS_FIELD = "class_tensors"
+_HEAD_FIELD = "head"
 _RETIRED_ROWS_FIELD = "retired_rows"  # Their names would not fit the header beside the largest catalog.
 _ROW_LIST = re.compile(r"\[([0-9]{1,9}(,[0-9]{1,9})*+)?\]")
 
@@ -38,7 +42,7 @@ def build_model_metadata(spec: ModelSpec) -> dict[str, str]:
 
 
 def _encode_metadata(
-    class_names: RowNames | None, class_tensor_names: Sequence[str], retired_class_names: Sequence[str]
+    class_names: RowNames | None, class_tensor_names: ClassTensors, retired_class_names: Sequence[str]
 ) -> dict[str, str]:
     if class_names is None:
         return {}
@@ -46,6 +50,8 @@ def _encode_metadata(
         _CLASS_NAMES_FIELD: encode_class_names(class_names),
         _CLASS_TENSORS_FIELD: encode_class_names(class_tensor_names),
     }
+    if class_tensor_names.head:
+        metadata[_HEAD_FIELD] = encode_canonical_json(class_tensor_names.head).decode()
     if retired_class_names:
         metadata[_RETIRED_ROWS_FIELD] = encode_class_names(find_rows(retired_class_names, class_names))
     return metadata
@@ -83,8 +89,8 @@ class ModelArrays(ArraysWithMetadata):
         class_tensor_names: tuple[str, ...] = (),
         retired_class_names: tuple[str, ...] = (),
     ) -> None:
-        super().__init__(arrays, _encode_metadata(class_names, class_tensor_names, retired_class_names))
-        self.class_names, self.class_tensor_names = class_names, class_tensor_names
+        self.class_names, self.class_tensor_names = class_names, ClassTensors(class_tensor_names)
+        super().__init__(arrays, _encode_metadata(class_names, self.class_tensor_names, retired_class_names))
         self.retired_class_names = retired_class_names
 
     @classmethod
@@ -110,9 +116,14 @@ class ModelArrays(ArraysWithMetadata):
         if (class_names := read_class_names(metadata, source)) is None:
             return cls(arrays)
         subject = f"The metadata of {source}"
-        tensor_names = tuple(map(str, decode_class_names(metadata[_CLASS_TENSORS_FIELD], subject)))
+        head = None
+        if _HEAD_FIELD in metadata:
+            head = HeadSpec.parse_document(metadata[_HEAD_FIELD], "invalid_class_names", subject)
+        tensor_names = ClassTensors(
+            map(str, decode_class_names(metadata[_CLASS_TENSORS_FIELD], subject)), head
+        )
         for name in tensor_names:
-            if name not in arrays or arrays[name].shape[:1] != (len(class_names),):
+            if name not in arrays or tensor_names.count_classes(name, arrays[name].shape) != len(class_names):
                 raise InvalidInputError(
                     "invalid_class_names",
                     f"{subject} names {len(class_names)} classes; expected one per row of tensor {name!r}.",
@@ -123,10 +134,11 @@ class ModelArrays(ArraysWithMetadata):
         """Name the rows of a model without class names as the first classes of ``spec``, if that has any."""
         if spec is None or spec.class_names is None or self.class_names is not None:
             return self
-        shapes = {np.shape(self.get(name, 0))[:1] for name in spec.class_tensor_names}
-        if len(shapes) != 1 or not (shape := shapes.pop()) or not 0 < shape[0] <= len(spec.class_names):
+        names = spec.class_tensor_names
+        counts = {names.count_classes(name, np.shape(self.get(name, 0))) for name in names}
+        if len(counts) != 1 or not 0 < (class_count := counts.pop()) <= len(spec.class_names):
             return self  # Another architecture, which the validation of the tensors reports.
-        return ModelArrays(self, spec.class_names[: shape[0]], spec.class_tensor_names)
+        return ModelArrays(self, spec.class_names[:class_count], names)
 
     def check_catalog(self, spec: ModelSpec) -> None:
         """Raise ``InvalidInputError`` if the model has class names other than the first of ``spec``."""
@@ -155,15 +167,24 @@ class ModelArrays(ArraysWithMetadata):
         if class_names == self.class_names:
             return self
         rows, arrays = np.array(find_rows(class_names, self.class_names)), dict(self)
+        mean_rows = self._compute_mean_rows() if (rows < 0).any() else {}
         for name in self.class_tensor_names:
-            source = np.asarray(self[name])
-            arrays[name] = source[rows]
-            if (rows < 0).any():
-                arrays[name][rows < 0] = source.mean(axis=0, dtype=np.float64)
+            axis = self.class_tensor_names.get_axis(name)
+            arrays[name] = np.asarray(self[name]).take(rows, axis)
+            if mean_rows:
+                view = np.moveaxis(arrays[name], axis, 0)
+                view[rows < 0] = mean_rows[name].reshape(view.shape[1:])
         retired_names = tuple(
             filter(set(class_names).__contains__, match_class_names(self.retired_class_names, class_names))
         )
         return ModelArrays(arrays, class_names, self.class_tensor_names, retired_names)
+
+    def _compute_mean_rows(self) -> dict[str, Array]:
+        names = self.class_tensor_names
+        means = {name: np.asarray(self[name]).mean(names.get_axis(name), np.float64) for name in names}
+        if (head := names.head) and head.magnitude:
+            means |= encode_rows(head, decode_rows(head, self).mean(0, np.float64, keepdims=True))
+        return means
 
     def arrange_classes(self, class_names: Iterable[str] | None, spec: ModelSpec | None) -> "ModelArrays":
         """Return the model in the order of ``class_names``, or else in that of the catalog."""

@@ -8,6 +8,7 @@ from pathlib import Path
 import safetensors
 
 from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.formats.entries import WEIGHT_PREFIX
 from fedmerge.formats.files import create_directory
 
 # Matches lines instead of parsing the file, so that damaged credentials are protected too.
@@ -40,8 +41,6 @@ def check_output_path(
 
 
 def _is_update_file(path: str | os.PathLike[str]) -> bool:
-    from fedmerge.formats.update_schema import WEIGHT_PREFIX  # It imports this module.
-
     try:
         with safetensors.safe_open(path, "numpy") as file:
             keys, metadata = file.keys(), file.metadata() or {}

@@ -19,12 +19,16 @@ from fedmerge.formats.catalog import (
     parse_class_names,
     validate_class_names,
 )
-from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName
+from fedmerge.formats.entries import FLOAT_DTYPES, MAX_TENSOR_COUNT, DtypeName
 from fedmerge.formats.files import read_text_file, replace_file
+from fedmerge.formats.head import ClassTensors, HeadSpec
 from fedmerge.formats.output_paths import check_output_path
 from fedmerge.formats.schema import Schema, StoredDocument
 
-MAX_TENSOR_COUNT = 4096
+CLASSIFIER_HINT = (
+    "The model's output must be two or more logits of a linear, scaled, weight_norm, 1x1 convolution or "
+    "cosine head."
+)
 
 Name = Annotated[str, StringConstraints(min_length=1, max_length=256)]
 Role = Literal["weight", "bias", "running_mean", "running_var", "buffer"]
@@ -120,8 +124,9 @@ class ModelSpec(StoredDocument):
     """The architecture that all members of a federation share.
 
     ``layers`` is in execution order, and ``groups`` in the order of their first producing layer. Every
-    tensor with importance belongs to exactly one layer. ``classifier`` names the linear layer whose
-    output is the logits, if there is one. ``class_names`` is the catalog: the class of each of its rows.
+    tensor with importance belongs to exactly one layer. ``classifier`` names the layer whose weight gives the
+    logits, if there is one, and ``head`` describes it unless it is a linear layer whose output is the logits.
+    ``class_names`` is the catalog: the class of each of its rows.
     ``retired_class_names`` are those of them that a model of this spec never predicts, in the same order.
     """
 
@@ -131,6 +136,7 @@ class ModelSpec(StoredDocument):
     groups: tuple[PermutationGroup, ...] = ()
     frozen_groups: tuple[FrozenGroup, ...] = ()
     classifier: Name | None = None
+    head: HeadSpec | None = Field(default=None, exclude_if=lambda head: head is None)
     class_names: tuple[str, ...] | None = Field(default=None, exclude_if=lambda names: names is None)
     retired_class_names: tuple[str, ...] = Field(default=(), exclude_if=lambda names: not names)
     spectral_norms: tuple[SpectralNorm, ...] = Field(default=(), exclude_if=lambda value: not value)
@@ -148,14 +154,57 @@ class ModelSpec(StoredDocument):
         return {group.name: group.size for group in self.groups}
 
     @cached_property
-    def class_tensor_names(self) -> tuple[str, ...]:
-        """The tensors with one row per class: the classifier's weight, then its bias and their aliases."""
-        names = self.layers_by_name[self.classifier].tensor_names if self.classifier else ()
-        return (*names, *(tensor.name for tensor in self.tensors if tensor.tied_to in names))
+    def classifier_head(self) -> HeadSpec:
+        """``head``, or its equivalent for a plain linear classifier. The spec must have a classifier."""
+        layer = self.layers_by_name[str(self.classifier)]
+        return self.head or HeadSpec(weight=str(layer.weight), bias=layer.bias)
+
+    @property
+    def has_unit_rows(self) -> bool:
+        """Whether the classifier divides each row by its norm, as a cosine head does."""
+        return self.head is not None and self.head.has_unit_rows
+
+    @cached_property
+    def class_tensor_names(self) -> ClassTensors:
+        """The tensors with one row per class: the classifier's weight, its other tensors and aliases."""
+        names = self.classifier_head.tensor_names if self.classifier else ()
+        aliases = (tensor.name for tensor in self.tensors if tensor.tied_to in names)
+        return ClassTensors((*names, *aliases), self.head)
 
     @property
     def class_count(self) -> int:
-        return self.tensors_by_name[self.class_tensor_names[0]].shape[0] if self.classifier else 0
+        if self.classifier is None:
+            return 0
+        return self.tensors_by_name[self.classifier_head.weight].shape[self.classifier_head.class_axis]
+
+    @property
+    def feature_count(self) -> int:
+        """The length of each row of the classifier, which the spec must have."""
+        return self.tensors_by_name[self.classifier_head.weight].shape[1 - self.classifier_head.class_axis]
+
+    def can_hold_head(self, head: HeadSpec) -> bool:
+        """Return whether ``head`` names whole layers of untied parameters, whose shapes agree."""
+        names = set(head.tensor_names)
+        layers = [layer for layer in self.layers if names.intersection(layer.tensor_names)]
+        if (
+            sorted(name for layer in layers for name in layer.tensor_names) != sorted(head.tensor_names)
+            or head.weight not in (layer.weight for layer in layers)
+            or any(tensor.tied_to in names for tensor in self.tensors)
+            or any(norm.weight in names for norm in self.spectral_norms)
+            or any(item.source_layer == layer.name for item in self.layers for layer in layers)
+        ):
+            return False
+        shape = self.tensors_by_name[head.weight].shape
+        is_factored = any(layer.supports_kronecker for layer in layers)
+        if len(shape) < 2 or math.prod(shape[2:]) != 1 or 0 in shape or (is_factored and head.class_axis):
+            return False
+        class_count = shape[head.class_axis]
+        return (head.bias is None or self.tensors_by_name[head.bias].shape == (class_count,)) and (
+            head.magnitude is None
+            or self.tensors_by_name[head.magnitude].shape[:1]
+            == (self.tensors_by_name[head.magnitude].element_count,)
+            == (class_count,)
+        )
 
     @cached_property
     def retired_rows(self) -> tuple[int, ...]:
@@ -176,9 +225,7 @@ class ModelSpec(StoredDocument):
         """Return this spec with a catalog. ``class_names[i]`` names row i of the classifier."""
         names = parse_class_names(class_names)
         if self.classifier is None:
-            raise InvalidInputError(
-                "no_classifier", "The spec has no classifier, a linear layer whose output is the logits."
-            )
+            raise InvalidInputError("no_classifier", f"The spec has no classifier. {CLASSIFIER_HINT}")
         if len(names) != self.class_count:
             raise InvalidInputError(
                 "invalid_class_names",
@@ -196,9 +243,10 @@ class ModelSpec(StoredDocument):
 
     def resize_classifier(self, class_count: int, class_names: tuple[str, ...] | None = None) -> Self:
         """Return this spec with ``class_count`` classes, which are ``class_names`` or else unnamed."""
+        names = self.class_tensor_names
         tensors = tuple(
-            tensor.model_copy(update={"shape": (class_count, *tensor.shape[1:])})
-            if tensor.name in self.class_tensor_names
+            tensor.model_copy(update={"shape": names.resize_shape(tensor.name, tensor.shape, class_count)})
+            if tensor.name in names
             else tensor
             for tensor in self.tensors
         )
@@ -236,10 +284,12 @@ class ModelSpec(StoredDocument):
             self._check_layer(layer)
         for spectral_norm in self.spectral_norms:
             self._check_spectral_norm(spectral_norm, layer_counts)
-        if self.classifier is not None:
-            classifier = self.layers_by_name.get(self.classifier)
-            if classifier is None or classifier.kind != "linear":
-                raise ValueError(f"classifier {self.classifier!r} is not a linear layer")
+        classifier = self.layers_by_name.get(self.classifier or "")
+        if self.head is not None:
+            if not (classifier and classifier.weight == self.head.weight and self.can_hold_head(self.head)):
+                raise ValueError(f"head does not describe the tensors of classifier {self.classifier!r}")
+        elif self.classifier is not None and (classifier is None or classifier.kind != "linear"):
+            raise ValueError(f"classifier {self.classifier!r} is not a linear layer")
         if self.class_names is not None:
             self._check_catalog(self.class_names)
         if self.retired_class_names and (
@@ -256,7 +306,7 @@ class ModelSpec(StoredDocument):
                 f"class_names has {len(class_names)} names for {self.class_count} classifier rows"
             )
         for name in self.class_tensor_names:
-            if any(self.tensors_by_name[name].axes[:1]):
+            if (axes := self.tensors_by_name[name].axes) and axes[self.class_tensor_names.get_axis(name)]:
                 raise ValueError(f"the rows of {name!r} are named classes, so no group may permute them")
 
     def _check_tensor(self, tensor: TensorSpec, layer_count: int) -> None:

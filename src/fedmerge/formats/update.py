@@ -229,8 +229,9 @@ def validate_row_names(spec: ModelSpec, array: Array, descriptor: UpdateDescript
     names = decode_row_names(array)
     hint = "The operator adds classes with `fedmerge catalog add`."
     check_known_classes(names, spec.class_names or (), "The catalog", hint)
-    weight = descriptor.tensors_by_key.get(WEIGHT_PREFIX + spec.class_tensor_names[0])
-    if weight is not None and weight.shape[:1] != (len(names),):
+    tensor_names = spec.class_tensor_names
+    weight = descriptor.tensors_by_key.get(WEIGHT_PREFIX + tensor_names[0])
+    if weight is not None and tensor_names.count_classes(tensor_names[0], weight.shape) != len(names):
         raise InvalidInputError(
             "invalid_class_names",
             f"The update has {len(names)} class names; expected one per row of tensor {weight.key!r}, "

@@ -1,17 +1,17 @@
 """The keys of an update's tensors, and which of them a spec and an importance kind require."""
 
 import math
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName, TensorEntry
+from fedmerge.formats.entries import WEIGHT_PREFIX as WEIGHT_PREFIX
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import LayerSpec, ModelSpec
 
-WEIGHT_PREFIX = "weight/"
 OMITTED_PREFIX = "omitted/"
 FISHER_PREFIX = "fisher/"
 KRONECKER_PREFIX = "kronecker/"
@@ -30,6 +30,8 @@ LEARNING_RATE_KEY = "training/mean_learning_rate"
 DRIFT_CORRECTED_KEY = "training/drift_corrected"
 SCALES_LOGITS_KEY = "training/scales_logits"
 OVERCONFIDENCE_KEY = "training/base_overconfidence"
+BIAS_SCALES_KEY = "training/bias_scales"
+"""The factors of the classifier's bias in the logits of the base and of the member's model; by default 1."""
 LOGIT_SCALES = tuple(2.0 ** (step // 2) * (math.sqrt(2) if step % 2 else 1) for step in range(-8, 7))
 """The multiples of the base's logits, from 1/16 to 8, at which a member measures the overconfidence."""
 MAX_FEATURE_COUNT = 4096
@@ -96,7 +98,7 @@ def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
 def is_nonnegative_statistic(key: str) -> bool:
     """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
     return key.startswith(FISHER_PREFIX) or key.endswith(
-        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY)
+        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY, BIAS_SCALES_KEY)
     )
 
 
@@ -134,6 +136,8 @@ def list_expected_tensors(spec: ModelSpec, importance: ImportanceKind) -> dict[s
     expected = {
         WEIGHT_PREFIX + tensor.name: ExpectedTensor(tensor.shape, (tensor.dtype,)) for tensor in spec.tensors
     }
+    if spec.classifier is not None:
+        expected.update(_list_dense_statistics(spec.class_count, spec.feature_count))
     factored_names: set[str] = set()
     if importance == "kronecker":
         expected.update(_list_kronecker_tensors(spec))
@@ -164,14 +168,11 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
         yield keys.output_diagonal, ExpectedTensor((output_count,), output_dtypes)
         gradient = ExpectedTensor((_RANK, output_count + input_count + 1), ("BF16", "F32"), is_required=False)
         yield get_base_gradient_key(layer.name), gradient
-        if layer.name == spec.classifier:
-            for key, statistic_shape in (
-                (CLASS_COUNTS_KEY, (output_count,)),
-                (CLASS_MEANS_KEY, (output_count, input_count)),
-                (COVARIANCE_BASIS_KEY, (_RANK, input_count)),
-                (COVARIANCE_DIAGONAL_KEY, (input_count,)),
-            ):
-                yield key, ExpectedTensor(statistic_shape, is_required=False)
+
+
+def _list_dense_statistics(class_count: int, feature_count: int) -> Iterator[tuple[str, ExpectedTensor]]:
+    shapes = ((class_count,), (class_count, feature_count), (_RANK, feature_count), (feature_count,))
+    return zip(CLASSIFIER_KEYS, (ExpectedTensor(shape, is_required=False) for shape in shapes), strict=True)
 
 
 def can_fit_classifier(spec: ModelSpec) -> bool:
@@ -180,15 +181,31 @@ def can_fit_classifier(spec: ModelSpec) -> bool:
         return False
     weight = spec.tensors_by_name[spec.class_tensor_names[0]]
     has_spectral_norm = any(norm.weight == weight.name for norm in spec.spectral_norms)
-    return weight.shape[1] <= MAX_FEATURE_COUNT and not has_spectral_norm
+    return spec.feature_count <= MAX_FEATURE_COUNT and not has_spectral_norm
 
 
 def list_class_statistics(
     spec: ModelSpec, row_count: int, rank: int, has_feature_map: bool = True
 ) -> dict[str, ExpectedTensor]:
     """Return the statistics of ``row_count`` stocked classes. Both lengths are clamped to their limits."""
-    keys, map_keys = CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS
-    class_count, input_count = spec.tensors_by_name[spec.class_tensor_names[0]].shape
+    return _list_sparse_statistics((spec.class_count, spec.feature_count), row_count, rank, has_feature_map)
+
+
+def _find_classifier_shape(spec: ModelSpec, lengths: Mapping[str, int]) -> tuple[int, int] | None:
+    """Return the class count and the feature count of the statistics in an update with ``lengths`` by key.
+
+    A stored spec may lack the head that a member's SDK finds. The merge ignores such statistics.
+    """
+    if spec.classifier is not None:
+        return spec.class_count, spec.feature_count
+    shape = lengths.get(CLASS_COUNTS_KEY, 0), lengths.get(CLASS_STATISTIC_KEYS.feature_mean, 0)
+    return shape if any(sorted(tensor.shape[:2]) == sorted(shape) for tensor in spec.tensors) else None
+
+
+def _list_sparse_statistics(
+    shape: tuple[int, int], row_count: int, rank: int, has_feature_map: bool
+) -> dict[str, ExpectedTensor]:
+    keys, map_keys, (class_count, input_count) = CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, shape
     row_count = max(1, min(row_count, class_count))
     rank = max(1, min(rank, max(input_count, MAX_RANK), MAX_FEATURE_COUNT))
     statistics = {
@@ -231,14 +248,15 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
     expected[STEP_COUNT_KEY] = expected[LEARNING_RATE_KEY] = ExpectedTensor((), is_required=False)
     expected[SCALES_LOGITS_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     expected[DRIFT_CORRECTED_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
-    if importance == "kronecker":
-        expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
-        expected[OVERCONFIDENCE_KEY] = ExpectedTensor((len(LOGIT_SCALES),), is_required=False)
-    if CLASS_MEANS_KEY in expected and not keys.isdisjoint(CLASS_STATISTIC_KEYS):
+    expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)
+    expected[OVERCONFIDENCE_KEY] = ExpectedTensor((len(LOGIT_SCALES),), is_required=False)
+    expected[BIAS_SCALES_KEY] = ExpectedTensor((2,), is_required=False)
+    lengths = {entry.key: entry.shape[0] for entry in entries if entry.shape}
+    if not keys.isdisjoint(CLASS_STATISTIC_KEYS) and (shape := _find_classifier_shape(spec, lengths)):
+        expected.update(_list_dense_statistics(*shape))
         expected = {key: tensor for key, tensor in expected.items() if key not in _DENSE_KEYS}
-        lengths = {entry.key: entry.shape[0] for entry in entries if entry.shape}
-        expected |= list_class_statistics(
-            spec,
+        expected |= _list_sparse_statistics(
+            shape,
             lengths.get(CLASS_STATISTIC_KEYS.classes, 1),
             lengths.get(CLASS_STATISTIC_KEYS.covariance_basis, 1),
             has_feature_map=not keys.isdisjoint(FEATURE_MAP_KEYS),
@@ -291,10 +309,11 @@ def require_class_names(spec: ModelSpec, keys: Collection[str]) -> None:
 def fit_classifier(spec: ModelSpec, entries: Sequence[TensorEntry], prefix: str = "") -> ModelSpec:
     """Return the spec that ``entries`` must match: with a catalog, they may hold fewer classes than it."""
     if spec.class_names is not None:
+        names = spec.class_tensor_names
         for entry in entries:
-            is_classifier = entry.key == prefix + spec.class_tensor_names[0]
-            if is_classifier and entry.shape and 0 < entry.shape[0] < spec.class_count:
-                return spec.resize_classifier(entry.shape[0])
+            class_count = names.count_classes(names[0], entry.shape)
+            if entry.key == prefix + names[0] and 0 < class_count < spec.class_count:
+                return spec.resize_classifier(class_count)
     return spec
 
 

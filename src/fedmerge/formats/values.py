@@ -33,14 +33,14 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     any other tensor. It goes into the chunk header, and its rounding depends on the CPU.
     """
     dtype = DTYPE_NAMES[array.dtype]
-    if (
-        key == CLASS_STATISTIC_KEYS.classes
-        and (np.diff(array, prepend=-1, append=spec.class_count) <= 0).any()
-    ):
-        raise InvalidInputError(
-            "invalid_labels",
-            f"Tensor {key!r} must hold ascending class indices from 0 to {spec.class_count - 1}.",
-        )
+    if key == CLASS_STATISTIC_KEYS.classes:
+        # Without a classifier, the statistics describe a head that the spec lacks.
+        class_count = spec.class_count or max(max(tensor.shape, default=0) for tensor in spec.tensors)
+        if (np.diff(array, prepend=-1, append=class_count) <= 0).any():
+            raise InvalidInputError(
+                "invalid_labels",
+                f"Tensor {key!r} must hold ascending class indices from 0 to {class_count - 1}.",
+            )
     if key == FEATURE_MAP_KEYS.base_units and (np.sort(array) != np.arange(array.size)).any():
         raise InvalidInputError(
             "invalid_file", f"Tensor {key!r} must hold each index from 0 to {array.size - 1} once."

@@ -12,6 +12,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.algorithm_4 import Algorithm4Rules
 from fedmerge.merge.builder import build_guarded_graph
+from fedmerge.merge.classifier.heads import build_with_linear_head, drop_unused_statistics
 from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
 from fedmerge.merge.memory import MemoryEstimate, estimate_guarded_merge
@@ -94,4 +95,7 @@ def build_task_graph(plan: MergePlan, parameters: Any = None) -> TaskGraph:
     """Return the graph of ``plan``. Benchmarks replace the algorithm's ``parameters``, for ablations."""
     algorithm = get_algorithm(plan.algorithm_version)
     rules = replace(algorithm.rules, parameters=parameters or algorithm.parameters)
-    return fuse_tiny_tasks(plan.spec, algorithm.build_graph(plan, rules))
+    graph = build_with_linear_head(
+        drop_unused_statistics(plan), lambda item: algorithm.build_graph(item, rules)
+    )
+    return fuse_tiny_tasks(plan.spec, graph)

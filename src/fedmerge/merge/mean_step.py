@@ -16,6 +16,7 @@ from fedmerge.formats.mean_step import (
     quantize_change,
 )
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
+from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
@@ -44,14 +45,15 @@ def list_mean_step_reads(plan: MergePlan, component: Component) -> list[TensorRe
 def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
     """Return the tensors of the mean step's file for ``component``.
 
-    With Kronecker importance the model holds no member's classifier rows, so each of them has the scale 0.
+    A fitted classifier holds no member's rows, so each of them has the scale 0.
     """
     plan, arrays = inputs.plan, Arrays()
     if sum(find_hiding_inputs(inputs.shares)) < MIN_AVERAGED_COUNT:
         return arrays
+    is_fitted = has_fitted_classifier(plan) or plan.settings.importance == "kronecker"
     for name in list_mean_step_tensors(plan, component):
         shape = inputs.get_tensor_spec(name).shape
-        if plan.settings.importance == "kronecker" and name in plan.spec.class_tensor_names:
+        if is_fitted and name in plan.spec.class_tensor_names:
             arrays |= encode_missing_step(name, shape)
         else:
             arrays |= quantize_change(name, sum_changes(inputs, inputs.indices, name).reshape(shape))

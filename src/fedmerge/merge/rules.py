@@ -10,6 +10,7 @@ from fedmerge.merge.alignment import Alignment, build_alignment
 from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.averaging.batch_norm import compute_input_norm_ratios
 from fedmerge.merge.averaging.buffers import vote_on_buffer
+from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.averaging.components import (
     Component,
     ComponentPart,
@@ -80,8 +81,7 @@ class MergeRules:
 
     def complete_graph(self, plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         """Call this after adding tasks. A fitted classifier also covers the classes that no input holds."""
-        is_fitted = plan.has_base and plan.settings.importance == "kronecker"
-        fill_absent_rows = self.parameters.fill_absent_rows or not is_fitted
+        fill_absent_rows = self.parameters.fill_absent_rows or not has_fitted_classifier(plan)
         graph = apply_catalog(plan, restore_retired_rows(plan, graph), fill_absent_rows)
         return retire_output_rows(plan.spec, graph)
 

@@ -115,7 +115,7 @@ def _find_separate_weight(spec: ModelSpec, descriptor: UpdateDescriptor) -> str 
 
     With a feature map, no task reads both that weight and the class statistics.
     """
-    if FEATURE_MAP_KEYS.slopes not in descriptor.tensors_by_key:
+    if spec.classifier is None or FEATURE_MAP_KEYS.slopes not in descriptor.tensors_by_key:
         return None
     weight = descriptor.tensors_by_key[WEIGHT_PREFIX + spec.class_tensor_names[0]]
     return weight.key if len(weight.block_digests) > 1 else None

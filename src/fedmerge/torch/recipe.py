@@ -22,11 +22,10 @@ from torch import Tensor, nn
 
 from fedmerge import importance
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import find_rows
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.settings import is_extrapolating_merge
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.torch.model.classifier_rows import get_recorded_classes, get_retired_classes
+from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
 from fedmerge.torch.model.modes import use_training_mode
 from fedmerge.torch.model.state import (
@@ -138,26 +137,25 @@ def _compute_cross_entropy(log_probabilities: Tensor, targets: Tensor) -> Tensor
 
 
 def extrapolate_model(
-    model: nn.Module, previous_model: ModelSource, momentum: float = ROUND_MOMENTUM
+    model: nn.Module,
+    previous_model: ModelSource,
+    momentum: float = ROUND_MOMENTUM,
+    *,
+    spec: ModelSpec | None = None,
 ) -> None:
     """Replace each trainable parameter θ by θ + ``momentum`` (θ - θ_previous), in place.
 
-    Buffers keep their values: an extrapolated running variance could be negative. So does the row of a class
-    that either model has retired: its difference is the retirement's offset, and no training step.
+    Buffers keep their values: an extrapolated running variance could be negative. So does the classifier
+    that ``spec`` or the loaded class names identify: the difference of two fits is no training step.
     This is for versions with diagonal importance; see ``is_extrapolating_merge``.
     """
     with unwrap_model(model) as root, use_training_mode(root), torch.no_grad():
         row_names, class_tensor_names = get_recorded_classes(root)
         arrays = read_model_arrays(previous_model, get_state_tensors(root), row_names)
-        retired_names = (*get_retired_classes(root), *arrays.retired_class_names)
-        rows = [row for row, index in enumerate(find_rows(row_names or (), retired_names)) if index >= 0]
+        kept_names = spec.class_tensor_names if spec else class_tensor_names
         for name, parameter in root.named_parameters():
-            if parameter.requires_grad:
-                previous = convert_to_tensor(arrays[name]).to(parameter)
-                if rows and name in class_tensor_names:
-                    previous = previous.clone()
-                    previous[rows] = parameter[rows]
-                parameter.lerp_(previous, -momentum)
+            if parameter.requires_grad and name not in kept_names:
+                parameter.lerp_(convert_to_tensor(arrays[name]).to(parameter), -momentum)
 
 
 def load_start_model(
@@ -186,5 +184,5 @@ def load_start_model(
     spec = client.get_spec()
     load_model(model, path, class_names=class_names, spec=spec)
     if previous_path is not None:
-        extrapolate_model(model, read_model_source(previous_path).apply_catalog(spec), momentum)
+        extrapolate_model(model, read_model_source(previous_path).apply_catalog(spec), momentum, spec=spec)
     return path

@@ -73,6 +73,7 @@ from fedmerge.torch.model.state import (
     read_model_arrays,
     read_model_source,
 )
+from fedmerge.torch.spec.heads import add_head
 from fedmerge.torch.spec.layers import describe_layers
 from fedmerge.torch.spec.tracing import Trace, trace_model
 from fedmerge.torch.update_base import NumberedVersion, find_base_digest, select_omitted_names
@@ -153,7 +154,7 @@ def create_update(
     if spec is not None and class_names is None:
         require_class_names(spec, ())
     published = None if base_model is None else read_model_source(base_model)
-    if noise_seed is None and importance == "kronecker" and published and published.path:
+    if noise_seed is None and published and published.path:
         noise_seed = read_noise_seed(published.path)
 
     if isinstance(class_names, Iterator):
@@ -277,6 +278,8 @@ class _UpdateBuilder:
         refuse_embedding_output(trace)
         layout = describe_layers(root, tensors, trace)
         _validate_arrays(layout, arrays)
+        if spec is None or spec.classifier is not None:
+            layout = add_head(layout, root, tensors, trace, pair.inputs)
         row_names, mapping = get_recorded_classes(root)[0], None
         if self.class_names is not None:
             read_samples = partial(predict_samples, root, loader, unpack_batch)
@@ -303,8 +306,8 @@ class _UpdateBuilder:
             omitted_names,
         )
         collector = None
-        if self.importance == "kronecker" and layout.classifier is not None:
-            collector = FeatureCollector(root, tensors, layout, base_arrays, log_prior, omitted_names)
+        if layout.classifier is not None:
+            collector = FeatureCollector(root, tensors, layout, pair, base_arrays, log_prior, omitted_names)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
         batch_size = self.size_limit.limit_size(batch_size)
 

@@ -5,9 +5,11 @@ from itertools import groupby
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.head_rows import compute_row_norms, normalize_rows
 from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import (
+    BIAS_SCALES_KEY,
     FEATURE_MAP_KEYS,
     OVERCONFIDENCE_KEY,
     SCALES_LOGITS_KEY,
@@ -25,11 +27,12 @@ from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics
+from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
 from fedmerge.merge.classifier.prediction import predict_classes
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
 from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_training_scale
 from fedmerge.merge.classifier.transport import inherit_errors
+from fedmerge.merge.classifier.unit_rows import fit_unit_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 
 _MIN_CURRENT_INPUT_COUNT = 3
@@ -48,7 +51,9 @@ def list_discriminant_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorRef
         TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in layer.tensor_names if plan.has_base
     ]
     for index, summary in enumerate(plan.inputs):
-        keys = (key for key in (*FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY) if key in summary.keys)
+        keys = (
+            key for key in (*FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY, BIAS_SCALES_KEY) if key in summary.keys
+        )
         reads += [TensorReference(index, key) for key in keys]
     return reads
 
@@ -100,14 +105,17 @@ def correct_classifier(
 
     Their class means are those of different networks, and predict the merged features poorly.
     """
-    weight = merged[str(layer.weight)].astype(np.float32)
-    bias = np.zeros(len(weight)) if layer.bias is None else merged[layer.bias].astype(np.float64)
+    weight = _compute_effective_rows(inputs, merged[str(layer.weight)].astype(np.float32))
+    _, bias_scale = read_bias_scales(inputs)
+    bias = np.zeros(len(weight)) if layer.bias is None else bias_scale * merged[layer.bias].astype(np.float64)
     classes = estimate_classes(groups, weight, bias, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
     )
-    tensors = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+    tensors = _create_tensors(
+        inputs, classes, discriminant, merged[str(layer.weight)], bias_scale, parameters
+    )
     return {
         name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
         for name, array in tensors.items()
@@ -127,9 +135,12 @@ def merge_classifier(
     """
     summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
     base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
+    trained_weight, base_weight = base_weight, _compute_effective_rows(inputs, base_weight)
+    base_bias_scale, bias_scale = read_bias_scales(inputs)
     base_bias = np.zeros(len(base_weight))
     if layer.bias is not None:
         base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
+        base_bias *= base_bias_scale
     classes = base_classes = estimate_classes(groups, base_weight, base_bias, parameters)
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
@@ -141,10 +152,11 @@ def merge_classifier(
     refitted: Arrays = {}
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-        refitted = _create_tensors(inputs, layer, classes, *discriminant, parameters)
+        refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
         classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
-    add_trained_changes(inputs, base_weight)
+    add_trained_changes(inputs, trained_weight)
+    base_weight = _compute_effective_rows(inputs, trained_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
     scale, tensors = compute_training_scale(discriminant[0], base_classes, classes, parameters), Arrays()
     if 2 * sum(SCALES_LOGITS_KEY in summary.keys for summary in summaries) > len(summaries):
@@ -153,24 +165,48 @@ def merge_classifier(
         ratio = compute_row_norm(base_weight, parameters) / compute_row_norm(discriminant[0], parameters)
         for array in discriminant:
             array *= min(max(scale, ratio), 1.0)
-    return tensors | _create_tensors(inputs, layer, classes, *discriminant, parameters), refitted
+    return tensors | _create_tensors(
+        inputs, classes, discriminant, trained_weight, bias_scale, parameters
+    ), refitted
+
+
+def _compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:
+    return normalize_rows(weight) if inputs.plan.spec.has_unit_rows else weight
+
+
+def read_bias_scales(inputs: AlignedInputs) -> tuple[float, float]:
+    """Return the factors of the bias in the logits of the base and of the merged model."""
+    scales = [
+        inputs.context.read_tensor(index, BIAS_SCALES_KEY)
+        for index, summary in enumerate(inputs.plan.inputs)
+        if BIAS_SCALES_KEY in summary.keys
+    ]
+    base_scale, scale = np.median(scales or [np.ones(2)], axis=0).tolist()
+    return base_scale or 1.0, scale or 1.0
 
 
 def _create_tensors(
     inputs: AlignedInputs,
-    layer: LayerSpec,
     classes: GaussianClasses,
-    weight: Array,
-    bias: Array,
+    discriminant: tuple[Array, Array],
+    stored_weight: Array,
+    bias_scale: float,
     parameters: ClassifierParameters,
 ) -> Arrays:
-    """If the layer's bias is missing or frozen, the weight takes over its part."""
-    tensors = {str(layer.weight): weight}
-    if layer.bias is None:
+    """If the head's bias is missing or frozen, the weight takes over its part.
+
+    Unit rows are stored with the median norm of ``stored_weight``, which sets their effective learning rate.
+    """
+    head, (weight, bias), tensors = inputs.plan.spec.classifier_head, discriminant, {}
+    if head.bias is None:
         absorb_bias(weight, bias, classes, parameters)
-    elif inputs.is_frozen(layer.bias):
-        tensors[layer.bias] = inputs.read_aligned(0, layer.bias).astype(np.float64)
-        absorb_bias(weight, bias - tensors[layer.bias], classes, parameters)
+    elif inputs.is_frozen(head.bias):
+        tensors[head.bias] = inputs.read_aligned(0, head.bias).astype(np.float64)
+        absorb_bias(weight, bias - bias_scale * tensors[head.bias], classes, parameters)
     else:
-        tensors[layer.bias] = bias
+        tensors[head.bias] = bias / bias_scale
+    if head.has_unit_rows:
+        norm = float(np.median(compute_row_norms(sample_evenly(stored_weight, parameters.large_sample_size))))
+        weight = normalize_rows(fit_unit_rows(weight, classes, parameters), norm)
+    tensors[head.weight] = weight
     return {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}

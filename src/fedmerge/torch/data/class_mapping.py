@@ -20,9 +20,9 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames, check_known_classes, find_rows, parse_class_names
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
-from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.spec import CLASSIFIER_HINT, ModelSpec
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, merge_single_samples, sample_loader
-from fedmerge.torch.model.classifier_rows import get_recorded_classes, pad_row_names
+from fedmerge.torch.model.classifier_rows import count_classifier_rows, get_recorded_classes, pad_row_names
 from fedmerge.torch.model.inference import compute_logits, convert_class_counts
 from fedmerge.torch.model.state import unwrap_model
 
@@ -122,7 +122,7 @@ def map_classes(
                 "missing_class_names",
                 "The rows have no class names. Call load_model first, or pass spec=client.get_spec().",
             )
-        row_count = len(root.get_parameter(tensor_names[0]))
+        row_count = count_classifier_rows(root, tensor_names)
         mappings = _list_mappings(root, row_count, parse_label_names(class_names, spec), spec, None)
     if not mappings:
         raise _create_order_error(row_count)
@@ -179,10 +179,8 @@ def resolve_mapping(
     ``read_samples``, the labels and the predicted rows, significantly better takes precedence.
     """
     if not class_tensor_names:
-        raise InvalidInputError(
-            "no_classifier", "class_names needs a linear layer whose output is two or more logits."
-        )
-    row_count = len(root.get_parameter(class_tensor_names[0]))
+        raise InvalidInputError("no_classifier", f"class_names needs a classifier. {CLASSIFIER_HINT}")
+    row_count = count_classifier_rows(root, class_tensor_names)
     if isinstance(class_names, ClassMapping):
         if len(class_names.row_names) != row_count:
             raise InvalidInputError(

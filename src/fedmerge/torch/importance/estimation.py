@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from contextlib import nullcontext
 
 import numpy as np
 import torch
@@ -16,6 +17,7 @@ from fedmerge.formats.update_schema import FISHER_PREFIX, list_weighted_names
 from fedmerge.importance import KroneckerFactors, compute_probe
 from fedmerge.torch.data.batches import Batch
 from fedmerge.torch.importance.classification import validate_targets
+from fedmerge.torch.importance.classifier_fisher import sum_squared_gradients
 from fedmerge.torch.importance.observation import GradientObserver, ObservedCall
 from fedmerge.torch.importance.parameter_uses import (
     ParameterUse,
@@ -25,6 +27,7 @@ from fedmerge.torch.importance.parameter_uses import (
 )
 from fedmerge.torch.importance.verification import verify_closed_forms
 from fedmerge.torch.model.gradient_graph import compute_gradients, create_leaves
+from fedmerge.torch.model.head import OperandRecorder, measure_head
 from fedmerge.torch.model.inference import add_log_prior, compute_logits
 from fedmerge.torch.model.operations import CONVOLUTIONS, Call, OperationMode
 from fedmerge.torch.model.state import convert_to_numpy
@@ -169,19 +172,28 @@ class ImportanceEstimator(ImportanceSums):
                     f"The gradient of {name!r} differs from the product of its layer's input and output "
                     'gradient, so it has no Kronecker factors. Use a federation with importance="diagonal".',
                 )
-        classifier = spec.layers_by_name[spec.classifier].weight if spec.classifier else None
-        self._classifier_weight = tensors[classifier] if classifier else None
+        self._tensors = tensors
+        self._head = measure_head(model, spec, tensors, pair.inputs) if spec.classifier else None
+        self._head_names = set(spec.head.tensor_names if spec.head else ()) & self._fisher.keys()
 
     def add_batch(self, batch: Batch) -> Tensor | None:
-        """Add the batch's samples. Return the classifier's input [N, D], if the model has a classifier."""
+        """Add the batch's samples. Return the classifier's features [N, D], if the model has a classifier."""
         self._row_indices.clear()
         observer = GradientObserver(self._parameters)
-        with torch.enable_grad():
+        recorder = OperandRecorder(self._tensors[self._head.head.weight]) if self._head else None
+        with torch.enable_grad(), recorder or nullcontext():
             logits = compute_logits(self._model, batch, observer)
         probe = self._create_probe(logits)
         validate_targets(batch.labels, logits)
         irregular_names = observer.unobserved_names | self._invalid_names
         features = None
+        if self._head and recorder and recorder.operand is not None:
+            features = self._head.convert_operand(recorder.operand)
+            sums = (
+                sum_squared_gradients(self._head, self._tensors, features, probe) if self._head_names else {}
+            )
+            for name in self._head_names:
+                self._fisher[name] += sums[name]
         for observed in observer.calls:
             call = observed.call
             for key in observed.uses:
@@ -191,15 +203,13 @@ class ImportanceEstimator(ImportanceSums):
                     irregular_names.add(key[0])
             if call.name == "linear" or call.name in CONVOLUTIONS:
                 self._add_input_rows(call, len(batch))
-                if call.get_argument(1, "weight") is self._classifier_weight:
-                    features = call.args[0].detach()
         shared_uses: dict[str, list[tuple[ParameterUse, Tensor, SampleLayout]]] = defaultdict(list)
 
         def receive(observed: ObservedCall, gradient: Tensor) -> None:
             self._add_gradient_rows(observed.call, gradient, len(batch))
             for key, use in observed.uses.items():
                 name = key[0]
-                if name not in self._fisher or name in irregular_names:
+                if name not in self._fisher or name in irregular_names or name in self._head_names:
                     continue
                 if observer.use_counts[name] == 1:
                     use.add_squares(
@@ -214,7 +224,7 @@ class ImportanceEstimator(ImportanceSums):
             streams = [use.compute_gradients(gradient, layout, chunk_size) for use, gradient, layout in uses]
             chunks = (torch.stack(parts).sum(dim=0) for parts in zip(*streams, strict=True))
             add_squared_rows(self._fisher[name], chunks)
-        if names := sorted(irregular_names & self._fisher.keys()):
+        if names := sorted((irregular_names & self._fisher.keys()) - self._head_names):
             self._add_single_samples(batch, probe, names)
         self._added_count += len(batch)
         return features

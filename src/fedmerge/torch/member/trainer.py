@@ -164,7 +164,8 @@ class RoundTrainer:
         """Load the version, add the round momentum, and schedule the corrections of ``state``."""
         mapping = self._load_rows(start.spec, start.model)
         with unwrap_model(self.model) as root:
-            parameters = dict(root.named_parameters())
+            head_names = start.spec.head.tensor_names if start.spec.head else ()  # They never have a step.
+            parameters = {name: item for name, item in root.named_parameters() if name not in head_names}
 
         def arrange_classes(name: str, array: Array, class_names: RowNames | None) -> Array:
             if mapping is None or name not in start.spec.class_tensor_names:
@@ -181,24 +182,21 @@ class RoundTrainer:
                         parameter.add_(change.to(parameter.device), alpha=momentum)
         elif start.previous_model is not None and not is_extrapolating_merge(importance):
             previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
-            extrapolate_model(self.model, previous_model, self.recipe.round_momentum)
+            extrapolate_model(self.model, previous_model, self.recipe.round_momentum, spec=start.spec)
 
         number: Any = getattr(start.version, "number", start.version)
         corrections = {}
         if start.model is not None and self.state.pending_digest is None:
             age_factor = self.state.compute_age_factor(number or 0)
             for name, array in self.state.corrections.items():
-                if importance == "diagonal" and name in start.spec.class_tensor_names:
-                    continue  # No gradient counteracts the correction of a frozen row.
                 correction = arrange_classes(name, array, self.state.corrections.class_names)
                 if name in parameters and parameters[name].shape == correction.shape:
                     corrections[name] = np.asarray(age_factor * correction)
         schedule = self.hooks.schedule = CorrectionSchedule(corrections, self.state.rate_sums)
-        # These merges average the classifier's trained rows. With Kronecker importance, freezing them already
-        # in the initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
-        freezes_rows = importance == "diagonal" or (bool(number) and not can_fit_classifier(start.spec))
-        follows_unfrozen_round = importance != "diagonal" and number == 1
-        self._round = _Round(start, mapping, corrections, schedule, freezes_rows, follows_unfrozen_round)
+        # Without a fitted classifier, the merge averages the trained rows. Freezing them already in the
+        # initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
+        freezes_rows = bool(number) and not can_fit_classifier(start.spec)
+        self._round = _Round(start, mapping, corrections, schedule, freezes_rows, number == 1)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the step hooks, once for each optimizer. They serve every later round."""

@@ -1,7 +1,7 @@
 """The class names that ``load_model`` records on a model, and resizing its classifier in place."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
@@ -9,17 +9,20 @@ from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.head import ClassTensors, HeadSpec
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.torch.model.sharding import is_gathered_parameter
 
 _ATTRIBUTE = "_fedmerge_classes"  # It holds plain tuples, so that it survives deepcopy and pickle.
-_RETIRED_ATTRIBUTE = "_fedmerge_retired_classes"
+_HEAD_ATTRIBUTE = "_fedmerge_head"
+_CLASS_COUNT_ATTRIBUTE = re.compile(r"out_features|out_channels|(n|num)_?class(es)?|class_?(count|num)")
 
 
 def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
     if arrays.class_names is not None:
         setattr(root, _ATTRIBUTE, (arrays.class_names, arrays.class_tensor_names))
-        setattr(root, _RETIRED_ATTRIBUTE, arrays.retired_class_names)
+        head = arrays.class_tensor_names.head
+        setattr(root, _HEAD_ATTRIBUTE, head and head.model_dump_json())
         _update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
     elif hasattr(root, _ATTRIBUTE):
         delattr(root, _ATTRIBUTE)
@@ -37,19 +40,23 @@ def _update_label_attributes(root: nn.Module, names: RowNames, weight_name: str)
             config.label2id = {name: row for row, name in config.id2label.items()}
 
 
-def get_recorded_classes(root: nn.Module) -> tuple[RowNames | None, tuple[str, ...]]:
+def get_recorded_classes(root: nn.Module) -> tuple[RowNames | None, ClassTensors]:
     """Return the class of each row and the names of the class tensors, unless their size has changed."""
     names, tensor_names = getattr(root, _ATTRIBUTE, (None, ()))
     parameters = dict(root.named_parameters(remove_duplicate=False))
+    head = getattr(root, _HEAD_ATTRIBUTE, None)
+    tensor_names = ClassTensors(tensor_names, HeadSpec.model_validate_json(head) if head else None)
     is_current = all(
-        name in parameters and len(parameters[name]) == len(names or ()) for name in tensor_names
+        name in parameters and tensor_names.count_classes(name, parameters[name].shape) == len(names or ())
+        for name in tensor_names
     )
-    return (names, tensor_names) if is_current else (None, ())
+    return (names, tensor_names) if is_current else (None, ClassTensors())
 
 
-def get_retired_classes(root: nn.Module) -> tuple[str, ...]:
-    """Return the classes that were retired in the last loaded model with class names."""
-    return getattr(root, _RETIRED_ATTRIBUTE, ())
+def count_classifier_rows(root: nn.Module, tensor_names: Sequence[str]) -> int:
+    return ClassTensors(tensor_names).count_classes(
+        tensor_names[0], root.get_parameter(tensor_names[0]).shape
+    )
 
 
 def pad_row_names(names: RowNames, row_count: int) -> RowNames:
@@ -62,17 +69,19 @@ def list_resized_tensors(tensors: Mapping[str, Tensor], arrays: ModelArrays) -> 
     peft keeps the unused original of a classifier in ``modules_to_save``. It has the rows of the catalog at
     the time when the model was built, so it is resized too.
     """
-    originals = (
-        re.sub(r"modules_to_save\.\w+", "original_module", name) for name in arrays.class_tensor_names
-    )
-    return {
-        name: tensors[name].new_empty((len(arrays[name]), *tensors[name].shape[1:]), device="meta")
-        for name in (*arrays.class_tensor_names, *originals)
-        if name in tensors and name in arrays
-    }
+    names, placeholders = arrays.class_tensor_names, {}
+    for name in names:
+        for key in (name, re.sub(r"modules_to_save\.\w+", "original_module", name)):
+            if key in tensors and key in arrays:
+                class_count = names.count_classes(name, arrays[key].shape)
+                shape = names.resize_shape(name, tensors[key].shape, class_count)
+                placeholders[key] = tensors[key].new_empty(shape, device="meta")
+    return placeholders
 
 
-def resize_classifier(model: nn.Module, root: nn.Module, placeholders: Mapping[str, Tensor]) -> None:
+def resize_classifier(
+    model: nn.Module, root: nn.Module, placeholders: Mapping[str, Tensor], names: ClassTensors
+) -> None:
     """Give the class tensors of ``root``, the unwrapped ``model``, the row counts of ``placeholders``.
 
     Each parameter keeps its identity: an optimizer that holds it goes on updating it, or fails on the shape
@@ -80,20 +89,23 @@ def resize_classifier(model: nn.Module, root: nn.Module, placeholders: Mapping[s
     """
     is_replicated = any(isinstance(item, nn.parallel.DistributedDataParallel) for item in model.modules())
     for name, placeholder in placeholders.items():
-        parameter, row_count = root.get_parameter(name), len(placeholder)
-        module = root.get_submodule(name.rpartition(".")[0])
-        if len(parameter) != row_count:
+        parameter = root.get_parameter(name)
+        old_count, row_count = (names.count_classes(name, item.shape) for item in (parameter, placeholder))
+        if old_count != row_count:
             if is_replicated or is_gathered_parameter(parameter):
                 raise InvalidInputError(
                     "unsupported_model",
-                    f"Tensor {name!r} must change from {len(parameter)} to {row_count} rows, which "
+                    f"Tensor {name!r} must change from {old_count} to {row_count} rows, which "
                     "DistributedDataParallel and fully_shard do not permit. Call start_round or load_model "
                     "before wrapping the model.",
                 )
-            resized = parameter.new_zeros((row_count, *parameter.shape[1:]))
+            resized = parameter.new_zeros(placeholder.shape)
             parameter.grad = None
             # A live graph keeps the gradient accumulator and its old shape. A change of dtype discards it.
             parameter.data = parameter.new_empty(0, dtype=torch.complex64)
             parameter.data = resized
-        if isinstance(module, nn.Linear):
-            module.out_features = row_count
+        # A margin's one-hot labels need the class count too.
+        module = root.get_submodule(re.sub(r"(^|\.)(parametrizations\.\w+\.)?[^.]+$", "", name))
+        for key in filter(_CLASS_COUNT_ATTRIBUTE.fullmatch, vars(module)):
+            if getattr(module, key) == old_count or isinstance(module, nn.Linear):
+                setattr(module, key, row_count)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -14,6 +15,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.batches import LOSS_FUNCTION_HINT, Batch, convert_inputs
+from fedmerge.torch.model.margins import call_without_margin, find_label_parameter
 from fedmerge.torch.model.operations import OperationMode
 from fedmerge.torch.model.snapshots import preserve_attributes
 from fedmerge.torch.model.state import convert_to_numpy, get_first_parameter
@@ -82,9 +84,11 @@ def run_model(
     """Return the isolated model's output under ``mode``, with ``substitutes`` for its tensors, by name.
 
     Attributes that the pass sets are discarded, so that no later pass reads a tensor that this one cached.
-    ``function`` replaces the call of the model.
+    ``function`` replaces the call of the model. A model that needs labels gives its logits without a margin.
     """
     args, kwargs = arguments
+    if function is None and (label_parameter := find_label_parameter(model, args, kwargs)):
+        function = partial(call_without_margin, label_parameter)
     replacements = {}
     if substitutes:
         tensors = chain(

@@ -15,6 +15,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 CONVOLUTIONS = ("conv1d", "conv2d", "conv3d")
+PRODUCTS = (*CONVOLUTIONS, "linear", "matmul", "mm", "addmm", "einsum", "inner", "cosine_similarity")
 _OPERATOR_NAMES = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_", "__itruediv__": "div_"}
 
 
@@ -59,8 +60,8 @@ def _attend(query: Tensor, key: Tensor, value: Tensor, head_count: int, options:
     return functional.multi_head_attention_forward(query, key, value, **options)
 
 
-class OperationMode(TorchFunctionMode):
-    """Passes every call to ``handle_call``, after rewriting two functions that hide their structure."""
+class DependencyMode(TorchFunctionMode):
+    """Passes every call to ``handle_call``, and tracks which tensors depend on the marked ones."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -74,8 +75,14 @@ class OperationMode(TorchFunctionMode):
     def depends_on_sources(self, value: Any) -> bool:
         return id(value) in self._dependents
 
+    def reads_sources(self, call: Call) -> bool:
+        return any(map(self.depends_on_sources, list_tensors((*call.args, *call.kwargs.values()))))
+
     def handle_call(self, call: Call) -> Any:
         return call.run()
+
+    def _dispatch_call(self, call: Call, is_dependent: bool) -> Any:
+        return self.handle_call(call)
 
     def __torch_function__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
@@ -84,17 +91,23 @@ class OperationMode(TorchFunctionMode):
         if not args and "input" in kwargs:
             args = (kwargs.pop("input"),)
         call = Call(_get_operation_name(func), func, args, kwargs)
-        is_dependent = any(map(self.depends_on_sources, list_tensors((*args, *kwargs.values()))))
-        if call.name == "multi_head_attention_forward":
-            result = self._decompose_attention(call)
-        elif call.name == "batch_norm" and is_dependent and _uses_batch_statistics(call):
-            result = self.handle_call(_detach_batch_statistics(call))
-        else:
-            result = self.handle_call(call)
+        is_dependent = self.reads_sources(call)
+        result = self._dispatch_call(call, is_dependent)
         # A conversion such as weight.to(inputs) reads no value of its second argument.
         if is_dependent and (call.name not in ("to", "type_as") or self.depends_on_sources(args[0])):
             self.mark_sources(args[:1] if call.name == "setitem" else (result,))
         return result
+
+
+class OperationMode(DependencyMode):
+    """Also rewrites two functions that hide their structure."""
+
+    def _dispatch_call(self, call: Call, is_dependent: bool) -> Any:
+        if call.name == "multi_head_attention_forward":
+            return self._decompose_attention(call)
+        if call.name == "batch_norm" and is_dependent and _uses_batch_statistics(call):
+            return self.handle_call(_detach_batch_statistics(call))
+        return self.handle_call(call)
 
     def _invoke(self, function: Callable[..., Any], *args: Any) -> Any:
         return self.handle_call(Call(_get_operation_name(function), function, args, {}))

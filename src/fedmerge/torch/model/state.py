@@ -284,11 +284,14 @@ def load_model(
         tensors = get_state_tensors(root)
         if arrays.class_names is not None and class_names is None and spec is None:
             # The model may already have rows for classes that were added after this version.
-            row_count = max((len(tensors[n]) for n in arrays.class_tensor_names if n in tensors), default=0)
+            names = arrays.class_tensor_names
+            row_count = max(
+                (names.count_classes(n, tensors[n].shape) for n in names if n in tensors), default=0
+            )
             arrays = arrays.select_classes(pad_row_names(arrays.class_names, row_count))
         resized_tensors = list_resized_tensors(tensors, arrays)
         _check_architecture(source, arrays, tensors | resized_tensors)
-        resize_classifier(model, root, resized_tensors)
+        resize_classifier(model, root, resized_tensors, arrays.class_tensor_names)
         with use_training_mode(root):
             # Without the module versions in its _metadata, a state dictionary loads as a legacy checkpoint.
             state = root.state_dict()

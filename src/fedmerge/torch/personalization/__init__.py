@@ -13,11 +13,12 @@ from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.model_file import ModelArrays
-from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.spec import CLASSIFIER_HINT, ModelSpec
 from fedmerge.torch.data.batches import BatchUnpacker
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.evaluation import PriorFunction
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.head import measure_head
 from fedmerge.torch.model.state import convert_to_numpy, get_state_tensors, index_tensor_names, isolate_model
 from fedmerge.torch.personalization.classifier import fit_classifier
 from fedmerge.torch.personalization.confidence import find_logit_scale, include_unknown_classes
@@ -38,34 +39,40 @@ def personalize_model(
 ) -> ModelArrays:
     """Return the personalised tensors of ``model``, which stays unchanged."""
     if spec.classifier is None:
-        raise InvalidInputError(
-            "no_classifier", "personalize needs a linear layer whose output is two or more logits."
-        )
-    layer = spec.layers_by_name[spec.classifier]
+        raise InvalidInputError("no_classifier", f"personalize needs a classifier. {CLASSIFIER_HINT}")
+    head = spec.classifier_head
     with isolate_model(model, loader) as root:
         tensors = get_state_tensors(root)
         names = index_tensor_names(tensors)
         # A forward pass may change tensors, so they are copied before the first one.
         values = {name: tensors[name].detach().clone() for name in names.values()}
-        weight = values[str(layer.weight)]
-        log_prior = include_unknown_classes(compute_prior(mapping, len(weight))).to(weight.device)
+        weight = values[head.weight]
+        log_prior = include_unknown_classes(compute_prior(mapping, weight.shape[head.class_axis])).to(
+            weight.device
+        )
         data = MemberData(root, loader, validation_loader, unpack_batch, mapping)
         published = dict(values)
-        values |= fine_tune_model(data, log_prior, layer.tensor_names)
-        values |= fit_classifier(data, values, layer, log_prior)
-        if data.held_out:
-            scale = find_logit_scale(data, values, published)
-            values |= {name: scale * values[name] for name in layer.tensor_names}
-        for name in layer.tensor_names if spec.retired_rows else ():
-            values[name] = _keep_rows_retired(values[name], list(spec.retired_rows))
+        values |= fine_tune_model(data, log_prior, head.tensor_names)
+        inputs = spec.head and next(data.draw_batches(2)).inputs
+        fit = fit_classifier(data, values, measure_head(root, spec, values, inputs), log_prior)
+        matrix = fit.matrix
+        if (
+            data.held_out
+            and (scale := find_logit_scale(data, values | fit.create_tensors(matrix), published)) < 1
+        ):
+            matrix = fit.constrain_matrix(scale * matrix)
+        if spec.retired_rows:
+            matrix = _keep_rows_retired(matrix, list(spec.retired_rows))
+        values |= fit.create_tensors(matrix)
         arrays = {name: convert_to_numpy(values[names[id(tensor)]]) for name, tensor in tensors.items()}
         return ModelArrays(arrays, *get_recorded_classes(root))
 
 
-def _keep_rows_retired(tensor: Tensor, retired_rows: list[int]) -> Tensor:
+def _keep_rows_retired(matrix: Tensor, retired_rows: list[int]) -> Tensor:
     """Put each retired logit at or below the active mean, also in a version from before the retirement."""
-    is_active = torch.ones(len(tensor), dtype=torch.bool)
+    is_active = torch.ones(len(matrix), dtype=torch.bool)
     is_active[retired_rows] = False
-    result = tensor.clone()
-    result[retired_rows] = tensor[is_active].mean(dim=0) + (_RETIRED_BIAS_OFFSET if tensor.ndim == 1 else 0)
+    result = matrix.clone()
+    result[retired_rows] = matrix[is_active].mean(dim=0)
+    result[retired_rows, -1] += _RETIRED_BIAS_OFFSET
     return result

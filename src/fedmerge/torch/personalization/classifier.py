@@ -6,14 +6,15 @@ correction follows.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import torch
 from torch import Tensor, nn
 
-from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.head_rows import encode_rows, equalize_row_norms
 from fedmerge.torch.data.batches import Batch
-from fedmerge.torch.importance.classifier_features import compute_features
+from fedmerge.torch.model.head import HeadFunction
+from fedmerge.torch.model.state import convert_to_numpy
 from fedmerge.torch.personalization.discriminant import FeatureMoments
 from fedmerge.torch.personalization.logistic import correct_matrix, minimize_objective
 from fedmerge.torch.personalization.results import HeldOutResult
@@ -41,16 +42,45 @@ class _Samples:
         return correct_matrix(matrix, features, labels, penalty)
 
 
+@dataclass(frozen=True)
+class ClassifierFit:
+    """``matrix`` [C, D + 1] holds the rows and the bias for the head of the model with ``tensors``."""
+
+    function: HeadFunction
+    tensors: Mapping[str, Tensor]
+    moments: FeatureMoments
+    matrix: Tensor
+
+    def constrain_matrix(self, matrix: Tensor) -> Tensor:
+        """Return the equivalent of ``matrix`` that the head can hold."""
+        if not self.function.head.has_unit_rows:
+            return matrix
+        centered, axis = matrix[:, :-1] - matrix[:, :-1].mean(dim=0), self.moments.find_unused_axis()
+        rows = equalize_row_norms(convert_to_numpy(centered), convert_to_numpy(axis))
+        return torch.column_stack([torch.from_numpy(rows).to(matrix), matrix[:, -1]])
+
+    def create_tensors(self, matrix: Tensor) -> dict[str, Tensor]:
+        """Return the head's tensors for a constrained ``matrix``."""
+        head = self.function.head
+        arrays = encode_rows(head, convert_to_numpy(matrix[:, :-1]))
+        values = {name: torch.from_numpy(array) for name, array in arrays.items()}
+        if head.bias:
+            values[head.bias] = matrix[:, -1] / self.function.bias_scale
+        return {
+            name: item.to(self.tensors[name]).reshape_as(self.tensors[name]) for name, item in values.items()
+        }
+
+
 def fit_classifier(
-    data: MemberData, tensors: Mapping[str, Tensor], layer: LayerSpec, log_prior: Tensor
-) -> dict[str, Tensor]:
-    """Return the tensors of the classifier ``layer`` for the model with ``tensors``, with the prior added."""
-    weight = tensors[str(layer.weight)]
+    data: MemberData, tensors: Mapping[str, Tensor], function: HeadFunction, log_prior: Tensor
+) -> ClassifierFit:
+    """Fit the classifier of the model with ``tensors``, with the prior added."""
+    (weight, bias), has_bias = function.compute_linear_layer(tensors), function.head.bias is not None
 
     def read_features(batch: Batch) -> tuple[Tensor, Tensor]:
         """The features get a last column for the bias, which is 0 if there is none."""
-        features, logits = compute_features(data.root, batch, weight, tensors)
-        padded = nn.functional.pad(torch.from_numpy(features), (0, 1), value=bool(layer.bias))
+        features, logits = function.compute_features(data.root, batch, tensors)
+        padded = nn.functional.pad(features, (0, 1), value=has_bias)
         return padded.to(weight.device), read_labels(batch, logits)
 
     sample_count = min(data.sample_count, _MAX_SAMPLE_COUNT)
@@ -66,18 +96,20 @@ def fit_classifier(
             withheld_batches.append((features[~is_fitted], labels[~is_fitted]))
     discriminant = samples.moments.compute_discriminant()
     held_out = list(map(read_features, data.held_out)) if data.has_stable_keys else withheld_batches
-    bias = tensors[layer.bias] if layer.bias else torch.zeros_like(log_prior)
-    published = torch.column_stack([weight.float(), bias.float()])
+    published = torch.column_stack([weight, bias])
+    fit = ClassifierFit(function, tensors, samples.moments, published)
     prior = nn.functional.pad(log_prior[:, None], (weight.shape[1], 0))
 
     def build_matrix(discriminant: Tensor, factors: Sequence[float], penalty: float | None) -> Tensor:
         matrix = factors[0] * published + factors[1] * discriminant + prior
-        matrix = matrix if layer.bias else samples.moments.fold_bias(matrix)
-        return matrix if penalty is None else samples.correct_matrix(matrix, penalty)
+        matrix = matrix if has_bias else samples.moments.fold_bias(matrix)
+        return fit.constrain_matrix(matrix if penalty is None else samples.correct_matrix(matrix, penalty))
+
+    def evaluate_matrix(matrix: Tensor) -> HeldOutResult:
+        return HeldOutResult.measure_logits((features @ matrix.T, labels) for features, labels in held_out)
 
     def evaluate_fit(factors: Sequence[float], penalty: float | None = None) -> HeldOutResult:
-        matrix = build_matrix(discriminant, factors, penalty)
-        return HeldOutResult.measure_logits((features @ matrix.T, labels) for features, labels in held_out)
+        return evaluate_matrix(build_matrix(discriminant, factors, penalty))
 
     best_factors, best_penalty = [1.0, 0.0], None
     if held_out and discriminant.any():
@@ -92,8 +124,10 @@ def fit_classifier(
         for features, labels in withheld_batches:
             samples.add_batch(features, labels)
         discriminant = samples.moments.compute_discriminant()
-    matrix = build_matrix(discriminant, best_factors, best_penalty).to(weight)
-    return dict(zip(layer.tensor_names, (matrix[:, :-1], matrix[:, -1]), strict=False))
+    matrix = build_matrix(discriminant, best_factors, best_penalty)
+    if function.head.has_unit_rows and evaluate_matrix(published).improves_on(evaluate_matrix(matrix)):
+        return fit  # The constraint costs more than the prior gains.
+    return replace(fit, matrix=matrix)
 
 
 @torch.enable_grad()

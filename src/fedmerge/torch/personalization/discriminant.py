@@ -51,6 +51,11 @@ class FeatureMoments:
         direction = torch.linalg.pinv(self._products, rtol=1e-6, hermitian=True) @ self._sums.sum(dim=0)
         return torch.nn.functional.pad(matrix[:, :-1].addr(matrix[:, -1], direction.float()), (0, 1))
 
+    def find_unused_axis(self) -> Tensor:
+        """Return the float32 unit vector [D] along which the features have the least mean square."""
+        axis: Tensor = torch.linalg.eigh(self._products).eigenvectors[:, 0].float()
+        return axis
+
 
 def _estimate_covariance(scatter: Tensor, degrees_of_freedom: int) -> Tensor:
     """Shrink the sample covariance toward a multiple of the identity, by oracle approximating shrinkage."""

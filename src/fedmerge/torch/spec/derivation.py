@@ -18,7 +18,9 @@ from fedmerge.torch.model.losses import (
     collect_outputs,
     refuse_classifier_options,
 )
+from fedmerge.torch.model.margins import create_placeholder_labels, find_label_parameter
 from fedmerge.torch.model.state import get_state_tensors, isolate_model
+from fedmerge.torch.spec.heads import add_head
 from fedmerge.torch.spec.layers import describe_layers
 from fedmerge.torch.spec.proof import find_invalid_groups
 from fedmerge.torch.spec.tracing import Trace, trace_model, trace_training_pass
@@ -67,13 +69,17 @@ def _derive_architecture(
         except (TypeError, ValueError, RuntimeError) as error:
             error.add_note(_BATCH_NOTE if function else _INPUT_NOTE)
             raise
-        layer_trace = trace
+        layer_trace, head_input = trace, None
         if function is None:
-            example_input = prepare_arguments(root, example_input)
+            head_input, example_input = example_input, prepare_arguments(root, example_input)
+            if label_parameter := find_label_parameter(root, *example_input):
+                example_input[1][label_parameter] = create_placeholder_labels(example_input)
             function = partial(collect_outputs, operator.call)
             trace = trace_model(root, tensors, example_input, function)
         has_logits = sum(length > 1 for length in layer_trace.logits.shape[1:]) <= 1
         layout = describe_layers(root, tensors, layer_trace if has_logits else trace)
+        if has_logits and head_input is not None:
+            layout = add_head(layout, root, tensors, layer_trace, head_input)
         flow = UnitFlow(trace)
         axes = {name: flow.state_axes[name] for name in trace.reached_names}
         for tensor in layout.tensors:
@@ -169,5 +175,6 @@ def _add_groups(
         ),
         frozen_groups=tuple(frozen_groups),
         classifier=layout.classifier,
+        head=layout.head,
         spectral_norms=layout.spectral_norms,
     )
