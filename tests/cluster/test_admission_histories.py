@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from fedmerge.cluster.etcd.admission import Decision, VoterReport, can_resume, decide_admission
+from fedmerge.cluster.etcd.admission import VoterReport, can_resume, find_creation, may_resume_without_quorum
 from fedmerge.cluster.etcd.log_membership import LogMembership
 from fedmerge.node.config import VoterList
 
@@ -40,6 +40,7 @@ def create_report(position, membership, known_voters=(), listed_voters="abc"):
     return VoterReport(
         run_id="run",
         is_running=False,
+        has_permit=True,
         position=position,
         membership=membership,
         known_voters=dict(known_voters),
@@ -65,9 +66,8 @@ def start_nodes(disks, order):
     for new_url in order:
         reports[new_url] = disks[new_url]
         for url in reports:
-            decision = decide_admission(url, reports)
-            assert decision is not Decision.BOOTSTRAP
-            if decision is Decision.RESUME:
+            assert find_creation(url, reports) is None
+            if may_resume_without_quorum(url, reports):
                 reports[url] = reports[url].model_copy(update={"is_running": True})
     return [report for report in reports.values() if report.is_running]
 
@@ -148,12 +148,14 @@ def test_log_resumes_only_if_its_voters_cannot_outvote_the_barrier(log_voters, v
     assert can_resume(create_membership("a", log_voters), create_voter_set(voters)) == expected
 
 
-@pytest.mark.xfail(reason="Two intact logs look like an old disk and a lagging one.", strict=True)
-def test_two_intact_voters_of_three_start_without_the_third():
+def test_two_intact_voters_start_without_the_third_only_after_its_demotion():
+    """Before that, they look like an old disk and a lagging one."""
     disks = {url: create_report((2, 9), create_membership(url, "abc")) for url in "ab"}
+    assert not start_nodes(disks, "ab")
+    disks = {url: create_report((2, 9), create_membership(url, "ab", removed="c"), {"c": 3}) for url in "ab"}
     assert list_winning_positions(start_nodes(disks, "ab"))
 
 
-@pytest.mark.xfail(reason="Nothing on these machines names the voters that were added later.", strict=True)
 def test_founders_that_lost_every_file_wait_for_added_voters():
-    assert decide_admission("a", dict.fromkeys("abc", create_report(None, None))) is Decision.WAIT
+    report = create_report(None, None).model_copy(update={"has_permit": False})
+    assert not start_nodes(dict.fromkeys("abc", report), "abc")

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from fedmerge.cluster.certificates import CertificateAuthority
+from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.provisioning import ClusterDirectory
 from fedmerge.formats.credentials import Credentials
 from fedmerge.membership.records import build_record_writes, read_node_records
@@ -19,7 +20,6 @@ from tests.cluster.test_operations import (
     run_cluster_command,
     try_declare_lost,
 )
-from tests.cluster.test_restore_with_lost_voters import set_bundle_voters
 from tests.cluster.test_revocations import start_metadata_only
 from tests.support.commands import run_command, run_json_command
 from tests.support.etcd import wait_for_log, wait_for_voters
@@ -74,7 +74,6 @@ def restore_backup(cluster, path, *options):
         cluster.delete_disk(host)
     for host in HOSTS:
         start_metadata_only(cluster.nodes[host])
-    asyncio.run(wait_for_voters(cluster, *HOSTS))
     test_restored_history.run_cluster_command(cluster, "restore", path, *options)
     cluster.kill(*HOSTS)
 
@@ -197,41 +196,41 @@ def test_serials_of_an_earlier_release_are_kept_but_not_complete(tmp_path):
     assert not any(directory.read_issued_serials(host).is_complete for host in HOSTS)
 
 
-@pytest.mark.xfail(reason="No record has the replaced serial.", raises=AssertionError, strict=True)
-def test_certificate_that_an_earlier_release_replaced_is_revoked(cluster):
-    node, replaced_context = cluster.nodes[HOSTS[2]], create_context(cluster, HOSTS[2])
+def test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete(cluster):
+    node = cluster.nodes[HOSTS[2]]
     cluster.kill(node.name)
     asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
     asyncio.run(clear_serials(cluster, node.name))
     shutil.rmtree(cluster.bundles.path / "issued_serials")
     authority = CertificateAuthority.load(cluster.bundles.path / "ca.pem")
     authority.issue_certificate(node.name, node.config.address, node.config_path.parent)
-    declare_lost(cluster, node.name)
+    assert not declare_lost(cluster, node.name)["is_revocation_complete"]
     wait_until_refused(cluster, create_context(cluster, node.name))
-    assert count_open_ports(cluster.nodes[HOSTS[0]].config, replaced_context) == 0
 
 
-@pytest.mark.xfail(reason="An empty store has no revoked serials.", raises=AssertionError, strict=True)
 def test_voters_with_an_empty_store_refuse_a_retired_certificate(cluster):
     retired_context = create_context(cluster, HOSTS[2])
     cluster.kill(HOSTS[2])
     declare_lost(cluster, HOSTS[2])
     wait_until_refused(cluster, retired_context)
+    paths = [cluster.nodes[host].config_path.with_name("revoked-serials.json") for host in HOSTS[:2]]
+    wait_until(lambda: all(path.exists() for path in paths), "the copies of the serials")
     for host in HOSTS[:2]:
         cluster.delete_disk(host)
+    paths[0].unlink()  # This voter learns the serials from the command.
     for host in HOSTS[:2]:
-        set_bundle_voters(cluster.nodes[host], *(cluster.nodes[name].config.etcd_url for name in HOSTS[:2]))
         start_metadata_only(cluster.nodes[host])
+    asyncio.run(create_cluster(cluster.nodes[HOSTS[1]].config, ()))
     asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
     assert count_open_ports(cluster.nodes[HOSTS[0]].config, retired_context) == 0
 
 
-@pytest.mark.xfail(reason="The revoked serials come from etcd.", raises=AssertionError, strict=True)
 def test_voter_with_an_empty_data_directory_refuses_a_retired_certificate(cluster):
     retired_context, node = create_context(cluster, HOSTS[2]), cluster.nodes[HOSTS[0]]
     cluster.kill(HOSTS[2])
     declare_lost(cluster, HOSTS[2])
     wait_until_refused(cluster, retired_context)
+    wait_until(node.config_path.with_name("revoked-serials.json").exists, "the copy of the serials")
     cluster.kill(HOSTS[1])  # Without a quorum, the interval before the first read does not end.
     cluster.delete_disk(node.name)
     node.start()

@@ -68,7 +68,6 @@ def test_start_does_not_wait_for_a_removed_voter_that_a_backup_lists(cluster, tm
         cluster.delete_disk(host)
     for host in HOSTS:
         start_metadata_only(cluster.nodes[host])
-    asyncio.run(wait_for_voters(cluster, *HOSTS))
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup", "--undo-revocations")
     cluster.restart(*HOSTS)
     wait_for_recorded_state(NodeState.ACTIVE)

@@ -1,6 +1,5 @@
 """The operator guide's procedures, on a cluster from ``cluster init`` whose hosts are loopback addresses."""
 
-import asyncio
 import shutil
 import socket
 import threading
@@ -17,7 +16,6 @@ from fedmerge.cluster.ports import reserve_free_ports
 from fedmerge.errors import AuthenticationError
 from tests.support.cluster import FaultCluster
 from tests.support.commands import assert_command_fails, run_command, run_json_command
-from tests.support.etcd import wait_for_voters
 from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
@@ -182,7 +180,6 @@ def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
         cluster.restore_disk(host, tmp_path / host)
         node.command.append("--metadata-only")
         node.start()
-    asyncio.run(wait_for_voters(cluster))
     (tmp_path / "truncated").write_bytes((tmp_path / "backup").read_bytes()[:-20])
     assert_command_fails(
         "invalid_backup", "damaged", "cluster", "restore", tmp_path / "truncated", *node_config

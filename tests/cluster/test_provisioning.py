@@ -30,7 +30,12 @@ def test_init_writes_one_movable_bundle_per_host(tmp_path, host_count, voter_cou
     config = NodeConfig.load(bundle / "node.toml")
     assert config.data_directory == bundle / "data"
     assert config.tls.create_peer_server_context().verify_mode is ssl.CERT_REQUIRED
-    assert sorted(path.name for path in bundle.iterdir()) == ["ca.crt", "node.pem", "node.toml"]
+    assert sorted(path.name for path in bundle.iterdir()) == [
+        "ca.crt",
+        "creation-permit",
+        "node.pem",
+        "node.toml",
+    ]
     assert all(path.stat().st_mode & 0o077 == 0 for path in bundle.iterdir())
     assert credentials.token not in (bundle / "node.toml").read_text()
     assert "PRIVATE" not in (bundle / "ca.crt").read_text()

@@ -3,11 +3,10 @@
 import asyncio
 import shutil
 
-import pytest
-
+from fedmerge.cluster.etcd import creation
 from fedmerge.node.config import NodeConfig
 from tests.cluster import test_operations, test_restored_history
-from tests.cluster.test_operations import HOSTS, run_cluster_command, try_declare_lost
+from tests.cluster.test_operations import HOSTS, count_open_ports, run_cluster_command, try_declare_lost
 from tests.cluster.test_revocations import start_metadata_only
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.etcd import wait_for_voters
@@ -38,18 +37,15 @@ def test_node_that_is_no_voter_accepts_assume_lost(cluster, tmp_path):
     back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
     for name in (*HOSTS[:2], host):
         start_metadata_only(cluster.nodes[name])
-    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.restart(*HOSTS[:2], host)
     assert run_cluster_command(cluster, "declare-lost", HOSTS[2])["state"] == "lost"
 
 
-@pytest.mark.xfail(reason="The new etcd cluster has the lost voter as a member.", strict=True)
 def test_restart_after_the_restore_needs_no_assume_lost(cluster, tmp_path):
     back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
     for host in HOSTS[:2]:
         start_metadata_only(cluster.nodes[host])
-    asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.kill(*HOSTS[:2])
     for host in HOSTS[:2]:
@@ -65,33 +61,36 @@ def test_restart_after_the_restore_needs_no_assume_lost(cluster, tmp_path):
     assert admission in log_path.read_text()
 
 
-def test_minority_of_the_voters_creates_no_etcd_cluster(cluster, tmp_path):
+def test_minority_of_the_voters_is_restored_only_with_assume_lost(cluster, tmp_path, monkeypatch):
     node = cluster.nodes[HOSTS[0]]
-    back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[1:])
+    back_up_and_delete_disks(cluster, tmp_path / "backup", ())
     start_metadata_only(node)
-    wait_until(lambda: "in metadata.voters" in node.log_path.read_text(), "the refusal in the log")
+    wait_until(lambda: count_open_ports(node.config, node.config.tls.create_client_context()), "the report")
+    with monkeypatch.context() as patch:
+        patch.setattr(creation, "_REPORT_TIMEOUT_SECONDS", 0)
+        arguments = ("cluster", "restore", tmp_path / "backup", "--config", node.config_path)
+        assert_command_fails("metadata_unavailable", "--assume-lost", *arguments)
 
-    set_bundle_voters(node, node.config.etcd_url)
+    node.command += ["--assume-lost", ",".join(cluster.nodes[host].config.etcd_url for host in HOSTS[1:])]
     cluster.kill(node.name)
     start_metadata_only(node)
-    asyncio.run(wait_for_voters(cluster, node.name))
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
     node.start()
     for host in HOSTS[1:]:
         wait_until(lambda host=host: try_declare_lost(cluster, host))
 
 
-def test_node_without_a_revocation_record_accepts_unlisted_lost_voters(cluster, tmp_path):
+def test_node_without_known_voters_accepts_unlisted_lost_voters(cluster, tmp_path):
     node = cluster.nodes[HOSTS[0]]
-    wait_until(node.config.revocation_file.exists, "the revocation record")
+    path = node.config_path.with_name("known-voters.json")
+    wait_until(path.exists, "the copy of the known voters")
     back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[1:])
     arguments = ("node", "--config", node.config_path, "--assume-lost", node.config.url)
     assert_command_fails("unknown_voter", node.config.etcd_url, *arguments)
 
-    node.config.revocation_file.unlink()
+    path.unlink()
     set_bundle_voters(node, node.config.etcd_url)
     start_metadata_only(node)
-    asyncio.run(wait_for_voters(cluster, node.name))
     test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.kill(node.name)
     node.start()
@@ -99,14 +98,27 @@ def test_node_without_a_revocation_record_accepts_unlisted_lost_voters(cluster, 
         wait_until(lambda host=host: try_declare_lost(cluster, host))
 
 
-def test_voters_with_different_lists_create_no_etcd_cluster(cluster, tmp_path):
+def test_running_voters_with_different_lists_serve_after_one_command(cluster, tmp_path):
+    """``add-node`` writes such a list while another voter is retired."""
     back_up_and_delete_disks(cluster, tmp_path / "backup", ())
-    nodes = [cluster.nodes[host] for host in HOSTS]
-    urls = [node.config.etcd_url for node in nodes]
-    set_bundle_voters(nodes[2], urls[0])
-    for node in nodes:
-        node.log_path.unlink()
-        start_metadata_only(node)
-    expected_text = f"{urls[2]} has [{urls[0]}, {urls[2]}]"
-    wait_until(lambda: all(expected_text in node.log_path.read_text() for node in nodes), "the logged lists")
-    assert not any("creating the etcd cluster" in node.log_path.read_text() for node in nodes)
+    set_bundle_voters(cluster.nodes[HOSTS[2]], cluster.nodes[HOSTS[0]].config.etcd_url)
+    cluster.start(*HOSTS)
+    log_paths = [node.log_path for node in cluster.nodes.values()]
+    wait_until(lambda: all("no writable creation-permit" in path.read_text() for path in log_paths))
+    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    cluster.wait_until_ready()
+    asyncio.run(wait_for_voters(cluster))
+
+
+def test_restore_keeps_the_log_of_a_surviving_voter(cluster, tmp_path, monkeypatch):
+    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    cluster.kill(*HOSTS)
+    for host in HOSTS[:2]:
+        cluster.delete_disk(host)
+    node = cluster.nodes[HOSTS[0]]
+    node.log_path.unlink()
+    cluster.start(*HOSTS)
+    wait_until(lambda: "no quorum yet" in node.log_path.read_text(), "the reports of all voters")
+    monkeypatch.setattr(creation, "_REPORT_TIMEOUT_SECONDS", 5)
+    arguments = ("cluster", "restore", tmp_path / "backup", "--config", node.config_path)
+    assert_command_fails("store_not_empty", cluster.nodes[HOSTS[2]].config.etcd_url, *arguments)

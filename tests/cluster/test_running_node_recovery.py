@@ -39,7 +39,6 @@ def test_non_voter_serves_only_the_recovered_metadata(start_cluster, tmp_path, c
         for name in voters:
             cluster.delete_disk(name)
             start_metadata_only(cluster.nodes[name])
-        asyncio.run(wait_for_voters(cluster, *voters))
         assert federation.send("list_federations", node=3).status == 503
         run_cluster_command(cluster, "restore", tmp_path / "backup", "--undo-revocations")
     else:

@@ -63,6 +63,7 @@ def test_voter_list_with_a_flipped_bit_counts_as_absent(stopped_config):
 def test_known_voters_with_a_flipped_bit_count_as_absent(stopped_config):
     KnownVoters(stopped_config).add_urls([stopped_config.etcd_url])
     assert stopped_config.etcd_url in KnownVoters(stopped_config).get_change_counts()
+    stopped_config.revocation_file.with_name("known-voters.json").unlink(missing_ok=True)
     path = stopped_config.data_directory / "etcd-known-voters.json"
     for damaged in generate_bit_flips(path.read_bytes()):
         path.write_bytes(damaged)

@@ -9,7 +9,6 @@ from tests.cluster import test_operations
 from tests.cluster.test_operations import HOSTS, add_voter
 from tests.cluster.test_restored_history import run_cluster_command
 from tests.cluster.test_revocations import start_metadata_only
-from tests.support.etcd import wait_for_voters
 from tests.support.waiting import wait_until
 
 cluster = test_operations.cluster
@@ -34,7 +33,6 @@ def test_voters_ignore_the_node_records_of_an_unfinished_restore(cluster, tmp_pa
         shutil.rmtree(cluster.nodes[host].config.data_directory)
         cluster.nodes[host].config.revocation_file.unlink()
         start_metadata_only(cluster.nodes[host])
-    asyncio.run(wait_for_voters(cluster, *HOSTS))
     mark_voters_restored = recovery.mark_voters_restored
 
     async def mark_voters_after_update(repository):

@@ -9,12 +9,12 @@ from unittest import mock
 import pytest
 
 from fedmerge.cluster.etcd import recovery
+from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import get_member_directory
 from fedmerge.cluster.ports import LOOPBACK_ADDRESS, reserve_free_ports
 from fedmerge.cluster.provisioning import NodeLocation
 from fedmerge.node.config import VoterList
-from fedmerge.node.revocations import RevocationRecord
 from tests.cluster.test_safe_return import KEYS, A, B, C, read_keys, write_keys
 from tests.support.etcd import connect_gateway, run_voters, wait_for_voters
 from tests.support.waiting import wait_until
@@ -205,8 +205,6 @@ async def test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum
     await add_fourth_voter(cluster)
     cluster.kill(D)
     delete_disks(cluster, A, B, C)
-    record = RevocationRecord(nodes={D: cluster.nodes[D].config.create_node_record()})
-    cluster.nodes[A].config.revocation_file.write_text(record.model_dump_json())
     start_with_empty_logs(cluster, A, B, C)
     for name in (A, B, C):
         wait_for_message(cluster, name, f'no report from {list_urls(cluster, D)[0]}"', unexpected="creating")
@@ -230,7 +228,11 @@ async def test_added_voter_keeps_its_log_if_the_founders_have_another_history(cl
     delete_disks(cluster, A, B, C)
     for name in (A, B, C) if disk == "old" else ():
         (tmp_path / name).rename(cluster.nodes[name].config.data_directory)
+    for name in (A, B, C):
+        cluster.nodes[name].config_path.with_name("known-voters.json").unlink()
     cluster.start(A, B, C)
+    if disk == "empty":
+        await create_cluster(cluster.nodes[A].config, ())
     await wait_for_voters(cluster, A, B, C)
     start_with_empty_logs(cluster, D)
     wait_for_message(cluster, D, "has another etcd history", unexpected="rejoining")

@@ -103,7 +103,6 @@ async def replace_voter_record(cluster):
         await store.commit([], build_record_writes(record))
 
 
-@pytest.mark.xfail(reason="No node record has the URL of that etcd member.", strict=True)
 def test_member_whose_record_an_earlier_release_replaced_is_removed(cluster):
     add_voter(cluster, "127.0.0.4")
     run_cluster_command(cluster, "nodes", "--wait")

@@ -1,6 +1,5 @@
 """The clusters that a scenario runs on."""
 
-import asyncio
 import os
 import shutil
 import subprocess
@@ -11,7 +10,6 @@ from pathlib import Path
 
 from fedmerge.formats.files import replace_file
 from tests.history.faults import FAULTS, Injector
-from tests.support.etcd import wait_for_voters
 from tests.support.waiting import wait_until
 
 _HOUR_SECONDS = 3600
@@ -71,7 +69,6 @@ class SimulatedEnvironment:
                 node.command.append("--metadata-only")
                 node.start()
                 node.command.pop()
-            asyncio.run(wait_for_voters(cluster))
             self._run_cluster_command("restore", backup_path)
         cluster.restart(*cluster.nodes)
         self._injector.wait_for_recovery()

@@ -34,7 +34,7 @@ def connect_gateway(cluster):
 
 async def wait_for_voters(cluster, *names):
     """Wait until each of ``names`` (default: all) serves linearizable reads."""
-    urls = [cluster.nodes[name].config.etcd_url for name in names or cluster.nodes]
+    urls = [cluster.nodes[name].config.candidate_url for name in names or cluster.nodes]
     async with connect_gateway(cluster) as gateway:
 
         async def are_current():
@@ -48,7 +48,7 @@ async def wait_for_log(cluster, name):
     await wait_for_voters(cluster, name)
     config = cluster.nodes[name].config
     async with connect_gateway(cluster) as gateway:
-        status = await gateway.call_member(config.etcd_url, "/v3/maintenance/status", {})
+        status = await gateway.call_member(config.candidate_url, "/v3/maintenance/status", {})
     directory, commit_index = get_member_directory(config), int(status["raftIndex"])
     await wait_until_async(lambda: read_log_position(directory)[1] >= commit_index, f"the log of {name}")
 
@@ -60,7 +60,9 @@ async def find_leader(cluster):
         async def query_members():
             for node in cluster.nodes.values():
                 try:
-                    status = await gateway.call_member(node.config.etcd_url, "/v3/maintenance/status", {})
+                    status = await gateway.call_member(
+                        node.config.candidate_url, "/v3/maintenance/status", {}
+                    )
                 except FedmergeError:
                     continue
                 if status.get("leader") == status["header"]["member_id"]:

@@ -8,11 +8,11 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmerge.cli.connect import create_operator_client
+from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.nodes import DEFAULT_PORT, NodeConfigOption, PortOption, commands
 from fedmerge.cli.options import ConfigOption, JsonOption, split_names
 from fedmerge.cli.output import print_result
-from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.errors import FedmergeError
 
 app = typer.Typer()
 cluster_app = typer.Typer(no_args_is_help=True, help="Create, inspect and change a cluster.")
@@ -38,14 +38,16 @@ def run_node(
     metadata_only: Annotated[
         bool, typer.Option("--metadata-only", help="Run only the etcd member, for `cluster restore`.")
     ] = False,
+    is_check: Annotated[
+        bool, typer.Option("--check", help="Validate the configuration and exit, without changing a file.")
+    ] = False,
     is_supervised: Annotated[bool, typer.Option("--supervised", hidden=True)] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Run one node, with its etcd member if it is a voter, until SIGINT or SIGTERM."""
-    from fedmerge.cluster.etcd.known_voters import KnownVoters
+    from fedmerge.cluster.node_check import check_lost_urls, check_node, select_bind_address
     from fedmerge.cluster.node_process import exit_with_supervisor, run_node_process
-    from fedmerge.node.config import EtcdConfig, NodeConfig
-    from fedmerge.node.revocations import load_record
+    from fedmerge.node.config import NodeConfig
 
     if is_supervised:
         exit_with_supervisor()
@@ -53,13 +55,11 @@ def run_node(
     if thread_count is not None:
         config = config.model_copy(update={"thread_count": thread_count})
     lost_urls = split_names(assume_lost)
-    uses_etcd = isinstance(config.metadata, EtcdConfig)
-    # Without a revocation record, a node knows no voter that was deleted from metadata.voters.
-    for url in [] if uses_etcd and load_record(config.revocation_file) is None else lost_urls:
-        voters = KnownVoters(config).list_assumable_urls() if uses_etcd else []
-        if url not in voters:
-            message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."
-            raise InvalidInputError("unknown_voter", message)
+    check_lost_urls(config, lost_urls)
+    config = config.model_copy(update={"bind_address": select_bind_address(config)})
+    if is_check:
+        print_result({"name": config.name, "url": config.url, "warnings": check_node(config)}, as_json)
+        return
     print_result({"name": config.name, "url": config.url}, as_json)
     run_node_process(config, lost_urls, metadata_only)
 
@@ -142,4 +142,6 @@ def initialize_cluster(
 @cluster_app.command("status")
 def show_cluster_status(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     """Show the coordinator and the state of each node."""
-    print_result(create_operator_client(config_path).get_cluster_status().model_dump(mode="json"), as_json)
+    status = create_operator_client(config_path).get_cluster_status()
+    delete_permits(config_path)
+    print_result(status.model_dump(mode="json"), as_json)

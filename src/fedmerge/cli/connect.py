@@ -20,3 +20,10 @@ def create_operator_client(config: Path, federation: str | None = None) -> "Oper
     from fedmerge.client import OperatorClient
 
     return OperatorClient(config, federation, retry_timeout_seconds=_RETRY_TIMEOUT_SECONDS)
+
+
+def delete_permits(config_path: Path) -> None:
+    """The cluster has answered, so the bundles beside ``operator.toml`` must not create another."""
+    from fedmerge.cluster.provisioning import ClusterDirectory
+
+    ClusterDirectory(config_path.resolve().parent).delete_permits()

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmerge.cli import deletion
-from fedmerge.cli.connect import create_client, create_operator_client
+from fedmerge.cli.connect import create_client, create_operator_client, delete_permits
 from fedmerge.cli.member_list import read_member_list
 from fedmerge.cli.options import (
     ConfigOption,
@@ -110,6 +110,7 @@ def create_federation(
             on_progress,
             allow_small_quorum=allow_small_quorum,
         )
+    delete_permits(config)
     credentials = [{"member": member, "path": str(path)} for member, path in paths.items()]
     print_result({"federation": name, "importance": importance, "credentials": credentials}, as_json)
 

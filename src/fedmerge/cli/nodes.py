@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from fedmerge.cli.connect import create_operator_client
+from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.options import ConfigOption, JsonOption, parse_duration
 from fedmerge.cli.output import print_result, show_progress
 
@@ -54,6 +54,7 @@ def list_nodes(
         )
     report_cause = partial(typer.echo, err=True)
     listing = administration.wait_until_healthy(report_cause) if wait else administration.list_nodes()
+    delete_permits(config_path)
     print_result(listing.model_dump(), as_json)
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.provisioning import ClusterDirectory, NodeLocation
-from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
+from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.membership.transitions import has_too_few_voters
 from fedmerge.node.config import NodeConfig
 from fedmerge.protocol.node_messages import (
@@ -48,6 +48,7 @@ class NodeAdministration:
     def add_node(self, directory: ClusterDirectory, location: NodeLocation, is_voter: bool) -> Path:
         """Write the node's bundle, register the node, and return the path of its configuration."""
         nodes = self.list_nodes().nodes
+        directory.delete_permits()
         members = [node for node in nodes if _is_member(node)]
         voter_urls = [node.etcd_url for node in members if node.etcd_url]
         if not voter_urls:
@@ -125,28 +126,13 @@ class NodeAdministration:
             zone=config.zone,
             revoked_serials=revoked_serials,
         )
-        try:
-            self._transport.send_request("add_node", request, node=config.name)
-        except InvalidInputError as error:
-            if "revoked_serials" not in str(error):
-                raise
-            raise ConflictError(
-                "node_not_upgraded",
-                f"A retired node has the name {config.name}, and the node that answered runs an earlier "
-                "release, which would not keep its certificates revoked. Upgrade all nodes, or list only "
-                "upgraded ones in endpoints of operator.toml, and run the command again.",
-            ) from None
+        self._transport.send_request("add_node", request, node=config.name)
 
     def _register_serials(self, directory: ClusterDirectory, name: str) -> Revocation:
         """Send the serials in ``directory`` to the cluster, and return what the node's retirement revokes."""
         issued = directory.read_issued_serials(name)
         request = CertificateSerials(serials=issued.serials)
-        try:
-            known = self._transport.fetch_document("add_node_serials", CertificateSerials, request, node=name)
-        except NotFoundError as error:
-            if error.code != "route_not_found":
-                raise
-            return Revocation((), is_complete=False)  # Nodes of earlier releases revoke no certificate.
+        known = self._transport.fetch_document("add_node_serials", CertificateSerials, request, node=name)
         # A serial that only the cluster knows shows that ``directory`` is an outdated copy.
         return Revocation(known.serials, issued.is_complete and {*known.serials} == {*issued.serials})
 
@@ -164,7 +150,9 @@ def _check_voter_redundancy(listing: NodeList) -> None:
 
 def _describe_wait_cause(listing: NodeList) -> str:
     """Return an empty string if all nodes are healthy and no chunk is under-replicated."""
-    causes = [f"The retired voter {url} is still an etcd member." for url in listing.retired_voter_urls]
+    causes = [f"No voter has the etcd member {url}." for url in listing.retired_voter_urls]
+    if listing.is_voter_change_pending:
+        causes.append("The voters are being redistributed.")
     for node in filter(_is_member, listing.nodes):
         if not node.is_live:
             causes.append(f"Node {node.name} does not answer.")

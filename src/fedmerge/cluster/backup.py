@@ -12,11 +12,13 @@ from typing import Literal
 from pydantic import ConfigDict, JsonValue
 
 from fedmerge.cluster import recovery
+from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, ensure_formats
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.output_paths import check_output_path
 from fedmerge.formats.schema import Schema
+from fedmerge.membership.records import NODE_PREFIX, NodeRecord
 from fedmerge.metadata.etcd import INTERNAL_PREFIX
 from fedmerge.metadata.keys import AUDIT_PREFIX, OUTBOX_PREFIX
 from fedmerge.metadata.store import (
@@ -121,6 +123,8 @@ async def restore_metadata(
     """
     content = path.read_bytes()
     backup, digest = _parse_backup(content, path), hashlib.sha256(content).hexdigest()
+    nodes = [NodeRecord.decode_stored(value) for key, value in backup.records if key.startswith(NODE_PREFIX)]
+    await create_cluster(config, nodes)
     marker = Put(RESTORE_MARKER_KEY, digest.encode())
     if not await _list_records(store):
         await store.commit([KeyUnchanged(marker.key, 0)], [marker])
@@ -129,8 +133,8 @@ async def restore_metadata(
         if await store.commit([ValueEquals(marker.key, marker.value)], writes) is None:
             raise ConflictError(
                 "store_not_empty",
-                "The metadata store already holds records. Restore only into voters that started with "
-                "--metadata-only and without etcd data.",
+                "The metadata store already holds records. Restore only into voters that started "
+                "without etcd data.",
             )
 
     # Each phase changes what the one before it reads, so a repeated call continues with the marker's phase.

@@ -16,13 +16,13 @@ from functools import partial
 import uvloop
 
 from fedmerge.cluster.backup import RESTORE_MARKER_KEY
-from fedmerge.cluster.etcd import forced_start
+from fedmerge.cluster.etcd import forced_start, permit
 from fedmerge.cluster.etcd.supervisor import supervise_etcd
 from fedmerge.cluster.etcd.voter_api import is_certificate_revoked
 from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.logs import configure_logging
 from fedmerge.cluster.recovery import serve_record
-from fedmerge.cluster.storage_format import check_directory_format, ensure_formats
+from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, check_directory_format, ensure_formats
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 _PR_SET_PDEATHSIG = 1
 _ORPHAN_SHUTDOWN_SECONDS = 5.0
 _POLL_INTERVAL_SECONDS = 2.0
+_STORE_POLL_INTERVAL_SECONDS = 0.1
 
 
 def run_node_process(
@@ -106,7 +107,8 @@ async def _serve_until_retired(config: NodeConfig) -> None:
         )
     except NodeRetiredError:
         # The quorum can need this vote to remove the member. The certificate is revoked after that.
-        while config.etcd_url is not None and not await is_certificate_revoked(config):
+        is_voter = config.candidate_url and config.candidate_url in config.load_voter_list().voters
+        while is_voter and not await is_certificate_revoked(config):
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         raise
 
@@ -118,16 +120,23 @@ async def _run_server(config: NodeConfig) -> None:
 
 
 async def _prepare_store(config: NodeConfig) -> None:
+    logged_cause = None
     async with config.create_store() as store:
         while True:
             try:
-                if await store.get(RESTORE_MARKER_KEY) is None:
+                restore_marker, format_marker = await store.get_many([RESTORE_MARKER_KEY, FORMAT_MARKER_NAME])
+                if restore_marker is None and (format_marker or permit.may_initialize_store(config)):
                     await ensure_formats(store, config)
-                    break
-                logger.warning("Waiting for `fedmerge cluster restore` to finish")
+                    return permit.unmark_founder(config)
+                cause = (
+                    "`fedmerge cluster restore` to finish" if restore_marker else "the store's first record"
+                )
             except UnavailableError as error:
-                logger.warning("Waiting for the metadata store: %s", error)
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                cause = f"the metadata store: {error}"
+                await asyncio.sleep(error.retry_after_seconds)
+            if cause != logged_cause:
+                logger.warning("Waiting for %s", logged_cause := cause)
+            await asyncio.sleep(_STORE_POLL_INTERVAL_SECONDS)
 
 
 async def _watch_retirement(config: NodeConfig) -> None:

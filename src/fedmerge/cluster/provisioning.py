@@ -10,18 +10,18 @@ from pathlib import Path
 from pydantic import TypeAdapter, ValidationError
 
 from fedmerge.cluster.certificates import CertificateAuthority, locate_tls_files
+from fedmerge.cluster.etcd import permit
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.files import create_directory, write_file_durably
 from fedmerge.formats.schema import Identifier, Schema
 from fedmerge.membership.tls import TlsFiles
-from fedmerge.node.config import EtcdConfig, NodeConfig, SqliteConfig, format_url
+from fedmerge.membership.voters import choose_voters
+from fedmerge.node.config import ETCD_PORT_OFFSET, EtcdConfig, NodeConfig, SqliteConfig, format_url
 from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, MAX_REPLICA_COUNT, Serial
 from fedmerge.protocol.tokens import generate_token, hash_token
 
-# In order: the public API, the internal API, and a voter's three ports.
 PORTS_PER_NODE = 5
-_ETCD_PORT_OFFSET = 2
 _MAX_NAME_LENGTH = 64
 
 
@@ -36,8 +36,12 @@ class NodeLocation:
     zone: str | None = None
 
     @property
+    def host(self) -> str:
+        return self.name
+
+    @property
     def etcd_url(self) -> str:
-        return format_url(self.address, self.port + _ETCD_PORT_OFFSET)
+        return format_url(self.address, self.port + ETCD_PORT_OFFSET)
 
 
 class IssuedSerials(Schema):
@@ -88,10 +92,6 @@ def _locate_address(host: str, port: int) -> NodeLocation:
     else:
         name, wildcard = str(address), "0.0.0.0"
     return NodeLocation(name, str(address), str(address) if address.is_loopback else wildcard, port)
-
-
-def choose_voter_count(node_count: int) -> int:
-    return 5 if node_count >= 5 else 3 if node_count >= 3 else 1
 
 
 def choose_replica_count(node_count: int, replica_count: int | None) -> int:
@@ -152,7 +152,7 @@ class ClusterDirectory:
         sqlite: SqliteConfig | None = None,
         replica_count: int | None = None,
     ) -> None:
-        """Create the CA and the bundles. Without ``sqlite``, the first ``locations`` are etcd voters."""
+        """Create the CA and bundles. Without ``sqlite``, earlier ``locations`` are preferred as voters."""
         replica_count = choose_replica_count(len(locations), replica_count)
         names = [location.name for location in locations if location.zone is None]
         if 0 < len(names) < len(locations):
@@ -169,17 +169,25 @@ class ClusterDirectory:
         authority = CertificateAuthority.create()
         authority.save(self._authority_path)
         token = generate_token()
-        voters = locations[: choose_voter_count(len(locations))]
+        voters = choose_voters(locations)
         voter_urls = [voter.etcd_url for voter in voters]
         for location in locations:
             metadata = sqlite or _configure_etcd(location, voter_urls, is_voter=location in voters)
             self._write_bundle(location, metadata, token, replica_count)
+            if sqlite is None and location in voters:
+                permit.write_permit(NodeConfig.load(self.get_config_path(location.name)))
         self._write_dashboard_ca()
         Credentials(
             endpoints=tuple(format_url(location.address, location.port) for location in locations),
             token=token,
             ca_certificate=authority.encode_certificate().decode(),
         ).save(self.operator_config_path)
+
+    def delete_permits(self) -> None:
+        """Call this once the cluster has answered, so that another copy of the bundles cannot create one."""
+        for path in self.list_config_paths():
+            with suppress(InvalidInputError, OSError):  # A damaged bundle starts no node.
+                permit.delete_permit(NodeConfig.load(path))
 
     def add_bundle(self, location: NodeLocation, voter_urls: Sequence[str], is_voter: bool) -> NodeConfig:
         """Write the bundle of a node that joins the running cluster whose voters are ``voter_urls``."""
@@ -257,7 +265,7 @@ class ClusterDirectory:
         files = self._issue_certificate(authority, location.name, location.address, config_path.parent)
         config = NodeConfig(
             name=location.name,
-            host=location.name,
+            host=location.host,
             zone=location.zone,
             replicas=replica_count,
             address=location.address,
@@ -274,4 +282,4 @@ class ClusterDirectory:
 
 
 def _configure_etcd(location: NodeLocation, voter_urls: Sequence[str], is_voter: bool) -> EtcdConfig:
-    return EtcdConfig(voters=tuple(voter_urls), port=location.port + _ETCD_PORT_OFFSET if is_voter else None)
+    return EtcdConfig(voters=tuple(voter_urls), port=location.port + ETCD_PORT_OFFSET if is_voter else None)

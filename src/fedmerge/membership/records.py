@@ -47,6 +47,10 @@ class NodeRecord(StoredRecord):
     ``certificate_serials``: those with which a node has started, and those that the operator has registered.
     ``replaced_disk_ids`` are the earlier disks of this generation.
     ``is_restored`` marks a voter that has not started since the restore of this record.
+
+    ``candidate_url`` is the ``etcd_url`` that the node has while it votes. ``voter_change_count`` counts its
+    promotions and demotions; after the first, its configuration no longer decides whether it votes.
+    ``feature_version`` is that of the node's release, as of its last start.
     """
 
     name: str
@@ -65,11 +69,35 @@ class NodeRecord(StoredRecord):
     is_restored: bool = False
     zone: str | None = None
     required_replica_count: int | None = None
+    candidate_url: str | None = None
+    voter_change_count: int = 0
+    feature_version: int = 0
 
     @property
     def is_member(self) -> bool:
         """Whether the node still belongs to the cluster, so that its replicas count."""
         return self.state in (NodeState.ACTIVE, NodeState.DRAINING)
+
+    @property
+    def is_voter(self) -> bool:
+        return self.is_member and self.etcd_url is not None
+
+    @property
+    def is_spare(self) -> bool:
+        """Whether the node can be promoted to a voter."""
+        return self.state is NodeState.ACTIVE and self.etcd_url is None and self.candidate_url is not None
+
+    @property
+    def vote_sequence_number(self) -> int:
+        """Increases whenever ``is_voter`` changes, and is even exactly for a voter."""
+        return 2 * (self.generation + self.voter_change_count) + (not self.is_voter)
+
+    def toggle_vote(self) -> Self:
+        """Return a voter's record as a spare, or a spare's as a voter."""
+        etcd_url = None if self.etcd_url else self.candidate_url
+        return self.model_copy(
+            update={"etcd_url": etcd_url, "voter_change_count": self.voter_change_count + 1}
+        )
 
     @property
     def may_have_replicas(self) -> bool:

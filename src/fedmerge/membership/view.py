@@ -208,7 +208,11 @@ class Membership:
             stored = NodeRecord.decode_stored(entry.value)
             if not (stored.is_member and all(map(stored.accepts_certificate, record.certificate_serials))):
                 raise NodeRetiredError(stored.name)
-            changes = record.model_dump(exclude={"state", "generation", "revoked_serials"})
+            changes = record.model_dump(
+                exclude={"state", "generation", "revoked_serials", "voter_change_count"}
+            )
+            if stored.voter_change_count:
+                changes["etcd_url"] = stored.etcd_url and record.candidate_url
             serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))
             disk_ids = {*stored.replaced_disk_ids, stored.disk_id} - {record.disk_id, ""}
             changes |= {"certificate_serials": serials, "replaced_disk_ids": tuple(sorted(disk_ids))}

@@ -247,10 +247,10 @@ class EtcdGateway:
         errors = await asyncio.gather(*map(self.confirm_current, urls), return_exceptions=True)
         return [url for url, error in zip(urls, errors, strict=True) if error is None]
 
-    async def find_listed_members(self, urls: Sequence[str]) -> list[str]:
-        """Return the ``urls`` in etcd's member list. A voter that never ran has a name, but no client URL."""
+    async def list_member_urls(self) -> list[str]:
+        """A first voter that never ran has a name, but no client URL. A new learner has neither."""
         members = (await self.call("/v3/cluster/member/list", {}))["members"]
-        return [url for url in urls if derive_member_name(url) in (member.get("name") for member in members)]
+        return [f"https://{member['name']}" for member in members if member.get("name")]
 
     async def close(self) -> None:
         await cancel_tasks(list(self._detached_attempts))

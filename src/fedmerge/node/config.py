@@ -14,9 +14,10 @@ from fedmerge.errors import IntegrityError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Digest, Identifier, Schema
 from fedmerge.membership.disk import load_disk_id
+from fedmerge.membership.features import FEATURE_VERSION
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.tls import TlsFiles
-from fedmerge.metadata.checksums import STATE_FILE_KEY, verify_checksum
+from fedmerge.metadata.checksums import STATE_FILE_KEY, append_checksum, verify_checksum
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
@@ -29,6 +30,11 @@ logger = logging.getLogger(__name__)
 Port = Annotated[int, Field(ge=1, le=65535)]
 _Model = TypeVar("_Model", bound=BaseModel)
 
+# A node's ports are the public API, the internal API, etcd's client and peer ports, and admission.
+ETCD_PORT_OFFSET = 2  # From the first port.
+ADMISSION_PORT_OFFSET = 2  # From etcd's client port.
+_PERMIT_FILE = Path("creation-permit")
+_DEFAULT_VOTER_TIMEOUT_SECONDS = 60.0
 _REVOCATION_FILE = Path("revocations.json")
 _DEFAULT_QUOTA_BYTES = 8 * 2**30  # The largest quota that etcd recommends.
 
@@ -45,7 +51,8 @@ class SqliteConfig(Schema):
 class EtcdConfig(Schema):
     """``voters`` are the client URLs of the voters when the bundle was written.
 
-    ``port`` is set on a voter only. It is the first of three: etcd's client and peer ports, and admission.
+    ``port`` is etcd's client port, and is set only on a node that starts as a voter. ``permit_file`` lets it
+    create the cluster once. A voter that is down for ``voter_timeout_seconds`` is replaced.
     """
 
     backend: Literal["etcd"] = "etcd"
@@ -53,6 +60,12 @@ class EtcdConfig(Schema):
     port: Port | None = None
     quota_bytes: int = Field(
         default=_DEFAULT_QUOTA_BYTES, ge=16 * 2**20, exclude_if=lambda value: value == _DEFAULT_QUOTA_BYTES
+    )
+    permit_file: Path = Field(default=_PERMIT_FILE, exclude_if=lambda path: path == _PERMIT_FILE)
+    voter_timeout_seconds: float = Field(
+        default=_DEFAULT_VOTER_TIMEOUT_SECONDS,
+        ge=1,
+        exclude_if=lambda value: value == _DEFAULT_VOTER_TIMEOUT_SECONDS,
     )
 
 
@@ -120,10 +133,19 @@ class NodeConfig(Schema):
 
     @property
     def etcd_url(self) -> str | None:
-        """The client URL of this node's etcd member, if it is a voter."""
+        """The client URL of this node's etcd member, if its bundle makes it a voter."""
         if isinstance(self.metadata, EtcdConfig) and self.metadata.port is not None:
             return format_url(self.address, self.metadata.port)
         return None
+
+    @property
+    def candidate_url(self) -> str | None:
+        """The client URL of this node's etcd member whenever it votes. A spare needs consecutive ports."""
+        port = self.api_port + ETCD_PORT_OFFSET
+        has_ports = self.peer_port == self.api_port + 1 and port + ADMISSION_PORT_OFFSET <= 65535
+        if self.etcd_url is None and has_ports and isinstance(self.metadata, EtcdConfig):
+            return format_url(self.address, port)
+        return self.etcd_url
 
     @property
     def etcd_quota_bytes(self) -> int:
@@ -151,6 +173,10 @@ class NodeConfig(Schema):
                 return voter_list
         return VoterList(voters=self.list_bundle_voters())
 
+    def save_voter_list(self, voter_list: VoterList) -> None:
+        content = append_checksum(STATE_FILE_KEY, voter_list.model_dump_json().encode())
+        write_file_durably(self.voter_list_path, content)
+
     def create_node_record(self) -> NodeRecord:
         """Describe this node, creating its data directory and disk id at the first start."""
         return NodeRecord(
@@ -162,6 +188,8 @@ class NodeConfig(Schema):
             peer_url=self.peer_url,
             disk_id=load_disk_id(self.data_directory),
             etcd_url=self.etcd_url,
+            candidate_url=self.candidate_url,
+            feature_version=FEATURE_VERSION,
             memory_scope=get_memory_scope(),
             certificate_serials=(self.tls.read_serial(),),
         )

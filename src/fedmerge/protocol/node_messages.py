@@ -47,8 +47,7 @@ Serial = Annotated[str, StringConstraints(pattern=r"^([1-9a-f][0-9a-f]{0,38}|[1-
 class NewNode(Schema):
     """``etcd_url`` is set for a voter.
 
-    ``revoked_serials`` is set if a retired node has the name, and lists that node's certificates. Earlier
-    releases refuse the field, and would not keep those certificates revoked.
+    ``revoked_serials`` is set if a retired node has the name, and lists that node's certificates.
     """
 
     url: NodeUrl
@@ -88,9 +87,13 @@ class NodeDetail(Schema):
 
 
 class NodeList(Schema):
-    """``retired_voter_urls`` belong to lost or removed nodes, and still count toward etcd's quorum."""
+    """``retired_voter_urls`` still count toward etcd's quorum, although no voter's record has them.
+
+    With ``is_voter_change_pending``, the coordinator is about to promote or demote a node.
+    """
 
     nodes: tuple[NodeDetail, ...]
     under_replicated_chunk_count: int
     unavailable_chunk_count: int
     retired_voter_urls: tuple[str, ...] = Field(default=(), exclude_if=lambda value: not value)
+    is_voter_change_pending: bool = Field(default=False, exclude_if=lambda value: not value)

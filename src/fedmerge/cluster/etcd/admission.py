@@ -15,7 +15,6 @@ term went to a candidate without the barrier, which the barrier's quorum refuses
 
 from collections import Counter
 from collections.abc import Collection, Mapping
-from enum import Enum, auto
 
 from pydantic import ConfigDict, Field
 
@@ -24,16 +23,26 @@ from fedmerge.cluster.etcd.log_membership import LogMembership, VoterSet
 from fedmerge.cluster.etcd.wal import LogPosition
 from fedmerge.formats.schema import Schema
 from fedmerge.node.config import VoterList
+from fedmerge.protocol.node_messages import Serial
+
+
+class ClusterCreation(Schema):
+    """``run_ids`` has each voter of a new cluster, by URL, with the run in which it was seen empty.
+
+    Only that run may take part: a voter that is empty in a later one may have voted in between.
+    """
+
+    run_ids: dict[str, str] = Field(min_length=1)
+    revoked_serials: frozenset[Serial] = frozenset()
+    is_restore: bool = False
 
 
 class VoterReport(Schema):
     """``run_id`` is unique to one run of a node, and ``position`` is ``None`` without a usable log.
 
-    ``bootstrap_run_ids`` are the runs that were all empty when this run created the cluster. The aliases are
-    the JSON keys that voters of all releases exchange.
-
-    Earlier releases neither send nor accept the fields after it. ``known_voters`` is the result of
-    ``KnownVoters.get_change_counts``. A voter with ``has_leader`` does not read its log.
+    ``known_voters`` is the result of ``KnownVoters.get_change_counts``. A voter with ``has_leader`` does not
+    read its log. ``creation`` is set once this run takes part in one. ``lost_urls`` are those of the node's
+    ``--assume-lost``, and ``serial`` is that of its certificate.
     """
 
     model_config = ConfigDict(validate_by_name=True, serialize_by_alias=True)
@@ -42,22 +51,18 @@ class VoterReport(Schema):
     is_running: bool
     position: LogPosition | None
     voter_list: VoterList = Field(validation_alias="roster", serialization_alias="roster")
-    bootstrap_run_ids: frozenset[str] = Field(
-        default=frozenset(), validation_alias="founder_run_ids", serialization_alias="founder_run_ids"
-    )
-    membership: LogMembership | None = Field(default=None, exclude_if=lambda value: value is None)
-    known_voters: dict[str, int] = Field(default_factory=dict, exclude_if=lambda value: not value)
-    has_leader: bool = Field(default=False, exclude_if=lambda value: not value)
+    membership: LogMembership | None = None
+    known_voters: dict[str, int] = Field(default_factory=dict)
+    has_leader: bool = False
+    has_permit: bool = False
+    creation: ClusterCreation | None = None
+    is_spare: bool = False
+    lost_urls: frozenset[str] = frozenset()
+    serial: str | None = None
 
     @property
     def is_empty(self) -> bool:
         return self.position is None and not self.is_running
-
-
-class Decision(Enum):
-    WAIT = auto()
-    RESUME = auto()
-    BOOTSTRAP = auto()
 
 
 def select_voters(reports: Mapping[str, VoterReport]) -> tuple[str, ...]:
@@ -76,23 +81,32 @@ def list_required_urls(reports: Mapping[str, VoterReport]) -> set[str]:
     return select_member_urls(change_counts).union(*latest_voter_sets)
 
 
-def are_all_new(reports: Mapping[str, VoterReport]) -> bool:
-    """Return whether no report has a log, or a voter list that was read from an etcd cluster."""
-    return all(report.is_empty and report.voter_list.raft_index == 0 for report in reports.values())
+def plan_creation(reports: Mapping[str, VoterReport]) -> ClusterCreation | None:
+    """Return the first cluster's creation, if all its voters are empty and have the permit of one list."""
+    urls = list_required_urls(reports)
+    is_permitted = urls == reports.keys() and all(
+        report.has_permit
+        and report.is_empty
+        and (report.voter_list.raft_index, {*report.voter_list.voters}) == (0, urls)
+        for report in reports.values()
+    )
+    return ClusterCreation(run_ids={url: reports[url].run_id for url in urls}) if is_permitted else None
 
 
-def decide_admission(own_url: str, reports: Mapping[str, VoterReport]) -> Decision:
+def find_creation(own_url: str, reports: Mapping[str, VoterReport]) -> ClusterCreation | None:
+    """Return the creation in which this run of the voter at ``own_url`` takes part."""
+    for creation in filter(None, (report.creation for report in reports.values())):
+        if creation.run_ids.get(own_url) == reports[own_url].run_id:
+            return creation
+    return plan_creation(reports)
+
+
+def may_resume_without_quorum(own_url: str, reports: Mapping[str, VoterReport]) -> bool:
     """``reports`` holds the voters that answered, by client URL, and ``own_url`` itself."""
-    own_report, voters = reports[own_url], select_voters(reports)
-    if any(own_report.run_id in report.bootstrap_run_ids for report in reports.values()):
-        return Decision.BOOTSTRAP
     if any(report.has_leader for report in reports.values()) or list_required_urls(reports) - reports.keys():
-        return Decision.WAIT
-    if are_all_new(reports):
-        agreeing_urls = {url for url, report in reports.items() if {*report.voter_list.voters} == {*voters}}
-        return Decision.BOOTSTRAP if own_url in voters and agreeing_urls >= {*voters} else Decision.WAIT
-    is_selected = own_url in _select_quorum(_select_logs(reports), voters)
-    return Decision.RESUME if is_selected and not own_report.is_running else Decision.WAIT
+        return False
+    is_selected = own_url in _select_quorum(_select_logs(reports), select_voters(reports))
+    return is_selected and not reports[own_url].is_running
 
 
 def find_latest_term(reports: Mapping[str, VoterReport]) -> int:
@@ -151,7 +165,7 @@ def _find_latest_log(logs: Mapping[str, VoterReport]) -> VoterReport | None:
 
 
 def _get_voter_sets(report: VoterReport, listed_voters: Collection[str]) -> tuple[VoterSet, ...]:
-    """The report of an earlier release has only the stored list, without member ids."""
+    """A member that has just been created has no log yet, and only the stored list, without member ids."""
     return report.membership.voter_sets if report.membership else (dict.fromkeys(listed_voters, 0),)
 
 

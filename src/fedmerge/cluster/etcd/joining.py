@@ -28,9 +28,9 @@ _LEARNER_START_TIMEOUT_SECONDS = 10.0
 
 class Joiner:
     def __init__(self, config: NodeConfig, client: MemberClient) -> None:
-        assert config.etcd_url is not None
+        assert config.candidate_url is not None
         self._config = config
-        self._url = config.etcd_url
+        self._url = config.candidate_url
         self._client = client
         # Exists from before the log is replaced until the promotion.
         self._marker_path = config.data_directory / "etcd-joining"

@@ -19,7 +19,7 @@ from fedmerge.cluster.etcd.crl import ensure_crl_file
 from fedmerge.errors import InvalidInputError
 from fedmerge.metadata.etcd_gateway import derive_member_name
 from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
-from fedmerge.node.config import NodeConfig, format_url
+from fedmerge.node.config import ADMISSION_PORT_OFFSET, NodeConfig, format_url
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +41,7 @@ def derive_peer_url(client_url: str) -> str:
 
 
 def derive_admission_url(client_url: str) -> str:
-    return _shift_port(client_url, 2)
+    return _shift_port(client_url, ADMISSION_PORT_OFFSET)
 
 
 def derive_client_url(peer_url: str) -> str:
@@ -132,8 +132,8 @@ def _is_json_object(text: str) -> bool:
 
 
 def build_resume_command(config: NodeConfig) -> list[str]:
-    assert config.etcd_url is not None
-    return build_command(config, (config.etcd_url,), is_new_cluster=False)
+    assert config.candidate_url is not None
+    return build_command(config, (config.candidate_url,), is_new_cluster=False)
 
 
 def build_private_command(config: NodeConfig, directory: Path) -> tuple[list[str], str]:
@@ -141,17 +141,19 @@ def build_private_command(config: NodeConfig, directory: Path) -> tuple[list[str
 
     Its client and peer ports are swapped, so it answers their requests with status 404.
     """
-    assert config.etcd_url is not None
+    assert config.candidate_url is not None
     overrides = {
         "data-dir": directory,
         "listen-client-urls": derive_peer_url(_get_listen_url(config)),
         "listen-peer-urls": _get_listen_url(config),
     }
-    return build_command(config, (config.etcd_url,), True, overrides), derive_peer_url(config.etcd_url)
+    return build_command(config, (config.candidate_url,), True, overrides), derive_peer_url(
+        config.candidate_url
+    )
 
 
 def _get_listen_url(config: NodeConfig) -> str:
-    return format_url(config.bind_address, URL(str(config.etcd_url)).port or 0)
+    return format_url(config.bind_address, URL(str(config.candidate_url)).port or 0)
 
 
 def build_command(
@@ -161,16 +163,16 @@ def build_command(
     flag_overrides: Mapping[str, object] | None = None,
 ) -> list[str]:
     """etcd reads ``voters`` and ``is_new_cluster`` only if the member's directory is empty."""
-    assert config.etcd_url is not None
+    assert config.candidate_url is not None
     executable = find_etcd()
     listen_url = _get_listen_url(config)
     flags: dict[str, object] = {
-        "name": derive_member_name(config.etcd_url),
+        "name": derive_member_name(config.candidate_url),
         "data-dir": get_member_directory(config),
         "listen-client-urls": listen_url,
-        "advertise-client-urls": config.etcd_url,
+        "advertise-client-urls": config.candidate_url,
         "listen-peer-urls": derive_peer_url(listen_url),
-        "initial-advertise-peer-urls": derive_peer_url(config.etcd_url),
+        "initial-advertise-peer-urls": derive_peer_url(config.candidate_url),
         "initial-cluster": ",".join(f"{derive_member_name(url)}={derive_peer_url(url)}" for url in voters),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         # A member that returns from a partition must not depose a working leader.

@@ -26,7 +26,7 @@ async def force_single_voter(config: NodeConfig) -> recovery.RecoveryReport:
         "no_etcd_log",
         f"Node {config.name} has no etcd log of a voter. Use another node, or restore a backup.",
     )
-    if config.etcd_url is None or not directory.exists():
+    if config.candidate_url is None or not directory.exists():
         raise missing_log_error
     with lock_directory(config.data_directory):
         log = read_log_state(directory)

@@ -37,8 +37,8 @@ _FULL_DISK_RETRY_SECONDS = 60.0  # Each compaction restarts the listings that ar
 
 class SpaceReclaimer:
     def __init__(self, config: NodeConfig, gateway: EtcdGateway) -> None:
-        assert config.etcd_url is not None
-        self._url = config.etcd_url
+        assert config.candidate_url is not None
+        self._url = config.candidate_url
         self._config = config
         self._gateway = gateway
         self._defragmented_bytes = 0

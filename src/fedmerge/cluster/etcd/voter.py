@@ -4,11 +4,13 @@
   member resumes; or, if its log is absent or unusable, is removed and rejoins as an empty learner.
 * Otherwise ``admission.decide_admission`` compares the logs of all voters. A voter that cannot read its log
   gives no report, so none starts: that log may hold the only copy of a write.
+
+A *spare* runs no member until its record makes it a voter. It reports too, because with an empty disk it
+cannot know whether it is one.
 """
 
 import asyncio
 import logging
-import time
 import uuid
 from collections.abc import Collection
 from contextlib import suppress
@@ -17,22 +19,21 @@ from typing import NoReturn
 import aiohttp
 from aiohttp import web
 
-from fedmerge.cluster.etcd import forced_start
+from fedmerge.cluster.etcd import crl, forced_start, permit
 from fedmerge.cluster.etcd.admission import (
-    Decision,
+    ClusterCreation,
     VoterReport,
-    are_all_new,
     can_resume,
-    decide_admission,
+    find_creation,
     find_latest_term,
     list_required_urls,
-    select_voters,
+    may_resume_without_quorum,
 )
 from fedmerge.cluster.etcd.joining import Joiner
 from fedmerge.cluster.etcd.known_voters import select_member_urls
 from fedmerge.cluster.etcd.leader_watchdog import CHECK_INTERVAL_SECONDS, LeaderWatchdog
 from fedmerge.cluster.etcd.log_membership import LogReader
-from fedmerge.cluster.etcd.members import MemberClient
+from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.cluster.etcd.process import (
     build_command,
     build_resume_command,
@@ -40,26 +41,24 @@ from fedmerge.cluster.etcd.process import (
     get_member_directory,
     run_member,
 )
-from fedmerge.cluster.etcd.voter_api import create_session
+from fedmerge.cluster.etcd.voter_api import CREATION_PATH, REPORT_PATH, create_session, fetch_report
 from fedmerge.cluster.etcd.voter_list import VoterListUpdater
 from fedmerge.cluster.etcd.wal import spend_votes
 from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.errors import ConflictError, FedmergeError, IntegrityError
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.store import MetadataStore
-from fedmerge.node.config import EtcdConfig, NodeConfig
+from fedmerge.node.config import NodeConfig, VoterList
 
 logger = logging.getLogger(__name__)
 
-_REPORT_PATH = "/report"
 _ANNOUNCEMENT_PATH = "/announcement"
 _ANNOUNCEMENT_INTERVAL_SECONDS = 1.0
-# Within this time, the running voters of an existing cluster announce themselves to an empty one.
-_BOOTSTRAP_DELAY_SECONDS = 1.5
 _LEADER_CHECK_TIMEOUT_SECONDS = 1.0
 _LOG_READ_TIMEOUT_SECONDS = 60.0
 _RETRY_DELAY_SECONDS = 0.2
 _RESTART_DELAY_SECONDS = 0.5
+_SPARE_INTERVAL_SECONDS = 1.0
 _BOOTSTRAP_TERM = 1  # The term of the entries that list the first voters. Every write has a higher one.
 
 
@@ -84,10 +83,9 @@ class Voter:
         voter_list_updater: VoterListUpdater,
         lost_urls: Collection[str],
     ) -> None:
-        assert config.etcd_url is not None and isinstance(config.metadata, EtcdConfig)
+        assert config.candidate_url is not None
         self._config = config
-        self._url = config.etcd_url
-        self._bundle_urls = config.list_bundle_voters()
+        self._url = config.candidate_url
         self._client = client
         self._store = store
         self._voter_list_updater = voter_list_updater
@@ -96,9 +94,13 @@ class Voter:
         self._joiner = Joiner(config, client)
         self._log_reader = LogReader(get_member_directory(config))
         self._report = VoterReport(
-            run_id="", is_running=False, position=None, voter_list=config.load_voter_list()
+            run_id="",
+            is_running=False,
+            position=None,
+            voter_list=config.load_voter_list(),
+            lost_urls=frozenset(lost_urls),
+            serial=config.tls.read_serial(),
         )
-        self._start_time = time.monotonic()
         self._is_reporting = False
         self._was_current = False  # The running member has served a linearizable read.
         self._is_known_to_voters = self._joiner.is_joining
@@ -106,9 +108,14 @@ class Voter:
         self._has_passed_trial = False  # Between two failed starts, etcd ran with an empty directory.
         self._last_wait_reason = ""
 
+    @property
+    def _is_spare(self) -> bool:
+        return not self._voter_list_updater.is_voter and self._is_reporting and self._report.is_empty
+
     def create_routes(self) -> list[web.RouteDef]:
         return [
-            web.get(_REPORT_PATH, self._handle_report),
+            web.get(REPORT_PATH, self._handle_report),
+            web.post(CREATION_PATH, self._handle_creation),
             web.post(_ANNOUNCEMENT_PATH, self._handle_announcement),
         ]
 
@@ -127,7 +134,8 @@ class Voter:
 
         async with create_session(self._config) as session, asyncio.TaskGroup() as requests:
             while True:
-                for url in set(self._known_voters.list_urls()) - {self._url}:
+                urls = self._known_voters.list_urls() if self._voter_list_updater.is_voter else []
+                for url in set(urls) - {self._url}:
                     requests.create_task(send_announcement(url))
                 await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_SECONDS)
 
@@ -136,16 +144,35 @@ class Voter:
             self._known_voters.add_urls([request.query["url"]])
         return web.Response(status=204)
 
+    async def _handle_creation(self, request: web.Request) -> web.Response:
+        creation = ClusterCreation.parse_document(await request.read(), "invalid_request", "The creation")
+        if not self._is_reporting or not self._report.is_empty:
+            raise web.HTTPConflict
+        self._adopt_creation(creation)
+        return web.Response(status=204)
+
+    def _adopt_creation(self, creation: ClusterCreation) -> None:
+        if creation == self._report.creation:
+            return
+        if creation.is_restore:
+            serials = crl.read_revoked_serials(self._config) | creation.revoked_serials
+            crl.update_revoked_serials(self._config, serials)
+            self._known_voters.replace_urls(creation.run_ids, self._lost_urls)
+            self._config.save_voter_list(VoterList(voters=tuple(sorted(creation.run_ids))))
+            permit.unmark_founder(self._config)
+        else:
+            permit.mark_founder(self._config)
+        self._report = self._get_report(creation=creation)
+
     async def _handle_report(self, request: web.Request) -> web.Response:
-        """The parameter ``url`` names the caller. An earlier release sends none."""
+        """The parameter ``url`` names a caller that is a voter or becomes one."""
         if "url" in request.query:
             await self._handle_announcement(request)
         reads_log = "reads_log" in request.query
         report = await self._describe_member(reads_log) if self._report.is_running else self._get_report()
         if not self._is_reporting or report.run_id != self._report.run_id:
             raise web.HTTPServiceUnavailable
-        excluded_fields = None if "url" in request.query else {"membership", "known_voters", "has_leader"}
-        return web.json_response(text=report.model_dump_json(exclude=excluded_fields))
+        return web.json_response(text=report.model_dump_json())
 
     async def _describe_member(self, reads_log: bool) -> VoterReport:
         """Read the running member's log only if it has no leader, or with ``reads_log``."""
@@ -160,10 +187,13 @@ class Voter:
         return self._get_report(position=position, membership=membership, is_running=is_running)
 
     def _get_report(self, **changes: object) -> VoterReport:
-        voter_list, known_voters = self._config.load_voter_list(), self._known_voters.get_change_counts()
-        return self._report.model_copy(
-            update={"voter_list": voter_list, "known_voters": known_voters, **changes}
-        )
+        state = {
+            "voter_list": self._config.load_voter_list(),
+            "known_voters": self._known_voters.get_change_counts(),
+            "has_permit": permit.has_permit(self._config),
+            "is_spare": self._is_spare,
+        }
+        return self._report.model_copy(update=state | changes)
 
     async def _wait_for_admission(self) -> list[str]:
         """Return the command that starts the member, once that is safe."""
@@ -174,10 +204,14 @@ class Voter:
             logger.error("%s This voter waits for a quorum of the others. [%s]", error, error.code)
             position, membership = None, None
         self._report = self._get_report(
-            run_id=uuid.uuid4().hex, is_running=False, position=position, membership=membership
+            run_id=uuid.uuid4().hex, is_running=False, position=position, membership=membership, creation=None
         )
         async with create_session(self._config) as session:
             while True:
+                if self._is_spare:
+                    await asyncio.sleep(_SPARE_INTERVAL_SECONDS)
+                    if self._voter_list_updater.is_connected and self._is_spare:
+                        continue
                 try:
                     if command := await self._try_admission(await self._collect_reports(session)):
                         return command
@@ -191,7 +225,7 @@ class Voter:
         own_report = self._get_report()
         reports = {self._url: own_report}
 
-        async def fetch_report(url: str) -> None:
+        async def add_report(url: str) -> None:
             try:
                 reports[url] = await self._fetch_report(session, url)
             except (aiohttp.ClientError, OSError):
@@ -203,13 +237,13 @@ class Voter:
         asked_urls = {self._url}
         while new_urls := list_required_urls(reports) - asked_urls:
             asked_urls |= new_urls
-            await asyncio.gather(*map(fetch_report, new_urls))
+            await asyncio.gather(*map(add_report, new_urls))
         return reports
 
     async def _fetch_report(self, session: aiohttp.ClientSession, url: str, **parameters: str) -> VoterReport:
-        endpoint, query = derive_admission_url(url) + _REPORT_PATH, {"url": self._url, **parameters}
-        async with session.get(endpoint, params=query, raise_for_status=True) as response:
-            return VoterReport.decode_stored(await response.read())
+        return await fetch_report(
+            session, url, **parameters, **({"url": self._url} if self._voter_list_updater.is_voter else {})
+        )
 
     def _is_assumed_lost(self, url: str) -> bool:
         membership = self._report.membership
@@ -217,16 +251,17 @@ class Voter:
         return url in self._lost_urls or (is_only_voter and forced_start.may_start_alone(self._config))
 
     async def _try_admission(self, reports: dict[str, VoterReport]) -> list[str] | None:
-        decision = decide_admission(self._url, reports) if self._is_reporting else Decision.WAIT
-        if decision is Decision.BOOTSTRAP:
-            return self._bootstrap_cluster(reports)
-        if decision is Decision.RESUME:
+        if self._is_reporting and (creation := find_creation(self._url, reports)):
+            return self._create_member(creation)
+        if self._is_reporting and may_resume_without_quorum(self._url, reports):
             logger.info("Resuming the etcd member after comparing the logs of all %d voters", len(reports))
             self._has_passed_trial = False
             return await self._prepare_resumption(find_latest_term(reports))
         running_urls = [url for url, report in reports.items() if report.is_running]
         if quorum_url := await self._client.find_quorum(running_urls):
             return await self._join_quorum(quorum_url, reports)
+        if self._is_spare or self._report.creation:
+            return None
         missing_urls = list_required_urls(reports) - reports.keys()
         self._log_wait(_describe_missing_quorum(reports, missing_urls))
         with suppress(OSError):  # --assume-lost accepts only known voters.
@@ -239,32 +274,20 @@ class Voter:
         await asyncio.to_thread(spend_votes, directory, member_id, term)
         return build_resume_command(self._config)
 
-    def _bootstrap_cluster(self, reports: dict[str, VoterReport]) -> list[str] | None:
-        announced_ids = (report.bootstrap_run_ids for report in reports.values())
-        run_ids = next((ids for ids in announced_ids if self._report.run_id in ids), None)
-        if run_ids is None:
-            if time.monotonic() < self._start_time + _BOOTSTRAP_DELAY_SECONDS:
-                return None
-            if 2 * sum(not reports[url].run_id for url in self._bundle_urls) >= len(self._bundle_urls):
-                self._log_wait(
-                    "the voters that --assume-lost does not name are no majority of "
-                    f"{', '.join(self._bundle_urls)}. List only the remaining ones in metadata.voters of "
-                    "every node.toml, and restart the nodes"
-                )
-                return None
-            # Only a run that saw every voter empty lists the runs: one that is empty later may have voted.
-            run_ids = frozenset(reports[url].run_id for url in self._bundle_urls)
-            self._report = self._get_report(bootstrap_run_ids=run_ids)
-        logger.info("All %d voters are empty; creating the etcd cluster", len(self._bundle_urls))
+    def _create_member(self, creation: ClusterCreation) -> list[str]:
+        logger.info("All %d voters are empty; creating the etcd cluster", len(creation.run_ids))
+        self._adopt_creation(creation)
         self._joiner.reset_member_directory(keeps_copy=True)
         self._joiner.unmark_joining()
         # etcd derives the cluster id from the token, so no two clusters at these addresses share one.
-        overrides = {"initial-cluster-token": "".join(sorted(run_ids))}
-        return build_command(self._config, self._bundle_urls, True, overrides)
+        overrides = {"initial-cluster-token": "".join(sorted(creation.run_ids.values()))}
+        return build_command(self._config, sorted(creation.run_ids), True, overrides)
 
     async def _join_quorum(self, quorum_url: str, reports: dict[str, VoterReport]) -> list[str] | None:
         members = await self._voter_list_updater.refresh(quorum_url)
         await check_not_retired(self._store, self._config.name, self._config.tls.read_serial())
+        if nodes := await self._voter_list_updater.read_confirmed_nodes():
+            self._voter_list_updater.revoke_certificates(members, nodes)  # Before etcd opens its ports.
         voters = {member.url: int(member.member_id) for member in members if not member.is_learner}
         membership = self._report.membership
         if membership and can_resume(membership, voters) and not await self._is_log_refused():
@@ -274,6 +297,13 @@ class Voter:
             self._is_known_to_voters = True
         else:
             await self._check_same_history(quorum_url)
+        if not self._voter_list_updater.is_voter:
+            if not self._is_spare:
+                logger.info("This node is no longer a voter; deleting its etcd log")
+                await self._discard_member(quorum_url, members, keeps_copy=False)
+            self._joiner.unmark_joining()
+            self._is_reporting, self._is_known_to_voters = True, False
+            return None
         # Voters that have not stored this URL could later form a quorum of old logs without asking here.
         informed_urls = {url for url in reports if self._url in select_member_urls(reports[url].known_voters)}
         if not self._is_known_to_voters and 2 * len(voters.keys() & informed_urls) <= len(voters):
@@ -283,15 +313,18 @@ class Voter:
         self._has_passed_trial = False  # If the next trial fails, the last failed start proves nothing.
         await self._joiner.run_trial_member()
         logger.warning("The etcd log is absent, unreadable or outdated; rejoining as a new member")
+        await self._discard_member(quorum_url, members, keeps_copy=membership is None or membership.is_voter)
+        return await self._joiner.add_learner(quorum_url)
+
+    async def _discard_member(self, quorum_url: str, members: list[EtcdMember], keeps_copy: bool) -> None:
         # The removal commits first, so a quorum of the others holds every write.
         for member in members:
             if member.url == self._url:
                 await self._client.remove_member(quorum_url, member.member_id)
         self._joiner.mark_joining()
-        self._joiner.reset_member_directory(keeps_copy=membership is None or membership.is_voter)
+        self._joiner.reset_member_directory(keeps_copy)
         self._report = self._get_report(position=None, membership=None)
         self._has_start_failed = False
-        return await self._joiner.add_learner(quorum_url)
 
     async def _check_same_history(self, quorum_url: str) -> None:
         """A quorum that has never had this log's member is another cluster, or has lost committed entries."""
@@ -300,7 +333,6 @@ class Voter:
             return
         async with create_session(self._config, _LOG_READ_TIMEOUT_SECONDS) as session:
             current = (await self._fetch_report(session, quorum_url, reads_log="true")).membership
-        # An earlier release reports no membership.
         if current and not current.has_seen_member(membership.member_id):
             raise ForeignClusterError(self._config, quorum_url)
 
@@ -356,12 +388,11 @@ class Voter:
 def _describe_missing_quorum(reports: dict[str, VoterReport], missing_urls: Collection[str]) -> str:
     if missing_urls:
         return f"no quorum, and no report from {', '.join(sorted(missing_urls))}"
-    lists = {url: ", ".join(sorted(report.voter_list.voters)) for url, report in reports.items()}
-    are_lists_current = len({*lists.values()}) == 1 and reports.keys() >= {*select_voters(reports)}
-    if are_lists_current or not are_all_new(reports):
+    if not all(report.is_empty for report in reports.values()):
         return "no quorum yet"
-    lists_text = "; ".join(f"{url} has [{lists[url]}]" for url in sorted(lists) if reports[url].run_id)
-    return (
-        f"all voters are empty, and their lists differ or name a retired voter: {lists_text}. If no etcd "
-        "cluster forms, list the current voters in metadata.voters of every node.toml, and restart the nodes"
-    )
+    if urls := sorted(url for url, report in reports.items() if not report.has_permit):
+        return (
+            f"all voters are empty, and these have no writable creation-permit: {', '.join(urls)}. "
+            "Run `fedmerge cluster restore`, or create another cluster with `fedmerge cluster init`"
+        )
+    return "all voters are empty, but their metadata.voters differ, or a data directory is not new"

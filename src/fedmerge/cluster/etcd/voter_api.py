@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from yarl import URL
 
+from fedmerge.cluster.etcd.admission import VoterReport
 from fedmerge.cluster.etcd.crl import read_revoked_serials
 from fedmerge.cluster.etcd.process import derive_admission_url
 from fedmerge.concurrency import cancel_tasks
@@ -23,6 +24,8 @@ from fedmerge.node.listener import serve_application
 logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_SECONDS = 2
+REPORT_PATH = "/report"
+CREATION_PATH = "/creation"
 
 
 def serve_routes(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AbstractAsyncContextManager[None]:
@@ -40,7 +43,7 @@ def serve_routes(config: NodeConfig, routes: Iterable[web.RouteDef]) -> Abstract
 
     application = web.Application(middlewares=[encode_peer_errors, refuse_revoked_certificate])
     application.add_routes(routes)
-    port = URL(derive_admission_url(str(config.etcd_url))).port
+    port = URL(derive_admission_url(str(config.candidate_url))).port
     assert port is not None
     return serve_application(application, config.bind_address, port, config.tls.create_peer_server_context())
 
@@ -52,6 +55,12 @@ def create_session(
         connector=aiohttp.TCPConnector(ssl=config.tls.create_client_context()),
         timeout=aiohttp.ClientTimeout(total=timeout_seconds),
     )
+
+
+async def fetch_report(session: aiohttp.ClientSession, url: str, /, **query: str) -> VoterReport:
+    endpoint = derive_admission_url(url) + REPORT_PATH
+    async with session.get(endpoint, params=query, raise_for_status=True) as response:
+        return VoterReport.decode_stored(await response.read())
 
 
 async def has_voter_with_status(
@@ -66,7 +75,7 @@ async def has_voter_with_status(
         return False
 
     async with create_session(config, timeout_seconds) as session:
-        urls = [url for url in config.load_voter_list().voters if url != config.etcd_url]
+        urls = [url for url in config.load_voter_list().voters if url != config.candidate_url]
         requests = [asyncio.create_task(has_status(url)) for url in urls]
         try:
             for request in asyncio.as_completed(requests):

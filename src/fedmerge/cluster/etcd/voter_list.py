@@ -1,4 +1,4 @@
-"""Keeps a node's stored list of voters current, and removes retired nodes from etcd."""
+"""Keeps a node's voter list current, and makes etcd's members and revocations follow the records."""
 
 import asyncio
 import logging
@@ -7,15 +7,14 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fedmerge.cluster.backup import RESTORE_MARKER_KEY
-from fedmerge.cluster.etcd import crl
-from fedmerge.cluster.etcd.known_voters import KnownVoters
+from fedmerge.cluster.etcd import crl, permit
+from fedmerge.cluster.etcd.known_voters import KnownVoters, select_member_urls
 from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
+from fedmerge.cluster.etcd.removal import MemberRemover
 from fedmerge.errors import FedmergeError
-from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.records import NodeRecord, list_retired_urls, read_node_records
-from fedmerge.metadata.checksums import STATE_FILE_KEY, append_checksum
 from fedmerge.metadata.store import MetadataStore
-from fedmerge.node.config import NodeConfig, VoterList
+from fedmerge.node.config import EtcdConfig, NodeConfig, VoterList
 
 logger = logging.getLogger(__name__)
 
@@ -23,12 +22,20 @@ _INTERVAL_SECONDS = 1.0
 
 
 class VoterListUpdater:
+    """``is_voter`` tells whether this node should vote, and ``is_connected`` whether etcd answers."""
+
     def __init__(self, config: NodeConfig, client: MemberClient, store: MetadataStore) -> None:
+        assert isinstance(config.metadata, EtcdConfig)
         self._config = config
         self._client = client
         self._store = store
         self._confirmed_nodes: list[NodeRecord] | None = None
+        self._remover = MemberRemover(client, config.metadata.voter_timeout_seconds)
         self.known_voters = KnownVoters(config)
+        self.is_voter = config.etcd_url is not None or config.candidate_url in select_member_urls(
+            self.known_voters.get_change_counts()
+        )
+        self.is_connected = False
 
     async def update_periodically(self) -> NoReturn:
         source_index = 0
@@ -39,12 +46,14 @@ class VoterListUpdater:
             url = voters[source_index % len(voters)]
             try:
                 members = await self.refresh(url)
-                if (nodes := await self._read_confirmed_nodes()) is not None:
+                if (nodes := await self.read_confirmed_nodes()) is not None:
                     self.known_voters.store_current([member.url for member in members], nodes)
-                    await self._remove_retired_member(url, members, nodes)
-                    if self._config.etcd_url is not None:
-                        self._revoke_certificates(members, nodes)
+                if nodes:
+                    self.revoke_certificates(members, nodes)
+                    await self._remover.remove_surplus_member(members, nodes)
+                self.is_connected = True
             except (FedmergeError, OSError) as error:
+                self.is_connected = False
                 logger.debug("Cannot read the etcd members from %s: %s", url, error)
                 source_index += 1
             await asyncio.sleep(_INTERVAL_SECONDS)
@@ -54,14 +63,14 @@ class VoterListUpdater:
         _, raft_index = await self._client.get_status(url)
         members = await self._client.list_members(url)
         voters = tuple(sorted(member.url for member in members if not member.is_learner))
+        permit.delete_permit(self._config)
         stored = self._config.load_voter_list()
         # The stored index can be higher, if it is from before a restore or a forced quorum.
         if voters != stored.voters or stored.raft_index == 0:
-            content = VoterList(voters=voters, raft_index=raft_index).model_dump_json().encode()
-            write_file_durably(self._config.voter_list_path, append_checksum(STATE_FILE_KEY, content))
+            self._config.save_voter_list(VoterList(voters=voters, raft_index=raft_index))
         return members
 
-    async def _read_confirmed_nodes(self) -> list[NodeRecord] | None:
+    async def read_confirmed_nodes(self) -> list[NodeRecord] | None:
         """Return the node records, or None if an unfinished restore may still have to update them."""
         nodes = await read_node_records(self._store)
         # The second listing detects a restore that finished between the first one and the marker's read.
@@ -70,28 +79,10 @@ class VoterListUpdater:
         ):
             return None
         self._confirmed_nodes = nodes
+        changed = [node for node in nodes if node.name == self._config.name and node.voter_change_count]
+        self.is_voter = (changed[0] if changed else self._config).etcd_url is not None
         return nodes
 
-    def _revoke_certificates(self, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]) -> None:
-        """Spare a retired voter until its member is removed, because the quorum can need it."""
+    def revoke_certificates(self, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]) -> None:
         voting_urls = list_retired_urls(nodes) & {member.url for member in members}
-        serials = {serial for node in nodes for serial in node.revoked_serials}
-        for node in nodes:
-            if not node.is_member and node.etcd_url not in voting_urls:
-                serials.update(node.certificate_serials)
-        if serials != crl.read_revoked_serials(self._config):
-            crl.write_revoked_serials(self._config, serials)
-
-    async def _remove_retired_member(
-        self, url: str, members: Sequence[EtcdMember], nodes: Sequence[NodeRecord]
-    ) -> None:
-        retired_urls = list_retired_urls(nodes)
-        for member in members:
-            if member.url not in retired_urls:
-                continue
-            remaining = [other.url for other in members if other != member and not other.is_learner]
-            # The retired voter may still be running, and be needed for the quorum.
-            if len(await self._client.gateway.find_current_members(remaining)) > len(remaining) // 2:
-                logger.info("Removing the etcd member %s of a retired node", member.url)
-                await self._client.remove_member(url, member.member_id)
-                return
+        crl.update_revoked_serials(self._config, crl.select_revoked_serials(nodes, voting_urls))

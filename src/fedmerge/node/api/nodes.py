@@ -12,14 +12,15 @@ from fedmerge.membership.records import (
     NodeState,
     build_record_writes,
     decode_records,
-    list_retired_urls,
 )
 from fedmerge.membership.topology import get_required_replica_count, list_zones
 from fedmerge.membership.transitions import check_transition
 from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
+from fedmerge.node.config import EtcdConfig
 from fedmerge.node.context import NodeContext
+from fedmerge.node.voters import is_change_pending
 from fedmerge.protocol.node_messages import (
     CertificateSerials,
     ChangeNodeState,
@@ -58,6 +59,7 @@ async def list_nodes(call: Call) -> NodeList:
         under_replicated_chunk_count=health.under_replicated_chunk_count,
         unavailable_chunk_count=health.unavailable_chunk_count,
         retired_voter_urls=await _find_retired_voter_urls(call.node, records),
+        is_voter_change_pending=await is_change_pending(call.node, records),
     )
 
 
@@ -79,6 +81,7 @@ async def add_node(call: Call) -> None:
                     await _check_member_removed(call.node, other, records)
                 retired = other.add_serials(_select_new_serials(records, request.revoked_serials or ()))
                 changes |= {"generation": other.generation + 1, "revoked_serials": retired.known_serials}
+                changes["voter_change_count"] = other.voter_change_count
         if record.zone is None and (zones := list_zones(records)):
             message = f"The cluster has the zones {', '.join(zones)}. Add the node as {name}@ZONE."
             raise InvalidInputError("zone_missing", message)
@@ -158,10 +161,11 @@ async def _find_voting_urls(node: NodeContext) -> list[str]:
 
 
 async def _find_retired_voter_urls(node: NodeContext, records: list[NodeRecord]) -> tuple[str, ...]:
-    if not (urls := sorted(list_retired_urls(records))):
+    if not isinstance(node.config.metadata, EtcdConfig):
         return ()
+    voter_urls = {record.etcd_url for record in records if record.is_voter}
     async with node.config.create_etcd_gateway() as gateway:
-        return tuple(await gateway.find_listed_members(urls))
+        return tuple(sorted(set(await gateway.list_member_urls()) - voter_urls))
 
 
 async def _check_member_removed(node: NodeContext, retired: NodeRecord, records: list[NodeRecord]) -> None:

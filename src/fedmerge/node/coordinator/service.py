@@ -11,6 +11,7 @@ from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
 from fedmerge.node.monitoring.service import monitor_cluster
+from fedmerge.node.voters import maintain_voters
 from fedmerge.rounds import replays
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.removal import cleanup, purging
@@ -52,6 +53,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
+        group.create_task(maintain_voters(node))
 
 
 async def _run_replay(

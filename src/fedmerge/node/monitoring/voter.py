@@ -10,7 +10,7 @@ _CHECK_INTERVAL_SECONDS = 3.0
 
 async def monitor_voter(node: NodeContext) -> None:
     """Set ``is_voter_failing`` in the node's heartbeat after two failed reads in a row."""
-    if (url := node.config.etcd_url) is None:
+    if (url := node.config.candidate_url) is None:
         return
     has_failed = False
 
@@ -18,7 +18,9 @@ async def monitor_voter(node: NodeContext) -> None:
         nonlocal has_failed
         had_failed = has_failed
         # Without its revocation list, etcd refuses new connections but still serves the gateway's open one.
-        has_failed = _has_read_error(node.config.crl_path) or not await gateway.find_current_members([url])
+        has_failed = node.membership.local_node.is_voter and (
+            _has_read_error(node.config.crl_path) or not await gateway.find_current_members([url])
+        )
         node.membership.is_voter_failing = had_failed and has_failed
 
     async with node.config.create_etcd_gateway() as gateway:

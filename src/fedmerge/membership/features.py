@@ -1,0 +1,13 @@
+"""The cluster's feature version: behaviour that nodes of an earlier release would break waits for it."""
+
+from collections.abc import Iterable
+
+from fedmerge.membership.records import NodeRecord
+
+# A release increments it for such behaviour. Nodes without the field, up to commit 0314fa8, have version 0.
+FEATURE_VERSION = 1
+
+
+def is_upgraded(nodes: Iterable[NodeRecord], feature_version: int = 1) -> bool:
+    """Return whether each node has ``feature_version`` or a later one, unless it is retired or never ran."""
+    return all(node.feature_version >= feature_version for node in nodes if node.may_have_replicas)
