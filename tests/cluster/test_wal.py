@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from fedmerge.cluster.etcd.wal import read_log_position
+from fedmerge.cluster.etcd.wal import read_log, read_log_position, spend_votes
 from fedmerge.errors import IntegrityError
 from tests.support.wal import ENTRY, METADATA, SNAPSHOT, STATE, encode_log
 
@@ -42,7 +42,8 @@ def parse_files(tmp_path):
         ([], None),
         ([*create_entries(50), (STATE, {1: 2, 2: 0, 3: 50})], (2, 50)),
         (create_entries(9) + create_entries(4, term=3, data_bytes=0), (3, 4)),
-        ([*create_entries(9), (SNAPSHOT, {1: 300, 2: 4, 3: b"\x08\x01"})], (4, 300)),
+        ([*create_entries(9), (SNAPSHOT, {1: 300, 2: 4, 3: b"\x08\x01"}), (STATE, {1: 4, 3: 300})], (4, 300)),
+        ([*create_entries(9), (STATE, {1: 2, 3: 9}), (SNAPSHOT, {1: 300, 2: 4})], (2, 9)),
     ],
 )
 def test_position_is_found_with_and_without_default_fields(
@@ -50,7 +51,21 @@ def test_position_is_found_with_and_without_default_fields(
 ):
     content = encode_log(HEADER + records, omits_defaults)
     assert parse_files(content + UNUSED_SPACE) == expected_position
-    assert parse_files(content, encode_log(HEADER[:1], omits_defaults)) == expected_position
+    assert parse_files(content, encode_log(HEADER[:1], omits_defaults, HEADER + records)) == expected_position
+
+
+def test_earlier_file_that_lacks_its_last_record_is_an_error(parse_files):
+    records = HEADER + create_entries(4)
+    with pytest.raises(IntegrityError, match="previous file"):
+        parse_files(encode_log(records[:-1]), encode_log(HEADER[:1], earlier_records=records))
+
+
+def test_appended_state_keeps_the_commit_index_of_an_earlier_file(parse_files, tmp_path):
+    records = [*HEADER, *create_entries(4), (STATE, {1: 2, 2: 0, 3: 4})]
+    parse_files(encode_log(records), encode_log(HEADER[:1], earlier_records=records) + UNUSED_SPACE)
+    spend_votes(tmp_path, member_id=7, term=3)
+    log = read_log(tmp_path)
+    assert (log.term, log.commit_index) == (3, 4)
 
 
 def test_torn_write_is_ignored_only_in_the_last_file(parse_files):
@@ -61,7 +76,7 @@ def test_torn_write_is_ignored_only_in_the_last_file(parse_files):
         for torn_content in (head, head + UNUSED_SPACE, head + bytes(512) + tail + UNUSED_SPACE):
             assert parse_files(torn_content) == (2, 3)
             with pytest.raises(IntegrityError):
-                parse_files(torn_content, encode_log(HEADER[:1]))
+                parse_files(torn_content, encode_log(HEADER[:1], earlier_records=HEADER + entries[:-1]))
 
 
 def test_no_flipped_bit_changes_the_position(parse_files):

@@ -56,6 +56,8 @@ def test_no_flipped_bit_changes_a_record_and_earlier_releases_stay_compatible():
 
 async def test_damaged_record_is_read_from_another_voter(voters, caplog):
     path = get_member_directory(voters.nodes["node-1"].config) / "member/snap/db"
+    voters.kill("node-3")  # Otherwise the damaged voter could be outvoted and replaced before any read.
+    await wait_for_voters(voters, "node-1", "node-2")
     async with EtcdStore(connect_gateway(voters)) as store:
         await store.commit([], [Put("key", VALUE)])
     wait_until(lambda: VALUE in path.read_bytes(), "the record in the database file")

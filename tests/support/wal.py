@@ -19,9 +19,12 @@ def encode_message(fields, omits_defaults=False):
     )
 
 
-def encode_log(records, omits_defaults=False):
-    """``records`` are (type, fields) pairs. The result starts with the checksum record."""
-    frames, checksum = [], 0
+def encode_log(records, omits_defaults=False, earlier_records=()):
+    """``records`` are (type, fields) pairs. The first frame has the checksum of ``earlier_records``."""
+    frames = []
+    checksum = google_crc32c.value(
+        b"".join(encode_message(item, omits_defaults) for _, item in earlier_records)
+    )
     for record_type, fields in [(CRC, {}), *records]:
         data = encode_message(fields, omits_defaults)
         checksum = google_crc32c.extend(checksum, data)

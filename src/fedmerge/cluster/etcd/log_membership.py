@@ -82,7 +82,7 @@ def read_log_state(directory: Path) -> LogState | None:
         for snapshot_index in sorted(paths, reverse=True):
             # A power loss can tear the file. etcd ignores it until the log records and commits its index.
             log = read_log(directory, snapshot_index)
-            if log and snapshot_index <= min(log.snapshot_position[1], log.commit_index):
+            if log and snapshot_index <= log.snapshot_position[1]:
                 return _apply_changes(log, snapshot_index, *_read_snapshot(paths[snapshot_index]))
         return _apply_changes(log, 0, {}, set()) if (log := read_log(directory)) else None
     except (ValueError, LookupError) as error:

@@ -29,6 +29,7 @@ from fedmerge.cluster.etcd.admission import (
     list_required_urls,
     may_resume_without_quorum,
 )
+from fedmerge.cluster.etcd.consistency import wait_for_damage
 from fedmerge.cluster.etcd.joining import Joiner
 from fedmerge.cluster.etcd.known_voters import select_member_urls
 from fedmerge.cluster.etcd.leader_watchdog import CHECK_INTERVAL_SECONDS, LeaderWatchdog
@@ -105,6 +106,7 @@ class Voter:
         self._was_current = False  # The running member has served a linearizable read.
         self._is_known_to_voters = self._joiner.is_joining
         self._has_start_failed = False
+        self._is_damaged = False  # The last run ended because its database differed from the others'.
         self._has_passed_trial = False  # Between two failed starts, etcd ran with an empty directory.
         self._last_wait_reason = ""
 
@@ -290,7 +292,8 @@ class Voter:
             self._voter_list_updater.revoke_certificates(members, nodes)  # Before etcd opens its ports.
         voters = {member.url: int(member.member_id) for member in members if not member.is_learner}
         membership = self._report.membership
-        if membership and can_resume(membership, voters) and not await self._is_log_refused():
+        is_usable = membership and can_resume(membership, voters) and not self._is_damaged
+        if is_usable and not await self._is_log_refused():
             logger.info("Resuming the etcd member after a barrier write through the other voters")
             return await self._prepare_resumption(await self._client.write_barrier(quorum_url))
         if self._url in voters:
@@ -312,7 +315,7 @@ class Voter:
             return None
         self._has_passed_trial = False  # If the next trial fails, the last failed start proves nothing.
         await self._joiner.run_trial_member()
-        logger.warning("The etcd log is absent, unreadable or outdated; rejoining as a new member")
+        logger.warning("The etcd log is absent, damaged or outdated; rejoining as a new member")
         await self._discard_member(quorum_url, members, keeps_copy=membership is None or membership.is_voter)
         return await self._joiner.add_learner(quorum_url)
 
@@ -357,15 +360,25 @@ class Voter:
             startup_task = asyncio.create_task(self._wait_until_current())
             watchdog = LeaderWatchdog(self._client, self._url, process.send_signal)
             watchdog_task = asyncio.create_task(repeat_step(watchdog.check_progress, CHECK_INTERVAL_SECONDS))
+            exit_task, damage_task = (
+                asyncio.create_task(process.wait()),
+                asyncio.create_task(wait_for_damage(self._config)),
+            )
             try:
-                exit_code = await process.wait()
-                self._has_start_failed = not self._was_current and exit_code >= 0
-                self._has_passed_trial &= self._has_start_failed
-                logger.warning("The etcd member exited with status %d", exit_code)
+                await asyncio.wait([exit_task, damage_task], return_when=asyncio.FIRST_COMPLETED)
+                self._is_damaged = damage_task.done()
+                if self._is_damaged:
+                    damage_task.result()
+                    logger.error("Stopping the etcd member, whose database is damaged")
+                else:
+                    self._has_start_failed = not self._was_current and exit_task.result() >= 0
+                    self._has_passed_trial &= self._has_start_failed
+                    logger.warning("The etcd member exited with status %d", exit_task.result())
             finally:
                 self._is_reporting = self._was_current = False
                 startup_task.cancel()
-                await cancel_tasks([watchdog_task])  # Resumes a paused member before its termination.
+                # The watchdog resumes a paused member before its termination.
+                await cancel_tasks([watchdog_task, exit_task, damage_task])
 
     async def _wait_until_current(self) -> None:
         while True:

@@ -12,7 +12,7 @@ import os
 import re
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import islice, pairwise, zip_longest
+from itertools import chain, islice, pairwise, zip_longest
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -59,11 +59,17 @@ class LogSummary:
 
     cluster_id: int = 0
     member_id: int = 0
+    checksum: int = 0  # That of the last record.
     term: int = 0
     commit_index: int = 0
     entry_position: LogPosition = (0, 0)
-    snapshot_position: LogPosition = (0, 0)
+    snapshot_positions: list[LogPosition] = field(default_factory=list)
     member_changes: list[tuple[int, bytes]] = field(default_factory=list)
+
+    @property
+    def snapshot_position(self) -> LogPosition:
+        """etcd ignores a snapshot until a state record commits its index (``ValidSnapshotEntries``)."""
+        return max((item for item in self.snapshot_positions if item[1] <= self.commit_index), default=(0, 0))
 
     @property
     def position(self) -> LogPosition:
@@ -111,10 +117,14 @@ def spend_votes(directory: Path, member_id: int, term: int) -> None:
 
 def _change_hard_state(directory: Path, change: Callable[[_HardState], _HardState]) -> None:
     """Append a state record to the log of a stopped member, which ``read_log`` has accepted."""
-    with _list_log_files(directory)[-1].open("r+b") as file:
+    paths = _list_log_files(directory)
+    with paths[-1].open("r+b") as file:
         content = file.read()
         records = list(_read_records(content, is_last_file=True))
-        stored = next((record.data for record in records[::-1] if record.record_type == _STATE_RECORD), b"")
+        # A file has no state record if etcd started it before it first saved one in that run.
+        earlier_files = (list(_read_records(path.read_bytes(), is_last_file=False)) for path in paths[-2::-1])
+        latest_records = chain.from_iterable(part[::-1] for part in chain([records], earlier_files))
+        stored = next((record.data for record in latest_records if record.record_type == _STATE_RECORD), b"")
         state = _HardState(*parse_message(stored, _STATE_FIELDS))
         if change(state) == state:
             return
@@ -144,7 +154,11 @@ def _summarize_file(summary: LogSummary, content: bytes, is_last_file: bool) -> 
     if [record.record_type for record in header] != [_CRC_RECORD, _METADATA_RECORD]:
         raise ValueError("the file does not start with a checksum record and a metadata record")
     summary.member_id, summary.cluster_id = parse_message(header[1].data, _METADATA_FIELDS)
-    for record_type, data, _, _ in records:
+    if summary.checksum not in (0, header[0].checksum):
+        raise ValueError("its first checksum is not the last one of the previous file")
+    summary.checksum = header[1].checksum
+    for record_type, data, checksum, _ in records:
+        summary.checksum = checksum
         if record_type == _ENTRY_RECORD:
             entry_type, term, index, payload = parse_message(data, _ENTRY_FIELDS)
             if term == 0 or index == 0:
@@ -157,7 +171,7 @@ def _summarize_file(summary: LogSummary, content: bytes, is_last_file: bool) -> 
                 summary.member_changes.append((index, payload))
         elif record_type == _SNAPSHOT_RECORD:
             index, term, _ = parse_message(data, _SNAPSHOT_FIELDS)
-            summary.snapshot_position = max(summary.snapshot_position, (term, index))
+            summary.snapshot_positions.append((term, index))
         elif record_type == _STATE_RECORD:
             summary.term, _, summary.commit_index = parse_message(data, _STATE_FIELDS)
         else:
