@@ -27,7 +27,7 @@ async def test_fetched_chunk_stays_in_memory_if_it_cannot_be_spilled(
     fault,
 ):
     cluster, content, is_released = (
-        await start_cluster(min_write_hedge_seconds=3600),
+        await start_cluster(node_count=4, min_write_hedge_seconds=3600),
         b"chunk" * 2**18,
         threading.Event(),
     )

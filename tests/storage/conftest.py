@@ -8,7 +8,10 @@ from tests.storage.storage_cluster import StorageCluster
 
 @pytest.fixture
 async def start_cluster(tmp_path):
-    """Start ``node_count`` nodes, or one per entry of ``hosts``. Other arguments are storage settings."""
+    """Start ``node_count`` nodes, or one per ``HOST[@ZONE]`` of ``hosts``.
+
+    Other arguments are ``replicas`` and storage settings.
+    """
     async with AsyncExitStack() as resources:
 
         async def start(node_count=3, hosts=None, **settings):

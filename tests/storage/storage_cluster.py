@@ -102,6 +102,7 @@ class StorageCluster:
     def __init__(self, directory, hosts, settings):
         self._directory = directory
         self._hosts = {f"node{index}": host for index, host in enumerate(hosts)}
+        self._replicas = settings.pop("replicas", None)
         self._settings = {
             "maintenance_interval_seconds": 0.05,
             "reserved_disk_bytes": 0,
@@ -138,13 +139,19 @@ class StorageCluster:
         listener = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
         directory = self.get_directory(name)
+        host, _, zone = self._hosts[name].partition("@")
         record = NodeRecord(
-            name=name, host=self._hosts[name], url=url, peer_url=url, disk_id=load_disk_id(directory)
+            name=name,
+            host=host,
+            url=url,
+            peer_url=url,
+            disk_id=load_disk_id(directory),
+            zone=zone or None,
+            required_replica_count=self._replicas,
         )
         peers = PeerClient(self._tls.create_client_context())
         membership = Membership(self._store, peers, record, directory)
         storage = StorageService(
-            name,
             directory,
             self._store,
             membership,

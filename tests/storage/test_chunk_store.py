@@ -7,8 +7,9 @@ from unittest import mock
 import pytest
 
 from fedmerge.errors import UnavailableError
-from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
+from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.records import ChunkHeader
+from fedmerge.storage.replica_file import Replica, describe_chunk
 
 
 def create_replica(size, index=0):
@@ -74,8 +75,8 @@ def test_no_write_outlives_the_deletion_of_its_object(tmp_path):
 
 
 def test_repeated_checks_reach_the_size_of_every_replica(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_COUNT", 2)
-    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_SECONDS", 0)
+    monkeypatch.setattr("fedmerge.storage.size_checks._REPEATED_SIZE_CHECK_COUNT", 2)
+    monkeypatch.setattr("fedmerge.storage.size_checks._REPEATED_SIZE_CHECK_SECONDS", 0)
     store, expected = ChunkStore(tmp_path, 0), [("upload", index, 1000) for index in range(6)]
     for index in range(6):
         store.write_replica(create_replica(1000, index=index))
@@ -86,7 +87,7 @@ def test_repeated_checks_reach_the_size_of_every_replica(tmp_path, monkeypatch):
 
 
 def test_check_compares_all_sizes_while_time_remains(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedmerge.storage.chunk_store._REPEATED_SIZE_CHECK_SECONDS", 3600)
+    monkeypatch.setattr("fedmerge.storage.size_checks._REPEATED_SIZE_CHECK_SECONDS", 3600)
     store, expected = ChunkStore(tmp_path, 0), [("upload", index, 1) for index in range(300)]
     for content, missing in (b"payload", {}), (b"", {"upload": set(range(300))}):
         for index in range(300):

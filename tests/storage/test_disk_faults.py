@@ -12,9 +12,10 @@ import pytest
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.storage import replica_access
-from fedmerge.storage.chunk_store import ChunkStore, Replica, describe_chunk
+from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.object_index import build_deletion
 from fedmerge.storage.records import ChunkHeader
+from fedmerge.storage.replica_file import Replica, describe_chunk
 from tests.storage.storage_cluster import Upload, create_update, wait_for_replicas
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async
 
@@ -205,7 +206,7 @@ async def test_scrub_does_not_pause_after_a_corrupt_replica(start_cluster):
         cluster.corrupt_replica("node1", upload.object_id, index)
     storage = cluster.get_storage("node1")
     async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
-        await storage._maintenance._scrub_replicas()
+        await storage._scrubber.scrub_replicas()
     assert storage.get_counters()["corrupt_replicas"] == len(upload.indices)
 
 

@@ -29,12 +29,20 @@ def drop_large_packets(listener):
     return listener
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="The sender waits for its timeout of 120 s.")
 async def test_write_fails_at_the_stall_timeout_if_large_packets_are_dropped(start_cluster, monkeypatch):
     create_server = socket.create_server
     monkeypatch.setattr(socket, "create_server", lambda address: drop_large_packets(create_server(address)))
     cluster = await start_cluster(node_count=2, stall_timeout_seconds=0.5)
     write = cluster.get_storage("node0").store_bytes(bytes(MAX_PACKET_BYTES + 1000))
     with pytest.raises(UnavailableError) as raised:
-        await asyncio.wait_for(write, 3)
-    assert raised.value.code == "insufficient_replicas"
+        await asyncio.wait_for(write, 60)  # Half the timeout of a transfer.
+    assert raised.value.code == "insufficient_replicas" and "MTU" in raised.value.message
+
+
+async def test_write_to_a_slow_disk_outlasts_the_timeout_of_a_probe(start_cluster):
+    cluster = await start_cluster(node_count=2, stall_timeout_seconds=15)
+    cluster.stalled_names.add("node1")
+    write = asyncio.create_task(cluster.get_storage("node0").store_bytes(bytes(2 * MAX_PACKET_BYTES)))
+    await asyncio.wait([write], timeout=7)
+    cluster.stalled_names.clear()
+    assert (await write).replicas == (("node0", "node1"),)

@@ -6,13 +6,22 @@ from fedmerge.formats.digest import TensorDescriptor, UpdateDescriptor, get_bloc
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.spec import create_mlp_spec
 from fedmerge.formats.update_schema import list_class_statistics, list_expected_tensors
-from fedmerge.storage.placement import build_ring, compute_position, compute_spans, list_candidates
+from fedmerge.membership.topology import Redundancy, compute_configured_redundancy
+from fedmerge.storage.placement import (
+    compute_position,
+    compute_spans,
+    find_primary_node,
+    list_candidates,
+    select_holders,
+)
+from fedmerge.storage.ring import build_ring
 from fedmerge.storage.upload_plan import plan_upload
+from tests.support.node_records import create_records
 
 
 def place_layers(layer_sizes, node_count, member_index, seed="federation"):
     """Return the two nodes of each layer of one member."""
-    ring = build_ring({f"node{index:02}": f"host{index}" for index in range(node_count)})
+    ring = build_ring(create_records([None] * node_count), Redundancy(2))
     spans = compute_spans(layer_sizes, seed)
     return [set(list_candidates(ring, compute_position(span, member_index), span)[:2]) for span in spans]
 
@@ -49,10 +58,56 @@ def test_one_node_holds_a_layer_of_all_members_and_one_holds_adjacent_layers_of_
 
 
 def test_ring_neighbours_are_on_different_hosts():
-    hosts = {"a1": "a", "a2": "a", "b1": "b", "b2": "b", "c1": "c", "c2": "c"}
-    ring = build_ring(hosts)
+    nodes = create_records([None] * 6, host="aabbcc")
+    ring, hosts = build_ring(nodes, Redundancy(2)), {node.name: node.host for node in nodes}
     assert sorted(ring) == sorted(hosts)
     assert all(hosts[ring[index - 1]] != hosts[ring[index]] for index in range(len(ring)))
+
+
+def place_round(nodes, seed):
+    """Return the holders of 48 equal layers, by layer and by each of 60 members."""
+    redundancy, nodes_by_name = compute_configured_redundancy(nodes), {node.name: node for node in nodes}
+    ring = build_ring(nodes, redundancy)
+
+    def place_chunk(span, member_index):
+        names = list_candidates(ring, compute_position(span, member_index), span)
+        return select_holders(
+            [nodes_by_name[name] for name in names], redundancy, find_primary_node(ring, span)
+        )
+
+    return [[place_chunk(span, index) for index in range(60)] for span in compute_spans([1] * 48, seed)]
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+@pytest.mark.parametrize("zones", ["aaabbbccc", "aabbc", "aaaaab", "aaabbb", "a" * 6 + "b" * 5 + "c" * 5])
+def test_each_chunk_is_in_two_zones_and_each_layer_on_one_node(zones, replica_count):
+    nodes = create_records(zones, replica_count)
+    for layer in place_round(nodes, zones):
+        assert set.intersection(*layer)
+        for names in layer:
+            assert len(names) == replica_count
+            assert len({node.zone for node in nodes if node.name in names}) >= 2
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+@pytest.mark.parametrize(
+    ("zones", "disk_sizes"),
+    [
+        ([None] * 8, [1, 1, 1, 1, 4, 4, 4, 4]),
+        ([None] * 7, [2, 3, 4, 5, 6, 7, 8]),
+        ("aaabbbccc", [1, 2, 4] * 3),
+        ("aaabbbccc", [4, 4, 4, 4, 4, 4, 1, 1, 1]),
+        ("a" * 7 + "b" * 7 + "cc", [1] * 16),
+    ],
+)
+def test_unequal_disks_and_zones_fill_evenly(zones, disk_sizes, replica_count):
+    nodes = create_records(zones, replica_count, disk_bytes=disk_sizes)
+    layers = place_round(nodes, "federation")
+    assert all(set.intersection(*layer) for layer in layers)
+    counts = Counter(name for layer in layers for names in layer for name in names)
+    assert max(counts[node.name] / node.disk_bytes for node in nodes) <= 1.3 * counts.total() / sum(
+        disk_sizes
+    )
 
 
 def create_descriptor(spec, stocked_class_count):
@@ -70,7 +125,7 @@ def create_descriptor(spec, stocked_class_count):
 @pytest.mark.parametrize("seed", ["a", "b", "c"])
 def test_large_classifier_is_balanced_and_each_weight_has_one_node_for_any_stocked_classes(seed):
     spec = create_mlp_spec([1536] * 38 + [768, 20_000])
-    ring = build_ring({f"node{index:02}": f"host{index}" for index in range(16)})
+    ring = build_ring(create_records([None] * 16), Redundancy(2))
     stored_bytes, common_holders = Counter(), {}
     for member_index in range(20):
         descriptor = create_descriptor(spec, 500 + 1000 * member_index)

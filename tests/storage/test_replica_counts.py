@@ -9,7 +9,6 @@ import pytest
 
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeState
-from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator
 from tests.storage.storage_cluster import Upload, create_update, is_object_lost
@@ -58,11 +57,20 @@ async def test_replicas_of_a_node_that_does_not_check_its_disk_are_not_counted(s
     assert await count_deficient_chunks(cluster) == (len(upload.indices), 0)
 
 
-async def test_replicas_of_a_release_without_disk_checks_are_counted(start_cluster, monkeypatch):
-    monkeypatch.setattr(DiskChecker, "add_routes", lambda *_: None)
-    cluster = await start_cluster(node_count=2, **NO_MAINTENANCE)
-    await cluster.store_upload()
-    assert await count_deficient_chunks(cluster) == (0, 0)
+async def test_monitoring_counts_a_busy_node_with_its_last_answer(start_cluster):
+    cluster = await start_cluster(node_count=2, disk_check_timeout_seconds=0.5, **NO_MAINTENANCE)
+    upload, storage = await cluster.store_upload(), cluster.get_storage("node0")
+
+    async def count_chunks():
+        return (await storage.get_health(max_check_age_seconds=0.001)).under_replicated_chunk_count
+
+    cluster.stalled_names.add("node1")
+    assert await count_chunks() == 0
+    cluster.get_replica_path("node1", upload.object_id, 0).unlink()
+    cluster.stalled_names.clear()
+    await wait_until_async(count_chunks, "the missing file to be reported")
+    cluster.stalled_names.add("node1")
+    assert await count_chunks() == 1
 
 
 async def test_repair_onto_a_new_disk_does_not_hide_the_chunks_that_it_lacks(start_cluster):

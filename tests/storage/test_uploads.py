@@ -182,7 +182,7 @@ async def test_any_byte_range_of_a_stored_file_is_served_by_any_node(start_clust
 
 @pytest.mark.parametrize("behavior", ["stores", "declines", "fails", "has_other_bytes"])
 async def test_file_is_stored_whole_whatever_its_delegate_does(start_cluster, behavior):
-    cluster = await start_cluster()
+    cluster = await start_cluster(node_count=4, optional_write_seconds=3600)
     content = memoryview(random.Random(0).randbytes(2**24 + 12345))
     storage, worker_storage = cluster.get_storage("node0"), cluster.get_storage("node1")
 
@@ -194,14 +194,14 @@ async def test_file_is_stored_whole_whatever_its_delegate_does(start_cluster, be
         return [] if behavior == "declines" else await worker_storage.store_chunk(header, parts, position)
 
     stored_object = await storage.store_parts([content[:7], content[7:7], content[7:]], delegate_chunk)
-    assert [len(names) for names in stored_object.replicas] == [2, 2]
+    assert [len(names) for names in stored_object.replicas] == [3, 3]
     assert await read_object(cluster.get_storage("node2"), stored_object) == content
     assert (storage.get_counters()["replicated_bytes"] == 0) == (behavior == "stores")
     assert (worker_storage.get_counters()["replicated_bytes"] > 0) == (behavior == "stores")
 
 
 async def test_concurrent_readers_share_one_fetch(start_cluster):
-    cluster = await start_cluster(min_read_hedge_seconds=3600)
+    cluster = await start_cluster(node_count=4, min_read_hedge_seconds=3600)
     stored_object = await cluster.get_storage("node0").store_bytes(b"model" * 1000)
     (name,) = cluster.nodes.keys() - stored_object.disk_ids.keys()
     storage = cluster.get_storage(name)

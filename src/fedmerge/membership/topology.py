@@ -1,10 +1,62 @@
-"""The cluster's zones and replica count, as the node records give them. Pure functions."""
+"""The cluster's zones, and the hosts and zones that must have a chunk. Pure functions of the node records."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
-from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.records import NodeRecord, NodeState
 
 MIN_REPLICA_COUNT = 2
+FULL_REPLICA_COUNT = 3
+MIN_ZONE_COUNT = 2
+
+
+class Coverage(NamedTuple):
+    """The distinct hosts and zones of some nodes."""
+
+    hosts: frozenset[str] = frozenset()
+    zones: frozenset[str] = frozenset()
+
+    def add_nodes(self, nodes: Iterable[NodeRecord]) -> "Coverage":
+        nodes = list(nodes)
+        return Coverage(
+            self.hosts.union(node.host for node in nodes),
+            self.zones.union(node.zone for node in nodes if node.zone),
+        )
+
+
+def compute_coverage(nodes: Iterable[NodeRecord]) -> Coverage:
+    return Coverage().add_nodes(nodes)
+
+
+class Redundancy(NamedTuple):
+    """The least numbers of hosts and zones that must have a chunk. ``zone_count`` is 0 without zones."""
+
+    host_count: int
+    zone_count: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.host_count} hosts" + (f" in {self.zone_count} zones" if self.zone_count else "")
+
+    @property
+    def minimum(self) -> "Redundancy":
+        """What survives one failure."""
+        return self._replace(host_count=MIN_REPLICA_COUNT)
+
+    def raise_host_count(self, host_count: int) -> "Redundancy":
+        return self._replace(host_count=max(self.host_count, host_count))
+
+    def count_missing_replicas(self, coverage: Coverage) -> int:
+        return max(self.host_count - len(coverage.hosts), self.zone_count - len(coverage.zones), 0)
+
+    def is_met_by(self, coverage: Coverage) -> bool:
+        return not self.count_missing_replicas(coverage)
+
+    def is_advanced_by(self, coverage: Coverage, node: NodeRecord) -> bool:
+        """Whether a replica on ``node`` is useful. The last missing one is reserved for a missing zone."""
+        missing_zone_count = max(self.zone_count - len(coverage.zones), 0)
+        if missing_zone_count and node.zone and node.zone not in coverage.zones:
+            return True
+        return node.host not in coverage.hosts and self.host_count - len(coverage.hosts) > missing_zone_count
 
 
 def list_zones(nodes: Iterable[NodeRecord]) -> list[str]:
@@ -13,5 +65,29 @@ def list_zones(nodes: Iterable[NodeRecord]) -> list[str]:
     return sorted(zones) if all(zones) else []
 
 
+def count_active_hosts(nodes: Iterable[NodeRecord]) -> int:
+    return len({node.host for node in nodes if node.state is NodeState.ACTIVE})
+
+
 def get_required_replica_count(nodes: Iterable[NodeRecord]) -> int:
-    return max([MIN_REPLICA_COUNT, *(node.required_replica_count or 0 for node in nodes if node.is_member)])
+    settings = (node.required_replica_count for node in nodes if node.is_member)
+    return next(filter(None, settings), MIN_REPLICA_COUNT)
+
+
+def compute_configured_redundancy(nodes: Collection[NodeRecord]) -> Redundancy:
+    """``auto`` leaves one spare host, so that a restart in a cluster that has shrunk stops no upload."""
+    setting = get_required_replica_count(nodes)
+    return Redundancy(setting, MIN_ZONE_COUNT if list_zones(nodes) else 0)
+
+
+def compute_required_redundancy(nodes: Collection[NodeRecord], live_names: Collection[str]) -> Redundancy:
+    """Return what a confirmation needs while only ``live_names`` answer.
+
+    That is the configured redundancy, unless a whole zone is down and the others have too few hosts for it.
+    """
+    configured = compute_configured_redundancy(nodes)
+    live_zones = {node.zone for node in nodes if node.name in live_names}
+    if live_zones.issuperset(list_zones(nodes)):
+        return configured
+    host_count = count_active_hosts(node for node in nodes if node.zone in live_zones)
+    return configured.minimum.raise_host_count(min(configured.host_count, host_count))

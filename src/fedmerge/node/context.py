@@ -67,7 +67,6 @@ class NodeContext:
         self.revocations = RevocationRecorder(config.revocation_file, self.repository, self.membership, peers)
         self.watcher = FederationWatcher(self.repository, self.activity)
         self.storage = StorageService(
-            config.name,
             config.data_directory / "chunks",
             store,
             self.membership,

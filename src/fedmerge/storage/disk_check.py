@@ -4,28 +4,36 @@ import asyncio
 import logging
 import math
 import time
+from typing import NamedTuple
 
 from aiohttp import web
 
-from fedmerge.concurrency import cancel_tasks, run_for_each
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
-from fedmerge.membership.peers import PeerClient, UnknownRouteError
+from fedmerge.membership.peers import PeerClient, PeerUnreachableError
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.object_index import CatalogMirror
 from fedmerge.storage.replica_access import ReplicaAccess
+from fedmerge.storage.scrub import Scrubber
 
 logger = logging.getLogger(__name__)
 
 _CHECK_PATH = "/internal/storage/check"
 _STALLED_NODE_TIMEOUT_SECONDS = 2.0
-_VERIFICATION_CONCURRENCY = 2
 _VERIFICATION_WAIT_SECONDS = 1.0  # Below the timeout of a check.
 
 MissingReplicas = dict[str, set[int]]
 """Chunk indices, by object id."""
+
+
+class DiskChecks(NamedTuple):
+    """``missing_replicas`` is by node name. No replica on one of ``unconfirmed_names`` counts."""
+
+    missing_replicas: dict[str, MissingReplicas]
+    unconfirmed_names: set[str]
 
 
 class _CheckResponse(Schema):
@@ -38,6 +46,7 @@ class DiskChecker:
         self,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
+        scrubber: Scrubber,
         mirror: CatalogMirror,
         membership: Membership,
         peers: PeerClient,
@@ -45,6 +54,7 @@ class DiskChecker:
     ) -> None:
         self._chunk_store = chunk_store
         self._access = access
+        self._scrubber = scrubber
         self._mirror = mirror
         self._membership = membership
         self._peers = peers
@@ -56,6 +66,8 @@ class DiskChecker:
         self._requested_ids: set[str] = set()
         self._verified_ids: set[str] = set()
         self._stalled_names: set[str] = set()
+        self._responses: dict[str, _CheckResponse] = {}  # The last one of each node.
+        self._disk_error: UnavailableError | None = None  # Of the last local check.
 
     async def close(self) -> None:
         await cancel_tasks([self._verification] if self._verification else [])
@@ -74,14 +86,14 @@ class DiskChecker:
                     self._check_time = start_time
         return self._missing_replicas
 
-    async def check_live_disks(
-        self, max_age_seconds: float, verification_id: str | None
-    ) -> dict[str, MissingReplicas]:
-        """Run ``check_local_disk`` on the live nodes. Omit those that fail, or have another disk.
+    async def check_live_disks(self, max_age_seconds: float, verification_id: str | None) -> DiskChecks:
+        """Run ``check_local_disk`` on the live nodes. One whose disk fails or was replaced is unconfirmed.
 
-        A node is also omitted until it has hashed all its replicas after first receiving ``verification_id``.
+        So is a node that does not answer in time, unless ``max_age_seconds`` allows an earlier result: a
+        busy node then counts with its last answer, or with its records. With ``verification_id``, a node is
+        unconfirmed until it has verified its replicas after first receiving that id.
         """
-        responses: dict[str, _CheckResponse] = {}
+        nodes, responses = self._membership.list_live_nodes(), dict[str, _CheckResponse]()
 
         async def check_node(node: NodeRecord) -> None:
             timeout_seconds = self._timeout_seconds
@@ -92,19 +104,23 @@ class DiskChecker:
                 async with asyncio.timeout(timeout_seconds):
                     responses[node.name] = await self._request_check(node, max_age_seconds, verification_id)
                 self._stalled_names.discard(node.name)
-            except UnknownRouteError:  # A rolling upgrade must not wait for the nodes of an earlier release.
-                responses[node.name] = _CheckResponse(disk_id=node.disk_id, missing_replicas={})
-            except (FedmergeError, TimeoutError) as error:
-                if isinstance(error, TimeoutError):
-                    self._stalled_names.add(node.name)
+            except (TimeoutError, PeerUnreachableError):
+                self._stalled_names.add(node.name)
+                if max_age_seconds and node in self._membership.list_readable_nodes():
+                    recorded = _CheckResponse(disk_id=node.disk_id, missing_replicas={})
+                    responses[node.name] = self._responses.get(node.name, recorded)
+            except FedmergeError as error:
                 logger.debug("Node %s did not check its disk: %r", node.name, error)
 
-        await asyncio.gather(*map(check_node, self._membership.list_live_nodes()))
-        return {
+        await asyncio.gather(*map(check_node, nodes))
+        self._responses |= responses
+        confirmed = {
             node.name: response.missing_replicas
             for node in self._membership.list_nodes()
             if (response := responses.get(node.name)) and response.disk_id == node.disk_id
         }
+        missing_replicas = {name: missing for name, missing in confirmed.items() if missing}
+        return DiskChecks(missing_replicas, self._membership.get_nodes_by_name().keys() - confirmed.keys())
 
     async def _find_missing_replicas(self) -> MissingReplicas:
         await self._mirror.refresh()  # The disk is listed later, so it must have each recorded replica.
@@ -117,7 +133,12 @@ class DiskChecker:
             for index, names in enumerate(record.replicas)
             if node.name in names
         )
-        absent = await self._access.run_disk_read(self._chunk_store.find_missing_replicas, expected)
+        try:
+            absent = await self._access.run_disk_read(self._chunk_store.find_missing_replicas, expected)
+        except UnavailableError as error:
+            self._disk_error = error
+            raise
+        self._disk_error = None
         if absent:
             await self._mirror.refresh()  # A release or a deletion may have removed them meanwhile.
         return {
@@ -134,18 +155,13 @@ class DiskChecker:
                 self._verification = asyncio.create_task(self._verify_replicas())
             await asyncio.wait([self._verification], timeout=_VERIFICATION_WAIT_SECONDS)
         if verification_id not in self._verified_ids:
-            raise UnavailableError("node_busy", "The node has not hashed all its replicas yet.")
+            raise UnavailableError("node_busy", "The node has not hashed its new replicas yet.")
 
     async def _verify_replicas(self) -> None:
         """Quarantine the corrupt replicas, so that the next check finds them missing."""
         verification_ids, self._requested_ids = self._requested_ids, set()
         try:
-            indices = await self._access.run_disk_read(self._chunk_store.list_chunk_indices)
-            await run_for_each(
-                lambda replica: self._access.run_disk_read(self._chunk_store.scrub_replica, *replica),
-                ((object_id, index) for object_id in indices for index in indices[object_id]),
-                _VERIFICATION_CONCURRENCY,
-            )
+            await self._scrubber.verify_changed_replicas()
         except UnavailableError as error:
             logger.warning("Hashing the replicas failed: %s", error)
         else:
@@ -155,6 +171,8 @@ class DiskChecker:
         self, node: NodeRecord, max_age_seconds: float, verification_id: str | None
     ) -> _CheckResponse:
         if self._access.is_local(node):
+            if self._disk_error and max_age_seconds:  # The caller would take another timeout for overload.
+                raise UnavailableError(self._disk_error.code, self._disk_error.message)
             if verification_id:
                 await self._require_verification(verification_id)
             missing_replicas = await self.check_local_disk(max_age_seconds)

@@ -5,17 +5,23 @@ from collections.abc import Collection, Iterable, Mapping, Set
 
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.records import NodeRecord
-from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
+from fedmerge.membership.topology import Coverage, compute_configured_redundancy, compute_coverage
+from fedmerge.storage.records import StoredObject
 
 
 class StorageHealth(Schema):
-    """A chunk is unavailable if no reachable node can have it, else under-replicated unless two hosts do."""
+    """A chunk is unavailable if no reachable node can have it, else under-replicated below the configured
+    redundancy. The two minima are over the available chunks, and None if there is none.
+    """
 
     object_count: int
     stored_bytes: int
     under_replicated_chunk_count: int
     unavailable_chunk_count: int
     replica_count_by_node: dict[str, int]
+    min_host_count: int | None
+    min_zone_count: int | None
+    unavailable_chunks: dict[str, set[int]]  # Indices, by object id.
 
 
 def get_valid_holders(stored_object: StoredObject, nodes: Mapping[str, NodeRecord]) -> dict[str, NodeRecord]:
@@ -27,8 +33,8 @@ def get_valid_holders(stored_object: StoredObject, nodes: Mapping[str, NodeRecor
     }
 
 
-def count_hosts(names: Iterable[str], nodes: Mapping[str, NodeRecord]) -> int:
-    return len({nodes[name].host for name in names if name in nodes})
+def compute_name_coverage(names: Iterable[str], nodes: Mapping[str, NodeRecord]) -> Coverage:
+    return compute_coverage(nodes[name] for name in names if name in nodes)
 
 
 def is_holder_retired(stored_object: StoredObject, name: str, nodes: Mapping[str, NodeRecord]) -> bool:
@@ -54,24 +60,40 @@ def compute_health(
     nodes: Mapping[str, NodeRecord],
     live_names: Collection[str],
     missing_replicas: Mapping[str, Mapping[str, Set[int]]],
+    unconfirmed_names: Set[str],
 ) -> StorageHealth:
-    """``missing_replicas`` has the chunk indices by object id, for each node that has checked its disk."""
+    """``missing_replicas`` has the chunk indices by node and object id.
+
+    A replica on one of ``unconfirmed_names`` keeps its chunk available, but adds no redundancy.
+    """
     replica_counts: Counter[str] = Counter()
-    chunk_counts: Counter[int] = Counter()  # By the number of reachable hosts.
+    chunk_counts: Counter[frozenset[str]] = Counter()  # Of the available chunks, by their reachable holders.
+    unavailable_chunks: dict[str, set[int]] = {}
     for stored_object in stored_objects:
         valid = get_valid_holders(stored_object, nodes)
-        reachable = {name: node for name, node in valid.items() if name in live_names}
-        checked = {name: node for name, node in reachable.items() if name in missing_replicas}
-        missing = {name: missing_replicas[name].get(stored_object.object_id, ()) for name in checked}
+        missing = {
+            name: missing_replicas.get(name, {}).get(stored_object.object_id, ())
+            for name in valid
+            if name in live_names
+        }
         for index, names in enumerate(stored_object.replicas):
             replica_counts.update(name for name in names if name in valid)
-            possible = [name for name in names if name in reachable and index not in missing.get(name, ())]
-            is_unavailable = not possible or index in stored_object.missing_indices
-            chunk_counts[0 if is_unavailable else max(count_hosts(possible, checked), 1)] += 1
+            possible = frozenset(name for name in names if name in missing and index not in missing[name])
+            if possible and index not in stored_object.missing_indices:
+                chunk_counts[possible] += 1
+            else:
+                unavailable_chunks.setdefault(stored_object.object_id, set()).add(index)
+    redundancy = compute_configured_redundancy(nodes.values())
+    coverages = {names: compute_name_coverage(names - unconfirmed_names, nodes) for names in chunk_counts}
     return StorageHealth(
         object_count=len(stored_objects),
         stored_bytes=sum(stored_object.size for stored_object in stored_objects),
-        under_replicated_chunk_count=sum(chunk_counts[count] for count in range(1, MIN_REPLICA_COUNT)),
-        unavailable_chunk_count=chunk_counts[0],
+        under_replicated_chunk_count=sum(
+            count for names, count in chunk_counts.items() if not redundancy.is_met_by(coverages[names])
+        ),
+        unavailable_chunk_count=sum(map(len, unavailable_chunks.values())),
         replica_count_by_node={name: replica_counts[name] for name in nodes},
+        min_host_count=min((len(coverage.hosts) for coverage in coverages.values()), default=None),
+        min_zone_count=min((len(coverage.zones) for coverage in coverages.values()), default=None),
+        unavailable_chunks=unavailable_chunks,
     )

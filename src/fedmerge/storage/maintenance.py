@@ -14,26 +14,28 @@ from collections.abc import Awaitable, Callable, Mapping
 from fedmerge.concurrency import cancel_tasks, run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeRecord, NodeState
+from fedmerge.membership.topology import FULL_REPLICA_COUNT
 from fedmerge.membership.view import Membership
-from fedmerge.storage.chunk_store import ChunkStore, Replica
+from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.collection import GarbageCollector
 from fedmerge.storage.disk_check import DiskChecker
-from fedmerge.storage.health import count_hosts, get_valid_holders
+from fedmerge.storage.health import compute_name_coverage, get_valid_holders
 from fedmerge.storage.object_index import (
     CatalogEntry,
     CatalogMirror,
 )
 from fedmerge.storage.reader import ChunkReader
-from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkHeader, StoredObject
+from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
+from fedmerge.storage.replica_file import Replica
+from fedmerge.storage.scrub import Scrubber
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.surplus import SurplusReleaser
-from fedmerge.storage.writer import ChunkWriter
+from fedmerge.storage.targets import TargetSelector
 
 logger = logging.getLogger(__name__)
 
-_FULL_REPLICA_COUNT = 3
 _REPAIR_CONCURRENCY = 2
 _RETRY_INTERVAL_COUNT = 5  # A failed repair waits this many maintenance intervals.
 _MAX_SCAN_TIME_FRACTION = 0.05
@@ -48,9 +50,10 @@ class Maintenance:
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         reader: ChunkReader,
-        writer: ChunkWriter,
+        targets: TargetSelector,
         repairer: Repairer,
         disk_checker: DiskChecker,
+        scrubber: Scrubber,
         releaser: SurplusReleaser,
         settings: StorageSettings,
     ) -> None:
@@ -60,9 +63,10 @@ class Maintenance:
         self._chunk_store = chunk_store
         self._access = access
         self._reader = reader
-        self._writer = writer
+        self._targets = targets
         self._repairer = repairer
         self._disk_checker = disk_checker
+        self._scrubber = scrubber
         self._releaser = releaser
         self._settings = settings
         self._last_live_times: dict[str, float] = {}
@@ -80,7 +84,7 @@ class Maintenance:
             (self._releaser.release_replicas, settings.maintenance_interval_seconds / 4),
             (self._restore_replicas, settings.maintenance_interval_seconds),
             (self._report_disk_failure, settings.maintenance_interval_seconds),
-            (self._scrub_replicas, settings.min_scrub_interval_seconds),
+            (self._scrubber.scrub_replicas, settings.min_scrub_interval_seconds),
         )
         self._tasks = [asyncio.create_task(_run_periodically(*loop)) for loop in loops]
 
@@ -147,7 +151,13 @@ class Maintenance:
             for name, node in active.items()
             if now - self._last_live_times[name] <= self._settings.repair_delay_seconds
         }
-        return any(count_hosts(names, recently_live) < MIN_REPLICA_COUNT for names in set(record.replicas))
+        redundancy = self._targets.get_object_redundancy(record)
+        coverages = (compute_name_coverage(names, recently_live) for names in set(record.replicas))
+        # Below the minimum, the search for an unrecorded replica is useful even without a target.
+        return any(
+            not redundancy.minimum.is_met_by(held) or self._repairer.plan_copy(held, redundancy, "repair")
+            for held in coverages
+        )
 
     def _get_rank(self, record: StoredObject) -> int | None:
         """Return this node's index in the object's order of repairers, or None if it is not readable."""
@@ -167,7 +177,7 @@ class Maintenance:
 
     async def _repair_entry(self, entry: CatalogEntry) -> None:
         key = (entry.stored_object.object_id, entry.revision)
-        if key not in self._retry_times and not await self._repairer.repair_object(entry, MIN_REPLICA_COUNT):
+        if key not in self._retry_times and not await self._repairer.repair_object(entry):
             delay = _RETRY_INTERVAL_COUNT * self._settings.maintenance_interval_seconds
             self._retry_times[key] = time.monotonic() + delay
 
@@ -179,7 +189,7 @@ class Maintenance:
     async def _fetch_own_chunks(self, entry: CatalogEntry) -> None:
         record, node = entry.stored_object, self._membership.local_node
         indices = [index for index, name in record.displaced_chunks if name == node.name]
-        if not indices or node.host not in self._writer.get_available_hosts():
+        if not indices or node not in self._targets.list_available_nodes():
             return
         try:
             headers = await self._access.list_headers(node, record.object_id, len(record.chunks), "header")
@@ -201,14 +211,11 @@ class Maintenance:
                 continue
             record = entry.stored_object
             holders = get_valid_holders(record, self._membership.get_nodes_by_name())
-            host_sets = [
-                {holders[name].host for name in names if name in holders} for names in record.replicas
-            ]
-            incomplete = [hosts for hosts in host_sets if len(hosts) < _FULL_REPLICA_COUNT]
-            if incomplete and self._get_rank(record) == 0:
-                target_hosts = {node.host for node in self._writer.list_low_priority_targets(0.0)}
-                if any(target_hosts - hosts for hosts in incomplete):
-                    await self._repairer.repair_object(entry, _FULL_REPLICA_COUNT)
+            redundancy = self._targets.get_object_redundancy(record).raise_host_count(FULL_REPLICA_COUNT)
+            coverages = (compute_name_coverage(names, holders) for names in set(record.replicas))
+            goals = (self._repairer.plan_copy(held, redundancy, "idle") for held in coverages)
+            if any(goals) and self._get_rank(record) == 0:
+                await self._repairer.repair_object(entry, FULL_REPLICA_COUNT, "idle")
 
     async def _restore_replicas(self) -> None:
         """Hash the quarantined files again, because a read error or a wrong read can be transient."""
@@ -225,23 +232,7 @@ class Maintenance:
             except UnavailableError as error:
                 logger.warning("Restoring chunk %d of %s failed: %s", index, object_id, error)
             failed_seconds += time.monotonic() - start_time
-        await self._throttle_scrub(failed_seconds)
-
-    async def _scrub_replicas(self) -> None:
-        """Hash every replica. A corrupt one is quarantined, and the repair loop then finds it missing."""
-        indices = await self._access.run_disk_read(self._chunk_store.list_chunk_indices)
-        replicas = [(object_id, index) for object_id in indices for index in indices[object_id]]
-        random.shuffle(replicas)  # Restarts then starve no replica, with no stored cursor.
-        for object_id, index in replicas:
-            start_time = time.monotonic()
-            # After damage, the next replica may be damaged too, and its chunk has one copy until it is found.
-            if await self._access.run_disk_read(self._chunk_store.scrub_replica, object_id, index):
-                await self._throttle_scrub(time.monotonic() - start_time)
-
-    async def _throttle_scrub(self, read_seconds: float) -> None:
-        """The delay has a limit, because ``read_seconds`` can include a stall or a pause of the process."""
-        delay = read_seconds / self._settings.scrub_time_fraction - read_seconds
-        await asyncio.sleep(min(delay, self._settings.min_scrub_interval_seconds))
+        await self._scrubber.throttle_reads(failed_seconds)
 
 
 async def _run_periodically(function: Callable[[], Awaitable[None]], interval_seconds: float) -> None:

@@ -1,18 +1,20 @@
 """Where chunks should go: a pure function of the nodes and the chunk sizes. See journal/design/placement.md.
 
 The nodes form a ring, and the layers of a model are laid along it in proportion to their bytes. A chunk
-goes to the node at its layer's position and to the next node on another host. A member shifts its
+goes to the node at its layer's position and to the next nodes on other hosts. A member shifts its
 position within each layer's span, which balances the bytes for any number of layers.
 
 One task merges a layer, so its *primary* node, at the middle of the span, holds it for all members. For a
-span of at most one node, that is one of the two nodes anyway. For a longer span, it replaces the second.
+span of at most one slot, that is one of the holders anyway. For a longer span, it replaces one of them.
 """
 
 import zlib
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from itertools import accumulate, zip_longest
+from collections.abc import Collection, Sequence
+from itertools import accumulate
 from typing import NamedTuple
+
+from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.topology import Coverage, Redundancy
 
 # Multiples of the golden ratio modulo 1 are evenly spread for every count of members.
 _GOLDEN_RATIO_FRACTION = 0.6180339887498949
@@ -33,14 +35,6 @@ class LayerSpan(NamedTuple):
 def _rotate_ring(ring: Sequence[str], position: float) -> list[str]:
     start = int(position * len(ring))
     return [*ring[start:], *ring[:start]]
-
-
-def build_ring(hosts_by_node: Mapping[str, str]) -> list[str]:
-    """Order the nodes so that neighbours are on different hosts, as far as the hosts allow."""
-    nodes_by_host = defaultdict(list)
-    for name in sorted(hosts_by_node):
-        nodes_by_host[hosts_by_node[name]].append(name)
-    return [name for row in zip_longest(*nodes_by_host.values()) for name in row if name is not None]
 
 
 def compute_spans(layer_sizes: Sequence[float], placement_seed: str) -> list[LayerSpan]:
@@ -65,9 +59,14 @@ def compute_position(span: LayerSpan, member_index: int) -> float:
 
 
 def find_primary_node(ring: Sequence[str], span: LayerSpan | None) -> str | None:
-    if span is None or not 0 < span.length * len(ring) <= _MAX_PRIMARY_SPAN_NODE_COUNT:
+    """Return the node with the most slots among those of ``span``, and of several the most central."""
+    if span is None or not ring:
         return None
-    return _rotate_ring(ring, span.rotation)[round((span.start + span.length / 2) * len(ring)) % len(ring)]
+    rotated, slot_count = _rotate_ring(ring, span.rotation), span.length * len(ring)
+    middle, radius = round((span.start + span.length / 2) * len(ring)), int(slot_count / 2)
+    names = [rotated[(middle + offset) % len(ring)] for offset in sorted(range(-radius, radius + 1), key=abs)]
+    primary = max(names, key=ring.count)
+    return primary if 0 < slot_count <= _MAX_PRIMARY_SPAN_NODE_COUNT * ring.count(primary) else None
 
 
 def list_candidates(ring: Sequence[str], position: float, span: LayerSpan | None = None) -> list[str]:
@@ -76,8 +75,30 @@ def list_candidates(ring: Sequence[str], position: float, span: LayerSpan | None
     The primary node is the first, so that a slow link cannot displace its replica. With a span of more than
     one node it is the second, because it receives more than other nodes and should not forward too.
     """
-    candidates = _rotate_ring(_rotate_ring(ring, span.rotation) if span else ring, position)
+    candidates = list(
+        dict.fromkeys(_rotate_ring(_rotate_ring(ring, span.rotation) if span else ring, position))
+    )
     if span is not None and (primary := find_primary_node(ring, span)):
         candidates.remove(primary)
         candidates.insert(0 if span.length * len(ring) <= 1 else 1, primary)
     return candidates
+
+
+def select_holders(candidates: Sequence[NodeRecord], redundancy: Redundancy, primary: str | None) -> set[str]:
+    """Return ``primary``, and the first ``candidates`` that meet ``redundancy`` together with it."""
+    coverage, names = Coverage(), set()
+    for node in sorted(candidates, key=lambda node: node.name != primary):
+        if redundancy.is_advanced_by(coverage, node):
+            coverage = coverage.add_nodes([node])
+            names.add(node.name)
+    return names
+
+
+def find_position(ring: Sequence[str], names: Collection[str]) -> float | None:
+    """Return the position from which the most consecutive slots belong to ``names``, if any does."""
+
+    def count_names(start: int) -> int:
+        return len({ring[(start + offset) % len(ring)] for offset in range(len(names))}.intersection(names))
+
+    starts = [index for index, name in enumerate(ring) if name in names]
+    return (max(starts, key=count_names) + 0.5) / len(ring) if starts else None

@@ -15,11 +15,11 @@ from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.batch_fetcher import BatchFetcher
 from fedmerge.storage.cache import SizeBoundedCache
-from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile, verify_payload
 from fedmerge.storage.composition import list_chunk_parts
 from fedmerge.storage.hedging import HedgeDelay
 from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
+from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile, verify_payload
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
 
@@ -189,6 +189,7 @@ class ChunkReader:
             key=lambda node: (
                 not self._membership.is_live(node.name),
                 node.name not in holders,
+                node.zone != self._membership.local_node.zone,
                 random.random(),
             ),
         )

@@ -6,6 +6,7 @@ from typing import Annotated, NamedTuple
 
 from pydantic import Field, NonNegativeInt, StringConstraints
 
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Digest, Schema, StoredRecord
 
 MIN_REPLICA_COUNT = 2
@@ -68,6 +69,12 @@ class StoredObject(StoredRecord):
     @cached_property
     def size(self) -> int:
         return sum(chunk.size for chunk in self.chunks)
+
+    @cached_property
+    def is_version_file(self) -> bool:
+        """Whether the object is a file that is cut at fixed offsets. An update is cut at its tensors."""
+        sizes = [size for chunk in self.chunks for size in chunk.block_sizes]
+        return all(size == MAX_CHUNK_BYTES for size in sizes[:-1])
 
 
 class ChunkHeader(Schema):

@@ -11,13 +11,16 @@ from collections.abc import Mapping
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.records import NodeRecord, NodeState, require_active_node
+from fedmerge.membership.topology import Coverage, Redundancy
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
 from fedmerge.storage.health import get_valid_holders, is_holder_retired
 from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, build_object_writes
-from fedmerge.storage.records import MIN_REPLICA_COUNT, StoredObject
+from fedmerge.storage.placement import find_position
+from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replication import Locations, Replicator
-from fedmerge.storage.writer import ChunkWriter
+from fedmerge.storage.targets import Priority, TargetSelector
+from fedmerge.storage.writer import WriteGoal
 
 logger = logging.getLogger(__name__)
 
@@ -25,15 +28,15 @@ _COPY_CONCURRENCY = 2
 
 
 def build_repaired_record(
-    recorded: StoredObject, locations: Locations, nodes: Mapping[str, NodeRecord]
+    recorded: StoredObject, locations: Locations, nodes: Mapping[str, NodeRecord], redundancy: Redundancy
 ) -> StoredObject:
     """Record what the nodes confirmed, without forgetting a location that may still be needed.
 
-    A node that did not answer stays recorded. A draining node stays until enough active hosts have the
-    chunk. A chunk that was found nowhere keeps all its recorded nodes, except those declared lost.
+    A node that did not answer stays recorded. A draining node stays until the active ones meet
+    ``redundancy``. A chunk that was found nowhere keeps all its recorded nodes, except those declared lost.
     """
     valid = get_valid_holders(recorded, nodes)
-    deficient_indices = set(locations.list_deficient_indices())
+    deficient_indices = set(locations.list_deficient_indices(redundancy))
     confirmed = locations.create_record()
     disk_ids, generations = (
         recorded.disk_ids | confirmed.disk_ids,
@@ -79,16 +82,34 @@ def build_repaired_record(
 
 class Repairer:
     def __init__(
-        self, store: MetadataStore, membership: Membership, writer: ChunkWriter, replicator: Replicator
+        self, store: MetadataStore, membership: Membership, targets: TargetSelector, replicator: Replicator
     ) -> None:
         self._store = store
         self._membership = membership
-        self._writer = writer
+        self._targets = targets
         self._replicator = replicator
         self.copied_chunk_count = 0
 
-    async def repair_object(self, entry: CatalogEntry, replica_count: int) -> bool:
-        """Return whether every chunk is now recorded on ``replica_count`` active hosts."""
+    def plan_copy(self, held: Coverage, redundancy: Redundancy, priority: Priority) -> WriteGoal | None:
+        """Return how to bring a chunk closer to ``redundancy``, or None if no node can take a replica.
+
+        A chunk that one failure would destroy is urgent, whatever ``priority`` is.
+        """
+        if redundancy.is_met_by(held):
+            return None
+        if not redundancy.minimum.is_met_by(held):
+            # Without a second zone, a second host is still worth a copy.
+            for required in (redundancy.minimum, redundancy.minimum._replace(zone_count=0)):
+                if self._targets.has_target(held, required, "urgent"):
+                    return WriteGoal(required)
+        elif self._targets.has_target(held, redundancy, priority):
+            return WriteGoal(redundancy._replace(host_count=len(held.hosts) + 1), priority=priority)
+        return None
+
+    async def repair_object(
+        self, entry: CatalogEntry, min_host_count: int = 0, priority: Priority = "repair"
+    ) -> bool:
+        """Return whether every chunk now has the object's redundancy, and ``min_host_count`` hosts."""
         recorded = entry.stored_object
         await self._membership.refresh()  # An older view would take a node's new disk id for a stale one.
         nodes = self._membership.get_nodes_by_name()
@@ -97,29 +118,34 @@ class Repairer:
         locations = await self._replicator.locate_chunks(
             recorded.object_id, recorded.chunks, verification="digest" if verify else "header"
         )
-        ring = self._writer.build_ring()
+        ring = self._targets.get_ring()
+        redundancy = self._targets.get_object_redundancy(recorded).raise_host_count(min_host_count)
 
         async def copy_chunk(index: int) -> None:
-            if not locations.holders[
-                index
-            ] or self._writer.get_available_hosts() <= locations.get_active_hosts(index):
-                return
             # The nodes after a holder have the neighbouring layers, so the merge still reads locally.
-            ring_indices = [ring.index(name) for name in recorded.replicas[index] if name in ring]
-            position = (min(ring_indices) + 0.5) / len(ring) if ring_indices else index / len(recorded.chunks)
-            try:
-                await self._replicator.add_replicas(locations, index, position, replica_count)
-                self.copied_chunk_count += 1
-            except UnavailableError as error:
-                level = logging.WARNING if replica_count == MIN_REPLICA_COUNT else logging.DEBUG
-                logger.log(level, "Repair of object %s is incomplete: %s", recorded.object_id, error)
+            position = find_position(ring, recorded.replicas[index]) or index / len(recorded.chunks)
+            holders, is_copied = locations.holders[index], False
+            for _ in range(redundancy.host_count):
+                goal = self.plan_copy(locations.get_coverage(index), redundancy, priority)
+                if goal is None or not holders:
+                    break
+                try:
+                    await self._replicator.add_replicas(locations, index, position, goal)
+                    is_copied = True
+                except UnavailableError as error:
+                    level = logging.DEBUG if goal.priority == "idle" else logging.WARNING
+                    logger.log(level, "Repair of object %s is incomplete: %s", recorded.object_id, error)
+                    break
+            self.copied_chunk_count += is_copied
 
-        await run_for_each(copy_chunk, locations.list_deficient_indices(replica_count), _COPY_CONCURRENCY)
-        repaired = build_repaired_record(recorded, locations, nodes)
+        await run_for_each(copy_chunk, locations.list_deficient_indices(redundancy), _COPY_CONCURRENCY)
+        repaired = build_repaired_record(
+            recorded, locations, nodes, self._targets.get_configured_redundancy()
+        )
         if repaired != recorded:
             key = OBJECT_PREFIX + recorded.object_id
             guards: list[Guard] = [KeyUnchanged(key, entry.revision)]
             guards += [require_active_node(*item) for item in locations.create_record().disk_ids.items()]
             if await self._store.commit(guards, build_object_writes(repaired)) is None:
                 return False
-        return not locations.list_deficient_indices(replica_count)
+        return not locations.list_deficient_indices(redundancy)

@@ -15,13 +15,15 @@ from aiohttp import web
 from fedmerge.concurrency import BoundedThreadPool, cancel_tasks, run_computation
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import Schema
+from fedmerge.membership.link_probes import LinkProber
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import ChunkFile, ChunkStore, Replica, Verification, verify_payload
+from fedmerge.storage.chunk_store import ChunkStore, Verification
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId
+from fedmerge.storage.replica_file import ChunkFile, Replica, verify_payload
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
 
@@ -78,6 +80,7 @@ class ReplicaAccess:
             settings.replica_buffer_bytes, settings.queue_timeout_seconds, shared_fraction=1.0
         )
         self._streams = StreamScheduler(settings.stall_timeout_seconds)
+        self._prober = LinkProber(peers, settings.stall_timeout_seconds / 3)
         # Separate pools, so that a slow fsync delays neither hashing nor reads,
         # and the verifications of a burst of commits delay no search for headers.
         self._write_pool = BoundedThreadPool(_WRITE_THREAD_COUNT, "storage-write")
@@ -99,9 +102,11 @@ class ReplicaAccess:
         internal_app.router.add_post(_BATCH_PATH, self._handle_batch)
         internal_app.router.add_get(_LIST_PATH, self._handle_list)
         internal_app.router.add_post(_ABSENCE_PATH, self._handle_absence)
+        self._prober.add_routes(internal_app)
 
     async def close(self) -> None:
         await cancel_tasks(self._list_requests)
+        await self._prober.close()
         self._write_pool.close()
         self._read_pool.close()
         self._verify_pool.close()
@@ -169,7 +174,10 @@ class ReplicaAccess:
         """Store a verified replica durably on ``node``."""
         if self.is_local(node):
             await self._write_local_replica(replica)
-            return
+        else:
+            await self._prober.run_transfer(node, self._send_replica(node, replica, is_low_priority))
+
+    async def _send_replica(self, node: NodeRecord, replica: Replica, is_low_priority: bool) -> None:
         header = replica.header.model_dump_json().encode()
         parameters = {
             "disk_id": node.disk_id,

@@ -14,13 +14,15 @@ from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, NodeState
+from fedmerge.membership.topology import Coverage, Redundancy, compute_coverage
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.chunk_store import Verification
 from fedmerge.storage.hedging import HedgeDelay
-from fedmerge.storage.records import MIN_REPLICA_COUNT, ChunkDescriptor, ChunkHeader, ObjectId, StoredObject
+from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId, StoredObject
 from fedmerge.storage.replica_access import VERIFY_TIMEOUT_SECONDS, ReplicaAccess
-from fedmerge.storage.writer import ChunkWriter
+from fedmerge.storage.targets import Priority, TargetSelector
+from fedmerge.storage.writer import ChunkWriter, WriteGoal
 
 _COPY_PATH = "/internal/storage/copy"
 _MIN_WIDEN_SEARCH_SECONDS = 0.5
@@ -36,6 +38,9 @@ class _CopyRequest(Schema):
     position: float
     held_hosts: frozenset[str]
     replica_count: int
+    held_zones: frozenset[str] = frozenset()
+    zone_count: int = 0
+    priority: Priority = "urgent"
 
 
 @dataclass
@@ -51,13 +56,11 @@ class Locations:
     def list_active_holders(self, index: int) -> list[NodeRecord]:
         return [node for node in self.holders[index] if node.state is NodeState.ACTIVE]
 
-    def get_active_hosts(self, index: int) -> frozenset[str]:
-        return frozenset(node.host for node in self.list_active_holders(index))
+    def get_coverage(self, index: int) -> Coverage:
+        return compute_coverage(self.list_active_holders(index))
 
-    def list_deficient_indices(self, replica_count: int = MIN_REPLICA_COUNT) -> list[int]:
-        return [
-            index for index in range(len(self.chunks)) if len(self.get_active_hosts(index)) < replica_count
-        ]
+    def list_deficient_indices(self, redundancy: Redundancy) -> list[int]:
+        return [i for i in range(len(self.chunks)) if not redundancy.is_met_by(self.get_coverage(i))]
 
     def list_missing_indices(self) -> list[int]:
         return [index for index, nodes in enumerate(self.holders) if not nodes]
@@ -85,6 +88,7 @@ class Replicator:
         self,
         access: ReplicaAccess,
         writer: ChunkWriter,
+        targets: TargetSelector,
         membership: Membership,
         peers: PeerClient,
         budget: MemoryBudget,
@@ -92,6 +96,7 @@ class Replicator:
         self._budget = budget
         self._access = access
         self._writer = writer
+        self._targets = targets
         self._membership = membership
         self._peers = peers
         self._widen_delay = HedgeDelay(_MIN_WIDEN_SEARCH_SECONDS)
@@ -106,14 +111,16 @@ class Replicator:
         *,
         likely_names: Collection[str] | None = None,
         verification: Verification = "header",
+        redundancy: Redundancy | None = None,
     ) -> Locations:
         """Ask the live nodes for their durable replicas. A node that fails to answer counts as having none.
 
         With ``likely_names``, those nodes are asked first, and the search ends as soon as every chunk has
-        enough replicas. So a commit usually asks few nodes and never waits for a paused one that it does
-        not need.
+        ``redundancy``, by default that of a confirmation. So a commit usually asks few nodes and never waits
+        for a paused one that it does not need.
         """
         locations = Locations(object_id, tuple(chunks), [[] for _ in chunks])
+        redundancy = redundancy or self._targets.get_required_redundancy()
         timeout_seconds = VERIFY_TIMEOUT_SECONDS if verification == "digest" else _LIST_TIMEOUT_SECONDS
 
         async def ask_node(node: NodeRecord) -> None:
@@ -132,7 +139,7 @@ class Replicator:
                     locations.headers[header.index] = header
 
         def is_complete() -> bool:
-            return likely_names is not None and not locations.list_deficient_indices()
+            return likely_names is not None and not locations.list_deficient_indices(redundancy)
 
         nodes = self._membership.list_readable_nodes()
         tasks = {asyncio.create_task(ask_node(node)) for node in nodes if node.name in (likely_names or ())}
@@ -150,18 +157,20 @@ class Replicator:
             await cancel_tasks(tasks)
         return locations
 
-    async def add_replicas(
-        self, locations: Locations, index: int, position: float, replica_count: int
-    ) -> None:
-        """Have a holder copy chunk ``index`` until ``replica_count`` hosts have it; update ``locations``."""
+    async def add_replicas(self, locations: Locations, index: int, position: float, goal: WriteGoal) -> None:
+        """Have a holder copy chunk ``index`` until ``locations``, which is updated, meets ``goal``."""
         errors = []
         for source in tuple(locations.holders[index]):
+            held = locations.get_coverage(index)
             request = _CopyRequest(
                 object_id=locations.object_id,
                 index=index,
                 position=position,
-                held_hosts=locations.get_active_hosts(index),
-                replica_count=replica_count,
+                held_hosts=held.hosts,
+                held_zones=held.zones,
+                replica_count=goal.required.host_count,
+                zone_count=goal.required.zone_count,
+                priority=goal.priority,
             )
             try:
                 written = await self._request_copy(source, request)
@@ -182,19 +191,22 @@ class Replicator:
                 source,
                 "POST",
                 _COPY_PATH,
-                data=request.model_dump_json(),
+                data=request.model_dump_json(exclude_defaults=True),
                 timeout_seconds=_COPY_TIMEOUT_SECONDS,
             )
         )
 
     async def _copy_chunk(self, request: _CopyRequest) -> list[NodeRecord]:
-        if len(request.held_hosts) >= MIN_REPLICA_COUNT:
+        goal = WriteGoal(
+            Redundancy(request.replica_count, request.zone_count),
+            Coverage(request.held_hosts, request.held_zones),
+            priority=request.priority,
+        )
+        if goal.priority == "idle":
             self._access.require_idle()
         async with self._budget.reserve_bytes(request.object_id, MAX_CHUNK_BYTES):
             replica = await self._access.open_local_replica(request.object_id, request.index)
-            return await self._writer.write_chunk(
-                replica, request.position, request.held_hosts, request.replica_count
-            )
+            return await self._writer.write_chunk(replica, request.position, goal)
 
     async def _handle_copy(self, request: web.Request) -> web.Response:
         written = await self._copy_chunk(_CopyRequest.model_validate_json(await request.read()))

@@ -18,6 +18,7 @@ class StorageSettings:
     queue_timeout_seconds: float = 10.0
     stall_timeout_seconds: float = 30.0
     min_write_hedge_seconds: float = 4.0
+    optional_write_seconds: float = 4.0  # A publication waits this long for a version's third replicas.
     min_read_hedge_seconds: float = 0.5
     disk_check_timeout_seconds: float = 5.0
     local_read_hedge_seconds: float = 2.0
@@ -34,4 +35,5 @@ class StorageSettings:
     third_replica_idle_seconds: float = 60.0
     third_replica_max_disk_fraction: float = 0.7
     surplus_release_disk_fraction: float = 0.85
+    repair_max_disk_fraction: float = 0.95  # For a chunk that survives one failure already.
     uncommitted_lifetime_seconds: float = 3600.0

@@ -21,9 +21,9 @@ from fedmerge.formats.tensor_file import (
     parse_tensor_offsets,
     serialize_tensors,
 )
-from fedmerge.storage.chunk_store import describe_chunk
 from fedmerge.storage.composition import ObjectRange, build_layout, resolve_range
 from fedmerge.storage.records import ChunkDescriptor, StoredFile, StoredObject
+from fedmerge.storage.replica_file import describe_chunk
 from fedmerge.storage.service import StorageService
 
 logger = logging.getLogger(__name__)

@@ -1,4 +1,4 @@
-"""Frees a filling disk of the replicas that two other hosts have too.
+"""Frees a filling disk of the replicas without which a chunk still has its redundancy.
 
 A node stops confirming a replica before it asks the others for theirs. So of two nodes that release one chunk
 at once, at least one does not count the other, and no repair records a replica that is about to be deleted.
@@ -13,14 +13,13 @@ from fedmerge.membership.records import require_active_node
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore, PrefixUnchanged
 from fedmerge.storage.chunk_store import ChunkStore
-from fedmerge.storage.health import count_hosts
+from fedmerge.storage.health import compute_name_coverage
 from fedmerge.storage.holds import HOLD_PREFIX, find_oldest_hold
 from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, CatalogMirror, build_object_writes
-from fedmerge.storage.records import MIN_REPLICA_COUNT
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator
 from fedmerge.storage.settings import StorageSettings
-from fedmerge.storage.writer import ChunkWriter
+from fedmerge.storage.targets import TargetSelector
 
 # Of the disk, per call. Otherwise the first of several full nodes would release all surplus replicas.
 _MAX_RELEASED_FRACTION = 0.05
@@ -35,7 +34,7 @@ class SurplusReleaser:
         mirror: CatalogMirror,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
-        writer: ChunkWriter,
+        targets: TargetSelector,
         replicator: Replicator,
         settings: StorageSettings,
     ) -> None:
@@ -44,13 +43,13 @@ class SurplusReleaser:
         self._mirror = mirror
         self._chunk_store = chunk_store
         self._access = access
-        self._writer = writer
+        self._targets = targets
         self._replicator = replicator
         self._settings = settings
 
     async def release_replicas(self) -> None:
         name = self._membership.local_node.name
-        excess = self._writer.get_used_disk_fraction(name) - self._settings.surplus_release_disk_fraction
+        excess = self._targets.get_used_disk_fraction(name) - self._settings.surplus_release_disk_fraction
         heartbeat = self._membership.get_heartbeat(name)
         # A backup copies one disk after another, and could miss a chunk that moves.
         if heartbeat is None or excess <= 0 or await find_oldest_hold(self._store) < math.inf:
@@ -62,11 +61,12 @@ class SurplusReleaser:
         for entry in entries:
             await asyncio.sleep(0)
             indices, planned_bytes = set(), released_bytes
+            redundancy = self._targets.get_object_redundancy(entry.stored_object)
             for index, names in enumerate(entry.stored_object.replicas):
                 if (
                     name in names
                     and planned_bytes < max_bytes
-                    and count_hosts(names, others) >= MIN_REPLICA_COUNT
+                    and redundancy.is_met_by(compute_name_coverage(names, others))
                 ):
                     indices.add(index)
                     planned_bytes += entry.stored_object.chunks[index].size
@@ -80,16 +80,22 @@ class SurplusReleaser:
     async def _release_chunks(self, entry: CatalogEntry, indices: set[int]) -> int:
         """Return the number of bytes released."""
         record, local_name = entry.stored_object, self._membership.local_node.name
+        redundancy = self._targets.get_object_redundancy(record)
         self._chunk_store.start_release(record.object_id, indices)
         try:
             locations = await self._replicator.locate_chunks(
-                record.object_id, record.chunks, likely_names=record.disk_ids, verification="digest"
+                record.object_id,
+                record.chunks,
+                likely_names=record.disk_ids,
+                verification="digest",
+                redundancy=redundancy,
             )
             confirmed, nodes = locations.create_record(), self._membership.get_nodes_by_name()
             replicas, released = list(record.replicas), []
             for index in indices:
                 names = tuple(name for name in record.replicas[index] if name != local_name)
-                if count_hosts(set(names) & set(confirmed.replicas[index]), nodes) >= MIN_REPLICA_COUNT:
+                confirmed_names = set(names) & set(confirmed.replicas[index])
+                if redundancy.is_met_by(compute_name_coverage(confirmed_names, nodes)):
                     replicas[index] = names
                     released.append(index)
             guards: list[Guard] = [KeyUnchanged(OBJECT_PREFIX + record.object_id, entry.revision)]

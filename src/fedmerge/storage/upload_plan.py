@@ -14,9 +14,9 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, WEIGHT_PREFIX
 from fedmerge.formats.values import validate_values
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import Replica
 from fedmerge.storage.placement import LayerSpan, compute_position, compute_spans
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
+from fedmerge.storage.replica_file import Replica
 
 _STOCKED_CLASS_KEYS = (
     CLASS_STATISTIC_KEYS.classes,

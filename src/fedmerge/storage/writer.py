@@ -1,120 +1,90 @@
-"""Writing one chunk to nodes on different hosts, around nodes that are down, slow or full."""
+"""Writing one chunk to nodes on different hosts and in different zones, with hedging."""
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, UnavailableError
-from fedmerge.membership.records import NodeRecord, NodeState
+from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.topology import Coverage, Redundancy
 from fedmerge.membership.view import Membership
-from fedmerge.storage.chunk_store import Replica
 from fedmerge.storage.hedging import HedgeDelay
-from fedmerge.storage.placement import LayerSpan, build_ring, find_primary_node, list_candidates
-from fedmerge.storage.records import MIN_REPLICA_COUNT
+from fedmerge.storage.placement import LayerSpan, find_primary_node
 from fedmerge.storage.replica_access import ReplicaAccess
+from fedmerge.storage.replica_file import Replica
 from fedmerge.storage.settings import StorageSettings
+from fedmerge.storage.targets import Priority, TargetSelector
 
 logger = logging.getLogger(__name__)
 
-_AVOIDANCE_SECONDS = 3.0
 _LIVENESS_POLL_SECONDS = 0.25
 # The merge would fetch a displaced replica over the same slow link, so a primary node gets more time.
 _PRIMARY_HEDGE_MULTIPLE = 4
 _BACKLOG_WRITE_COUNT = 3
-# More choices would make more pairs of nodes the only holders of some chunk.
+# More choices would make more sets of nodes the only holders of some chunk.
 _TARGET_CHOICE_COUNT = 3
 
 
+class WriteGoal(NamedTuple):
+    """A write fails unless its replicas and those that are ``held`` already meet ``required``.
+
+    It also tries to reach ``optional_host_count`` hosts, but not on a failing or slow node.
+    """
+
+    required: Redundancy
+    held: Coverage = Coverage()
+    optional_host_count: int = 0
+    priority: Priority = "urgent"
+
+
 class ChunkWriter:
-    def __init__(self, access: ReplicaAccess, membership: Membership, settings: StorageSettings) -> None:
+    def __init__(
+        self,
+        access: ReplicaAccess,
+        membership: Membership,
+        targets: TargetSelector,
+        settings: StorageSettings,
+    ) -> None:
         self._access = access
         self._membership = membership
-        self._settings = settings
+        self._targets = targets
+        self._optional_write_seconds = settings.optional_write_seconds
         self._hedge_delay = HedgeDelay(settings.min_write_hedge_seconds)
         self._write_counts: Counter[str] = Counter()  # The writes in progress, by target node.
-        self._avoided_until: dict[str, float] = {}
-        self._slow_until: dict[str, float] = {}  # Such a node is still used as a primary node.
-
-    def build_ring(self) -> list[str]:
-        """Unreachable nodes stay on the ring, so that their failure moves no other node's chunks."""
-        nodes = self._membership.list_nodes()
-        return build_ring({node.name: node.host for node in nodes if node.state is NodeState.ACTIVE})
-
-    def list_candidates(self, position: float, span: LayerSpan | None = None) -> list[NodeRecord]:
-        """Return the writable nodes in order of preference, with full, failing and slow ones last."""
-        writable, ring = (
-            {node.name: node for node in self._membership.list_writable_nodes()},
-            self.build_ring(),
-        )
-        names = [name for name in list_candidates(ring, position, span) if name in writable]
-        primary = find_primary_node(ring, span)
-        names.sort(key=lambda name: self._is_avoided(name, is_primary=name == primary))
-        return [writable[name] for name in names]
-
-    def get_available_hosts(self) -> set[str]:
-        return {
-            node.host for node in self._membership.list_writable_nodes() if not self._is_avoided(node.name)
-        }
-
-    def list_low_priority_targets(self, position: float) -> list[NodeRecord]:
-        max_used_fraction = self._settings.third_replica_max_disk_fraction
-        nodes = self.list_candidates(position)
-        return [node for node in nodes if self.get_used_disk_fraction(node.name) < max_used_fraction]
-
-    def get_used_disk_fraction(self, name: str) -> float:
-        """The reserved bytes count as used. Return 1 for a node that is not live."""
-        heartbeat = self._membership.get_heartbeat(name)
-        if heartbeat is None:
-            return 1.0
-        return 1 - max(heartbeat.free_bytes - self._settings.reserved_disk_bytes, 0) / heartbeat.total_bytes
 
     async def write_chunk(
-        self,
-        replica: Replica,
-        position: float,
-        held_hosts: Collection[str] = (),
-        replica_count: int = MIN_REPLICA_COUNT,
-        span: LayerSpan | None = None,
+        self, replica: Replica, position: float, goal: WriteGoal, span: LayerSpan | None = None
     ) -> list[NodeRecord]:
-        """Write until ``replica_count`` hosts, ``held_hosts`` included, have the chunk durably.
-
-        Returns the nodes written to. A replica beyond ``MIN_REPLICA_COUNT`` has low priority.
-        """
-        is_low_priority = len(held_hosts) >= MIN_REPLICA_COUNT
-        candidates = (
-            self.list_low_priority_targets(position)
-            if is_low_priority
-            else self.list_candidates(position, span)
-        )
-        primary = find_primary_node(self.build_ring(), span)
-        hosts = set(held_hosts)
+        """Return the nodes that have stored ``replica`` durably."""
+        candidates = self._targets.list_candidates(position, span, goal.priority)
+        primary = find_primary_node(self._targets.get_ring(), span)
+        preferred = goal.required.raise_host_count(goal.optional_host_count)
         written: list[NodeRecord] = []
         attempts: dict[asyncio.Task[None], tuple[NodeRecord, float]] = {}
         errors: list[str] = []
+        deadline = math.inf
         try:
-            while len(hosts) < replica_count:
+            while not preferred.is_met_by(stored := goal.held.add_nodes(written)):
+                if goal.required.is_met_by(stored):
+                    deadline = min(deadline, time.monotonic() + self._optional_write_seconds)
                 # An overdue attempt does not occupy its host, which may have a node with a working disk.
-                busy_hosts = hosts | {
-                    attempt[0].host
-                    for attempt in attempts.values()
-                    if not self._check_overdue(*attempt, primary)
-                }
-                node = self._choose_target(
-                    [item for item in candidates if item.host not in busy_hosts], primary
+                planned = stored.add_nodes(
+                    attempt[0] for attempt in attempts.values() if not self._check_overdue(*attempt, primary)
                 )
-                if node is not None and len(busy_hosts) < replica_count:
-                    candidates.remove(node)
-                    attempts[self._start_write(node, replica, is_low_priority)] = (node, time.monotonic())
+                useful = [node for node in candidates if preferred.is_advanced_by(planned, node)]
+                if goal.required.is_met_by(planned):
+                    useful = [node for node in useful if not self._targets.is_avoided(node.name)]
+                if time.monotonic() >= deadline or not (useful or attempts):
+                    break
+                if useful:
+                    candidates.remove(node := self._choose_target(useful, primary))
+                    attempts[self._start_write(node, replica, goal.priority)] = (node, time.monotonic())
                     continue
-                if not attempts:
-                    raise UnavailableError(
-                        "insufficient_replicas",
-                        f"Chunk {replica.header.index} is stored on {len(hosts)} hosts, expected "
-                        f"{replica_count}. {' '.join(errors[:3]) or 'No other host is reachable.'}",
-                    )
                 done, _ = await asyncio.wait(
                     attempts, timeout=_LIVENESS_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -125,35 +95,35 @@ class ChunkWriter:
                     except FedmergeError as error:
                         logger.info("Writing a replica to node %s failed: %s", node.name, error)
                         errors.append(f"{node.name}: {error}")
-                        if not is_low_priority:
-                            self._avoid_node(node)
+                        if goal.priority != "idle":
+                            self._targets.mark_failed(node.name)
                     else:
                         self._hedge_delay.record_duration(time.monotonic() - start_time)
-                        hosts.add(node.host)
                         written.append(node)
         finally:
             await cancel_tasks(attempts)
+        if not goal.required.is_met_by(stored):
+            raise _describe_shortage(replica.header.index, stored, goal.required, errors)
         return written
 
-    def _choose_target(self, candidates: Sequence[NodeRecord], primary: str | None) -> NodeRecord | None:
+    def _choose_target(self, candidates: Sequence[NodeRecord], primary: str | None) -> NodeRecord:
         """Return the first candidate, unless a following one has a smaller backlog of this node's writes.
 
         A slow link then carries little but the chunks that its node merges, and no hedge has to waste bytes.
         """
-        if candidates and (candidates[0].name == primary or self._access.is_local(candidates[0])):
+        if candidates[0].name == primary or self._access.is_local(candidates[0]):
             return candidates[0]
         return min(
             candidates[:_TARGET_CHOICE_COUNT],
             key=lambda node: (
-                self._is_avoided(node.name),
+                self._targets.is_avoided(node.name),
                 self._write_counts[node.name] // _BACKLOG_WRITE_COUNT,
             ),
-            default=None,
         )
 
-    def _start_write(self, node: NodeRecord, replica: Replica, is_low_priority: bool) -> asyncio.Task[None]:
+    def _start_write(self, node: NodeRecord, replica: Replica, priority: Priority) -> asyncio.Task[None]:
         self._write_counts[node.name] += 1
-        task = asyncio.create_task(self._access.write_replica(node, replica, is_low_priority))
+        task = asyncio.create_task(self._access.write_replica(node, replica, priority == "idle"))
         task.add_done_callback(lambda _: self._write_counts.subtract([node.name]))
         return task
 
@@ -161,17 +131,21 @@ class ChunkWriter:
         """Return whether an attempt needs a hedge. If so, later chunks avoid its node too."""
         delay_multiple = (time.monotonic() - start_time) / self._hedge_delay.seconds
         if not self._membership.is_live(node.name) or delay_multiple >= _PRIMARY_HEDGE_MULTIPLE:
-            self._avoid_node(node)
+            self._targets.mark_failed(node.name)
             return True
         if delay_multiple >= 1:
-            self._slow_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
+            self._targets.mark_slow(node.name)
         return delay_multiple >= 1 and node.name != primary
 
-    def _avoid_node(self, node: NodeRecord) -> None:
-        self._avoided_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
 
-    def _is_avoided(self, name: str, is_primary: bool = False) -> bool:
-        heartbeat = self._membership.get_heartbeat(name)
-        is_full = heartbeat is not None and heartbeat.free_bytes < 1.25 * self._settings.reserved_disk_bytes
-        is_slow = not is_primary and time.monotonic() < self._slow_until.get(name, 0.0)
-        return is_full or is_slow or time.monotonic() < self._avoided_until.get(name, 0.0)
+def _describe_shortage(
+    index: int, stored: Coverage, required: Redundancy, errors: Sequence[str]
+) -> UnavailableError:
+    unit, count, expected_count = "host", len(stored.hosts), required.host_count
+    if len(stored.zones) < required.zone_count:
+        unit, count, expected_count = "zone", len(stored.zones), required.zone_count
+    return UnavailableError(
+        "insufficient_replicas",
+        f"Chunk {index} is stored on {count} {unit}s, expected {expected_count}. "
+        f"{' '.join(errors[:3]) or f'No other {unit} is reachable.'}",
+    )

@@ -13,7 +13,7 @@ from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
 from fedmerge.formats.tensor_file import parse_header_size
 from fedmerge.node.listener import limit_send_stall
-from fedmerge.storage.chunk_store import require_free_space
+from fedmerge.storage.directories import require_free_space
 from fedmerge.storage.settings import StorageSettings
 
 STALL_TIMEOUT_SECONDS = 30.0

@@ -4,6 +4,7 @@ from aiohttp import web
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.membership.topology import compute_coverage, compute_required_redundancy
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node import queries
 from fedmerge.node.api.call import Call
@@ -12,7 +13,6 @@ from fedmerge.protocol.messages import Health
 from fedmerge.protocol.openapi import render_openapi_document
 from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
 from fedmerge.protocol.request_ids import NewRequestId
-from fedmerge.storage.records import MIN_REPLICA_COUNT
 from fedmerge.storage.settings import StorageSettings
 
 
@@ -25,15 +25,17 @@ async def get_readiness(call: Call) -> Health:
     await read_lease(call.node.repository)
     if not membership.local_node.is_member:
         raise UnavailableError("node_retired", f"The node is {membership.local_node.state}.")
-    hosts = {
-        node.host
+    coverage = compute_coverage(
+        node
         for node in membership.list_writable_nodes()
         if (heartbeat := membership.get_heartbeat(node.name))
         and heartbeat.free_bytes >= StorageSettings.reserved_disk_bytes + MAX_CHUNK_BYTES
         and not heartbeat.is_disk_failing
-    }
-    if len(hosts) < MIN_REPLICA_COUNT:
-        raise UnavailableError("too_few_nodes", f"Fewer than {MIN_REPLICA_COUNT} hosts accept replicas.")
+    )
+    live_names = {node.name for node in membership.list_live_nodes()}
+    required = compute_required_redundancy(membership.list_nodes(), live_names)
+    if not required.is_met_by(coverage):
+        raise UnavailableError("too_few_nodes", f"Fewer than {required} accept replicas.")
     return await get_health(call)
 
 

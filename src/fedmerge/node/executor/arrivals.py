@@ -3,13 +3,12 @@
 from collections.abc import Iterable, Mapping, Set
 
 from fedmerge.node.executor.job import ChunkReference
-from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 ChunkHolders = dict[ChunkReference, set[str]]
 
 
 class ChunkArrivals:
-    """A task waits for both replicas of a chunk, or its node would fetch what it is about to receive.
+    """A task waits for all replicas of a chunk, or its node would fetch what it is about to receive.
 
     ``worker_names`` is a live view of the workers that still report.
     """
@@ -43,5 +42,5 @@ class ChunkArrivals:
 
     def _has_arrived(self, chunk: ChunkReference) -> bool:
         names = self._reported_holders[chunk]
-        awaited_names = set(self._predicted_holders[chunk]) - names
-        return len(names) >= (1 if self._worker_names.isdisjoint(awaited_names) else MIN_REPLICA_COUNT)
+        predicted = set(self._predicted_holders[chunk])
+        return len(names) >= (1 if self._worker_names.isdisjoint(predicted - names) else len(predicted))

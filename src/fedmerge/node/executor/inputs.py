@@ -17,8 +17,8 @@ from fedmerge.merge.graph import Task
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.records import StoredObject
+from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
 
 _MAX_COPIED_BYTES = 2 * 2**30

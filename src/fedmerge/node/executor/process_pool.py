@@ -22,7 +22,7 @@ from fedmerge.node.executor.process_connection import (
     receive_object,
     send_object,
 )
-from fedmerge.storage.chunk_store import ChunkFile
+from fedmerge.storage.replica_file import ChunkFile
 
 logger = logging.getLogger(__name__)
 

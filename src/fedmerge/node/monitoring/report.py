@@ -6,6 +6,7 @@ import math
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import MAX_RANK, list_expected_tensors
+from fedmerge.membership.topology import compute_configured_redundancy
 from fedmerge.node.context import NodeContext
 from fedmerge.node.monitoring.alerts import evaluate_alerts
 from fedmerge.node.monitoring.webhooks import read_webhook_statuses
@@ -13,7 +14,6 @@ from fedmerge.node.queries import read_overview
 from fedmerge.protocol.monitoring_messages import MetadataUsage, MonitoringReport
 from fedmerge.protocol.operator_messages import FederationOverview
 from fedmerge.rounds.records import qualify_name
-from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
 async def read_report(node: NodeContext) -> MonitoringReport:
@@ -22,10 +22,11 @@ async def read_report(node: NodeContext) -> MonitoringReport:
     )
     round_bytes = sum([await _estimate_round_bytes(node, federation) for federation in overview.federations])
     active_count = sum(status.state == "active" for status in overview.cluster.nodes)
+    replica_count = compute_configured_redundancy(node.membership.list_nodes()).host_count
     report = MonitoringReport(
         **dict(overview),
         node=node.config.name,
-        round_bytes_per_node=round_bytes * MIN_REPLICA_COUNT // max(active_count, MIN_REPLICA_COUNT),
+        round_bytes_per_node=round_bytes * replica_count // max(active_count, replica_count),
         webhooks=webhooks,
         metadata_usage=metadata_usage,
     )
