@@ -10,6 +10,8 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.no-reports`` the node's worker sends nothing after ``WorkerReady``
 ``NODE.no-commit``  the node's commits fail if they write a key with this substring
 ``NODE.no-fork``    no task process starts
+``NODE.task-error`` ``crash`` or ``memory``: how each task in one of the node's processes fails
+``NODE.no-memory``  the node's own process runs out of memory when it assembles a merge's result
 ``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
 ``no-record-poll``  a node that starts while this exists refreshes its revocation record only on request
@@ -89,7 +91,9 @@ def install_coordinator_faults(directory, node_name):
 
 
 def install_worker_faults(directory, node_name):
+    from fedmerge.node.executor import coordinator
     from fedmerge.node.executor.messages import WorkerReady
+    from fedmerge.node.executor.process_pool import ProcessCrashError, ProcessPool
     from fedmerge.node.executor.worker import Worker
     from fedmerge.node.executor.worker_run import WorkerRun
 
@@ -102,6 +106,21 @@ def install_worker_faults(directory, node_name):
         if isinstance(reports[-1], WorkerReady) or not (directory / f"{node_name}.no-reports").exists():
             await write_reports(self, *reports)
 
+    def run_task_unless_faulty(self, key, *arguments):
+        if fault := read_control(directory / f"{node_name}.task-error"):
+            raise ProcessCrashError(key) if fault == "crash" else MemoryError
+        return run_task(self, key, *arguments)
+
+    def create_result_unless_faulty(*arguments):
+        if (directory / f"{node_name}.no-memory").exists():
+            raise MemoryError
+        return create_result(*arguments)
+
+    run_task, ProcessPool.run_task = ProcessPool.run_task, run_task_unless_faulty
+    create_result, coordinator.create_merge_result = (
+        coordinator.create_merge_result,
+        create_result_unless_faulty,
+    )
     handle_result, Worker._handle_result = Worker._handle_result, handle_result_after_stall
     write_reports, WorkerRun._write_reports = WorkerRun._write_reports, write_reports_unless_stalled
 

@@ -33,7 +33,7 @@ async def open_node_after_failures(start_cluster, directory, monkeypatch, failur
     names = [start_federation(cluster, directory, 3).name for _ in range(2)]
     cluster.kill(*cluster.nodes)
     memory_sizes = iter(range(1, 100))  # Added memory ends each backoff.
-    monkeypatch.setattr(capacity, "find_smallest_memory", lambda _: (next(memory_sizes), "node-1"))
+    monkeypatch.setattr(capacity, "list_memory_limits", lambda _: [(next(memory_sizes), "node-1")])
     peer = SimpleNamespace(process_id="process", algorithm_version=NEWEST_ALGORITHM_VERSION)
     async with cluster.nodes["node-1"].config.create_store() as store:
         node = SimpleNamespace(

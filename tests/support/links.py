@@ -16,11 +16,12 @@ class Link:
     ``bytes_per_second`` is shared by all connections. ``should_drop(link, is_response)`` runs before each
     segment is relayed; a true result discards the segment and closes every connection. A segment above
     ``max_segment_bytes`` stalls its direction of one connection, as a packet above the path's MTU does.
+    ``bulk_bytes_per_second`` limits each segment above 8 KiB, so transfers are slow while heartbeats pass.
     """
 
     def __init__(self, target_url):
         target = urlsplit(target_url)
-        self.bytes_per_second = None
+        self.bytes_per_second = self.bulk_bytes_per_second = None
         self.max_segment_bytes = math.inf
         self.should_drop = lambda link, is_response: False
         self.request_byte_count = self.response_byte_count = self.drop_count = 0
@@ -66,10 +67,18 @@ class Link:
                         self.request_byte_count += len(segment)
                     if self.bytes_per_second:
                         time.sleep(len(segment) / self.bytes_per_second)
-                destination.sendall(segment)
+                self._send_segment(destination, segment)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
         source.close()
+
+    def _send_segment(self, destination, segment):
+        if not self.bulk_bytes_per_second or len(segment) <= 2**13:
+            destination.sendall(segment)
+            return
+        for start in range(0, len(segment), 2**10):
+            destination.sendall(segment[start : start + 2**10])
+            time.sleep(2**10 / self.bulk_bytes_per_second)
 
     def _close_connections(self):
         connections, self._connections = self._connections, []

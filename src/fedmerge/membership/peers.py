@@ -4,7 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, nullcontext
 from typing import Any
 
@@ -70,7 +70,8 @@ class PeerClient:
             read_bufsize=_READ_BUFFER_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),
         )
-        self._pending_timeouts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
+        # Per node, whether each pending request is a transfer.
+        self._pending_timeouts: defaultdict[str, dict[asyncio.Timeout, bool]] = defaultdict(dict)
         self.response_counts: Counter[str] = Counter()
         self.transfers = TransferTracker()
 
@@ -104,7 +105,7 @@ class PeerClient:
                 if isinstance(options.get("data"), AsyncIterator):
                     options["data"] = transfer.count_pieces(options["data"])
                 async with asyncio.timeout(timeout_seconds) as timeout:
-                    self._pending_timeouts[node.name].add(timeout)
+                    self._pending_timeouts[node.name][timeout] = is_transfer
                     try:
                         async with self._session.request(method, node.peer_url + path, **options) as response:
                             self.response_counts[node.name] += 1
@@ -113,7 +114,7 @@ class PeerClient:
                             transfer.response_body = response.content
                             yield response
                     finally:
-                        self._pending_timeouts[node.name].discard(timeout)
+                        del self._pending_timeouts[node.name][timeout]
         # The resolver raises UnicodeError for a host name with an empty or overlong label.
         except (aiohttp.ClientError, ssl.SSLError, TimeoutError, UnicodeError) as error:
             raise PeerUnreachableError(node.name, error) from error
@@ -124,13 +125,21 @@ class PeerClient:
 
     def abort_requests(self, node_name: str) -> None:
         """Fail the pending requests to a node. A paused or partitioned node never closes its connections."""
-        now = asyncio.get_running_loop().time()
-        for timeout in self._pending_timeouts[node_name]:
-            if not timeout.expired():
-                timeout.reschedule(now)
+        _expire_timeouts(self._pending_timeouts[node_name])
+
+    def abort_transfers(self, node_name: str) -> None:
+        timeouts = self._pending_timeouts[node_name]
+        _expire_timeouts(timeout for timeout, is_transfer in timeouts.items() if is_transfer)
 
     async def close(self) -> None:
         await self._session.close()
+
+
+def _expire_timeouts(timeouts: Iterable[asyncio.Timeout]) -> None:
+    now = asyncio.get_running_loop().time()
+    for timeout in timeouts:
+        if not timeout.expired():
+            timeout.reschedule(now)
 
 
 async def _decode_error(node: NodeRecord, response: aiohttp.ClientResponse) -> FedmergeError:

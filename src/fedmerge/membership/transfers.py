@@ -1,6 +1,8 @@
-"""Detects that a node's transfers of chunks and results have stalled, although its heartbeats may pass."""
+"""Tracks a node's transfers of chunks and results, which can be slow or stall while its heartbeats pass."""
 
 import asyncio
+import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,6 +13,7 @@ STALL_TIMEOUT_SECONDS = 15
 """Below the timeouts of a chunk's transfer, and above the time that a merge waits for one silent worker."""
 
 _SAMPLE_INTERVAL_SECONDS = 1
+_SLOW_MARK_SECONDS = 30
 
 
 @dataclass(eq=False)
@@ -33,6 +36,15 @@ class TransferTracker:
     def __init__(self) -> None:
         self._transfers: set[Transfer] = set()
         self._completed_count = 0
+        self._ended_byte_counts: Counter[str] = Counter()
+        self._slow_until: dict[str, float] = {}
+
+    def mark_slow(self, node_name: str) -> None:
+        self._slow_until[node_name] = time.monotonic() + _SLOW_MARK_SECONDS
+
+    def is_slow(self, node_name: str) -> bool:
+        """Such a node runs no tasks, and is the last choice for reading or writing a replica."""
+        return time.monotonic() < self._slow_until.get(node_name, 0.0)
 
     @contextmanager
     def track_transfer(self, node_name: str) -> Iterator[Transfer]:
@@ -42,6 +54,21 @@ class TransferTracker:
             self._completed_count += 1
         finally:
             self._transfers.remove(transfer)
+            self._ended_byte_counts[node_name] += transfer.byte_count
+
+    async def measure_rates(self, window_seconds: float) -> tuple[dict[str, float], frozenset[str]]:
+        """Return the bytes per second by peer, and the peers of the transfers that outlast the window."""
+        start_counts, start_transfers, start_time = self._count_bytes(), {*self._transfers}, time.monotonic()
+        await asyncio.sleep(window_seconds)
+        seconds = time.monotonic() - start_time
+        rates = {name: count / seconds for name, count in (self._count_bytes() - start_counts).items()}
+        return rates, frozenset(transfer.node_name for transfer in start_transfers & self._transfers)
+
+    def _count_bytes(self) -> Counter[str]:
+        counts = self._ended_byte_counts.copy()
+        for transfer in self._transfers:
+            counts[transfer.node_name] += transfer.byte_count
+        return counts
 
     async def wait_for_stall(self, get_progress: Callable[[], object]) -> list[str]:
         """Return the peers' names once transfers have been pending for the timeout, and none has advanced.

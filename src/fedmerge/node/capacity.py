@@ -27,10 +27,10 @@ def compute_rank_factor(entries: Iterable[TensorEntry]) -> float:
     return max([_ESTIMATED_RANK, *ranks]) / _ESTIMATED_RANK
 
 
-def find_smallest_memory(membership: Membership) -> tuple[int, str]:
-    """Return the smallest memory limit in bytes among the live nodes, and that node's name."""
+def list_memory_limits(membership: Membership) -> list[tuple[int, str]]:
+    """Return the memory limit in bytes and the name of each live node, in ascending order."""
     heartbeats = {node.name: membership.get_heartbeat(node.name) for node in membership.list_nodes()}
-    return min((heartbeat.memory_bytes, name) for name, heartbeat in heartbeats.items() if heartbeat)
+    return sorted((heartbeat.memory_bytes, name) for name, heartbeat in heartbeats.items() if heartbeat)
 
 
 def check_merge_fits(
@@ -41,8 +41,12 @@ def check_merge_fits(
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     extra_bytes: int = 0,
     rank_factor: float = 1.0,
+    needs_every_node: bool = True,
 ) -> None:
-    """``extra_bytes`` is the memory of other work during the merge."""
+    """``extra_bytes`` is the memory of other work during the merge.
+
+    Without ``needs_every_node``, the largest node decides, because the others can leave the job.
+    """
     estimate = get_algorithm(algorithm_version).estimate_memory(
         spec, importance, math.ceil(input_count * rank_factor)
     )
@@ -50,7 +54,7 @@ def check_merge_fits(
         estimate.result_bytes + estimate.task_bytes, estimate.result_bytes / (1 - _TASK_MEMORY_FRACTION)
     )
     required_bytes = _NODE_BYTES + merge_bytes + extra_bytes
-    memory_bytes, name = find_smallest_memory(membership)
+    memory_bytes, name = list_memory_limits(membership)[0 if needs_every_node else -1]
     if required_bytes > memory_bytes:
         remedy = (
             f"the rank of the factors to {_ESTIMATED_RANK}"

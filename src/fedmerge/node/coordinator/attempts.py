@@ -74,15 +74,23 @@ async def record_attempt(
     """
     key, membership = FederationKeys(federation_name).get_attempts_key(activity_id), node.membership
 
+    def get_smallest_memory() -> int:
+        return capacity.list_memory_limits(membership)[0][0]
+
     def find_backoff_error(attempts: MergeAttempts, now: float) -> ConflictError | None:
         count, code = attempts.failure_count + len(attempts.interruptions), "merge_crashed"
-        if not count or capacity.find_smallest_memory(membership)[0] > attempts.memory_bytes:
+        if not count or get_smallest_memory() > attempts.memory_bytes:
             return None
         message = f"Attempts that ran out of memory or lost a node: {count}."
         delay_seconds = _get_retry_delay(count)
         try:
             capacity.check_merge_fits(
-                membership, spec, request.settings.importance, len(request.inputs), request.algorithm_version
+                membership,
+                spec,
+                request.settings.importance,
+                len(request.inputs),
+                request.algorithm_version,
+                needs_every_node=False,
             )
         except ConflictError as error:
             code, message, delay_seconds = error.code, error.message, RETRY_DELAYS_SECONDS[-1]
@@ -106,9 +114,8 @@ async def record_attempt(
         if (error := find_backoff_error(earlier, transaction.now)) is None:
             # A node of an earlier release runs no task, and records no graceful stop for its upgrade.
             process_ids = [i for i, v in versions_by_process.items() if (v or 0) >= NEWEST_ALGORITHM_VERSION]
-            memory_bytes, _ = capacity.find_smallest_memory(membership)
             changed = earlier.model_copy(
-                update={"process_ids": tuple(sorted(process_ids)), "memory_bytes": memory_bytes}
+                update={"process_ids": tuple(sorted(process_ids)), "memory_bytes": get_smallest_memory()}
             )
         if changed != stored:
             transaction.put_record(key, changed)

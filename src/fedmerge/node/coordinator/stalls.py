@@ -1,4 +1,4 @@
-"""Hands a coordinator's work to another node if that keeps failing, or its transfers stall."""
+"""Hands a coordinator's work to another node if that keeps failing, or its transfers are slow or stall."""
 
 import asyncio
 import logging
@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 METADATA_ERROR_CODES = ("metadata_unavailable", "outcome_unknown")
 _RESIGNATION_TIMEOUT_SECONDS = 10.0
+_LINK_CHECK_INTERVAL_SECONDS = 1.0
 
 
 class ResignationTimer:
@@ -34,7 +35,9 @@ class ResignationTimer:
         self._resignation_time = math.inf
 
     async def record_failure(self, error: Exception) -> None:
-        if not await self._may_depend_on_coordinator(error):
+        if isinstance(error, MemoryError):  # Of the node's own process, which holds the whole result.
+            self._resign_lease(self._activity_id)
+        elif not await self._may_depend_on_coordinator(error):
             self.reset_timeout()
         elif time.monotonic() >= self._resignation_time:
             self._resign_lease(self._activity_id)
@@ -43,7 +46,7 @@ class ResignationTimer:
 
     async def _may_depend_on_coordinator(self, error: Exception) -> bool:
         if not isinstance(error, FedmergeError):
-            return not isinstance(error, MemoryError)
+            return True
         if error.code in METADATA_ERROR_CODES:
             # The store works if the lease's small writes pass. This node may fail to send larger ones.
             return await is_lease_renewed(self._node)
@@ -68,21 +71,32 @@ async def resign_on_stall(
     def get_progress() -> MergeProgress | None:
         return activities.get(reported_id, MergeActivity()).progress
 
+    def report_and_resign(message: str) -> None:
+        logger.warning("Merge %s is delayed: %s", activity_id, message)
+        error = ErrorDetail(code="transfers_stalled", message=message)
+        activities[reported_id] = MergeActivity(progress=get_progress(), error=error)
+        resign_lease(activity_id)
+
+    async def check_links() -> None:
+        while True:
+            await asyncio.sleep(_LINK_CHECK_INTERVAL_SECONDS)
+            activity = activities.get(reported_id, MergeActivity())
+            if activity.progress or not activity.error:  # Otherwise it waits for its next attempt.
+                await node.executor.link_monitor.detect_slow_nodes()
+                if node.peers.transfers.is_slow(node.config.name):
+                    report_and_resign(f"The link of node {node.config.name} is much slower than the others'.")
+
     async def report_stalls() -> None:
         while True:
             names = await node.peers.transfers.wait_for_stall(get_progress)
-            message = (
+            report_and_resign(
                 f"The transfers between node {node.config.name} and {', '.join(names)} made no progress for "
                 f"{STALL_TIMEOUT_SECONDS} s."
             )
-            logger.warning("Merge %s is delayed: %s", activity_id, message)
-            error = ErrorDetail(code="transfers_stalled", message=message)
-            activities[reported_id] = MergeActivity(progress=get_progress(), error=error)
-            resign_lease(activity_id)
 
-    task = asyncio.create_task(report_stalls())
+    tasks = [asyncio.create_task(report_stalls()), asyncio.create_task(check_links())]
     try:
         yield
     finally:
-        await cancel_tasks([task])
+        await cancel_tasks(tasks)
         activities.pop(activity_id, None)

@@ -13,7 +13,7 @@ from fedmerge.node.executor.messages import Message
 
 # Increment the number in a release that changes a task's key or result. Nodes with different task graphs then
 # refuse each other's channels, and a merge runs on the nodes of its coordinator's release.
-CHANNEL_PATH = "/internal/task-graphs/2/merges/{run_id}"
+CHANNEL_PATH = "/internal/task-graphs/3/merges/{run_id}"
 RESULT_PATH = CHANNEL_PATH + "/result"
 STORE_PATH = CHANNEL_PATH + "/store"
 KEEPALIVE_INTERVAL_SECONDS = 0.25

@@ -24,7 +24,6 @@ from fedmerge.node.executor.arrivals import ChunkArrivals
 from fedmerge.node.executor.collector import ResultCollector
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import InputCatalog
-from fedmerge.node.executor.process_pool import ProcessCrashError
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
@@ -41,6 +40,19 @@ _MAX_CONNECTION_COUNT = 4  # Per worker and run.
 
 class TaskInputError(UnavailableError):
     """A running merge could not read an input, possibly because it exhausted the holders' memory."""
+
+
+def _create_run_error(node_name: str, reason: str, code: str | None = None) -> FedmergeError:
+    """Return the error of a run that ends with the failure of a worker, whose task had the error ``code``."""
+    message = f"The merge failed on node {node_name}: {reason}"
+    match code:
+        case "chunk_unavailable":
+            return TaskInputError(code, message)
+        case "insufficient_memory":
+            return InvalidInputError(code, message)
+        case "merge_crashed":
+            return UnavailableError(code, message)
+    return UnavailableError("merge_failed", message)
 
 
 @dataclass(frozen=True)
@@ -127,8 +139,9 @@ class _Connection:
 class CoordinatedRun:
     """One attempt at a job.
 
-    Every failure removes one worker, so a run cannot retry forever. The failure of the coordinator's own
-    worker ends it. While uploads arrive, a removed node still receives its layers, so it may join again.
+    Every failure removes one worker, which may be the coordinator's own, so a run cannot retry forever. The
+    failure of the last worker ends it. While uploads arrive, a removed node still receives its layers, so it
+    may join again.
     """
 
     def __init__(
@@ -162,7 +175,9 @@ class CoordinatedRun:
     def connect_workers(self, command: messages.StartJob) -> None:
         self._document, job_message = command.document, b"".join(channel.encode_message(command))
         for node in self._membership.list_live_nodes():
-            self._connections[node.name] = self._open_connection(node, job_message)
+            # The coordinator needs its own worker's graph.
+            if node.name == self._node_name or not self._peers.transfers.is_slow(node.name):
+                self._connections[node.name] = self._open_connection(node, job_message)
 
     def _open_connection(self, node: NodeRecord, job_message: bytes) -> _Connection:
         self._nodes[node.name], connection = node, _Connection(job_message)
@@ -174,7 +189,8 @@ class CoordinatedRun:
         """Such a worker starts without results. No event of its earlier channel may be queued."""
         for node in self._membership.list_live_nodes():
             is_connected = node.name in self._connections or node.name in self._late_connections
-            if not is_connected and self._connection_counts[node.name] < _MAX_CONNECTION_COUNT:
+            may_connect = not is_connected and not self._peers.transfers.is_slow(node.name)
+            if may_connect and self._connection_counts[node.name] < _MAX_CONNECTION_COUNT:
                 job_message = b"".join(channel.encode_message(messages.StartJob(self._document)))
                 self._late_connections[node.name] = self._open_connection(node, job_message)
 
@@ -200,8 +216,9 @@ class CoordinatedRun:
         }
 
     async def store_chunk(self, name: str, command: messages.StoreChunk) -> list[NodeRecord]:
-        """Return the chunk's holders, or none if a worker with a part of it has left the run."""
-        if not all(item.holder in self._connections for item in command.ranges):
+        """Return the chunk's holders, or none if a worker with a part of it has left the run or is slow."""
+        holders = {item.holder for item in command.ranges}
+        if not holders <= self._connections.keys() or any(map(self._peers.transfers.is_slow, holders)):
             return []
         body = await self._peers.request_bytes(
             self._nodes[name],
@@ -209,6 +226,7 @@ class CoordinatedRun:
             channel.STORE_PATH.format(run_id=self.run_id),
             data=command.model_dump_json(),
             timeout_seconds=_STORE_TIMEOUT_SECONDS,
+            is_transfer=True,
         )
         return messages.ChunkStored.decode_stored(body).holders
 
@@ -266,6 +284,8 @@ class CoordinatedRun:
                 while self._connections.keys() - reports.keys():
                     name, event, arrays = await self._events.get()
                     if isinstance(event, _ChannelClosed):
+                        if name == self._node_name:
+                            raise _create_run_error(name, event.reason)
                         self._disconnect_worker(name, event.reason)
                     elif isinstance(event, messages.WorkerReady):
                         reports[name] = event
@@ -278,7 +298,7 @@ class CoordinatedRun:
         self._ready_reports = {name: reports[name] for name in self._connections}
 
     def _handle_event(self, name: str, event: _Event, arrays: Arrays) -> None:
-        if name not in self._connections:
+        if name not in self._connections and not isinstance(event, _TimerFired | _InputsAccepted):
             connection = self._late_connections.pop(name, None)
             if connection is not None and isinstance(event, messages.WorkerReady):
                 logger.info("Node %s joins the running merge", name)
@@ -299,21 +319,22 @@ class CoordinatedRun:
                 self._scheduler.add_chunks(self._arrivals.add_report(name, chunks))
             case _InputsAccepted():
                 self._scheduler.add_chunks(self._arrivals.accept_remaining_chunks())
-            case messages.TaskFailed(key, has_crashed=True) if name == self._node_name:
-                raise ProcessCrashError(key)
-            case messages.TaskFailed(key, holder, reason, code=code):
+            case messages.TaskFailed(key, holder, reason, code):
                 if self._scheduler.fail_task(name, key):
                     if name == self._node_name and code == "chunk_unavailable":
-                        raise TaskInputError(code, f"The merge failed on node {name}: {reason}")
-                    # A fetch failure removes the holder, unless that is the coordinator's own worker.
-                    self._remove_worker(
-                        name if holder is None or holder == self._node_name else holder, reason
-                    )
+                        raise _create_run_error(name, reason, code)
+                    # A fetch failure removes the holder, unless that is the coordinator's working one.
+                    is_own_worker = holder == self._node_name and holder in self._connections
+                    is_holder_working = is_own_worker and not self._peers.transfers.is_slow(self._node_name)
+                    self._remove_worker(name if holder is None or is_holder_working else holder, reason, code)
             case messages.JobRefused(code, reason):
                 raise InvalidInputError(code, reason)
             case _ChannelClosed(reason):
                 self._remove_worker(name, reason)
             case _TimerFired():
+                for slow_name in list(filter(self._peers.transfers.is_slow, self._connections)):
+                    if len(self._connections) > 1:
+                        self._remove_worker(slow_name, "its link is slow")
                 self._dispatch_tasks(self._scheduler.hedge_tasks(time.monotonic()))
                 if self._scheduler.has_absent_chunks and self._events.empty():
                     self._connect_late_workers()
@@ -344,22 +365,22 @@ class CoordinatedRun:
             self._remove_worker(holder, reason)
         return not failures
 
-    def _remove_worker(self, name: str, reason: str) -> None:
+    def _remove_worker(self, name: str, reason: str, code: str | None = None) -> None:
+        if self._connections.keys() == {name}:
+            raise _create_run_error(name, reason, code)
         if name in self._connections:
             self._disconnect_worker(name, reason)
             self._scheduler.remove_worker(name)
             self._scheduler.add_chunks(self._arrivals.list_arrived_chunks())
 
     def _disconnect_worker(self, name: str, reason: str) -> None:
-        if name == self._node_name:
-            raise UnavailableError("merge_failed", f"The merge failed on node {name}: {reason}")
         logger.warning("The merge continues without node %s: %s", name, reason)
         del self._connections[name]
         self._receivers[name].cancel()
 
     async def _receive_messages(self, node: NodeRecord, connection: _Connection) -> None:
         path, body = channel.CHANNEL_PATH.format(run_id=self.run_id), connection.iterate_body()
-        # The failure of this node's own worker ends the run, so that one gets more time.
+        # No network lies between this node and its own worker, so that one is only silent under load.
         timeout_seconds = channel.READ_TIMEOUT_SECONDS * (2 if node.name == self._node_name else 1)
         try:
             async with self._peers.request(

@@ -14,6 +14,7 @@ from aiohttp import web
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.formats.side_outputs import FileKind
 from fedmerge.membership.peers import PeerClient
+from fedmerge.membership.slow_links import LinkMonitor
 from fedmerge.membership.view import Membership
 from fedmerge.merge.api import MergeResult, create_merge_result
 from fedmerge.merge.graph import BASE_INDEX, Arrays, TaskGraph
@@ -55,8 +56,10 @@ class ClusterExecutor:
         self._peers = peers
         self._storage = storage
         self._worker = Worker(membership, peers, storage, thread_count, spill_directory)
+        self.link_monitor = LinkMonitor(membership, peers)
 
     def add_routes(self, internal_app: web.Application) -> None:
+        self.link_monitor.add_routes(internal_app)
         self._worker.add_routes(internal_app)
 
     async def start(self) -> None:

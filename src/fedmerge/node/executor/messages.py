@@ -93,7 +93,6 @@ class TaskFailed:
     key: str
     holder: str | None
     message: str
-    has_crashed: bool = False
     code: str | None = None
     type: Literal["failed"] = "failed"
 

@@ -72,6 +72,8 @@ class Worker:
             node = self._membership.get_node(holder)
             if node is None:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
+            if self._peers.transfers.is_slow(holder):
+                raise ResultUnavailableError(holder, key, "its link is slow")
             path = channel.RESULT_PATH.format(run_id=run_id)
             async with self._peers.request(
                 node,

@@ -21,7 +21,7 @@ from fedmerge.merge.parallel import run_with_default_floats
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.inputs import ChunkPrefetcher, OpenChunks, list_task_chunks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument
-from fedmerge.node.executor.process_pool import ForkServer, ProcessCrashError, ProcessPool
+from fedmerge.node.executor.process_pool import ForkServer, ProcessPool
 from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
 from fedmerge.node.executor.speculation import add_speculative_tasks
 from fedmerge.storage.admission import MemoryBudget
@@ -185,7 +185,8 @@ class WorkerRun:
                     self._threads.submit(self._compute_result, task, holders)
                 )
         except MemoryError:
-            report = messages.JobRefused("insufficient_memory", f"Task {task.key} ran out of memory.")
+            message = f"Task {task.key} ran out of memory."
+            report = messages.TaskFailed(task.key, None, message, "insufficient_memory")
         except Exception as error:
             if not isinstance(error, FedmergeError):
                 logger.exception("Task %s failed", task.key)
@@ -194,7 +195,6 @@ class WorkerRun:
                 task.key,
                 holder,
                 f"{type(error).__name__}: {error}",
-                isinstance(error, ProcessCrashError),
                 error.code if isinstance(error, FedmergeError) else None,
             )
             if isinstance(error, FedmergeError) and error.code in ("merge_overflow", ALL_REJECTED_CODE):

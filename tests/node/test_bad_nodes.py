@@ -1,0 +1,73 @@
+"""One node that is short of memory, or whose link is slow, stalls no round, even if it is the coordinator."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from fedmerge import create_mlp_spec, merge_updates
+from fedmerge.formats.tensor_file import write_model_file
+from tests.api.federation import Federation, create_tensors, create_update
+from tests.node.test_coordinator_faults import ControlledCluster, wait_for_version
+from tests.support.links import Link
+
+SPEC = create_mlp_spec([400] * 7 + [3])  # Its results are not inline, and it has no early merge.
+SLOW_BYTES_PER_SECOND = 3000  # One layer then takes longer than the test waits.
+
+
+class HeldRound:
+    """A sealed round whose merge has not started."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self._base_model = cluster, create_tensors(99, SPEC)
+        write_model_file(directory / "initial", self._base_model)
+        self._federation = Federation(cluster, directory, spec=SPEC, initial_model=directory / "initial")
+        self._hold_path = cluster.write_control("hold")
+        self._receipts = self._federation.upload("abc")
+
+    def choose_node(self, role):
+        coordinator = self.cluster.wait_for_held_merge()
+        return coordinator if role == "coordinator" else min(self.cluster.nodes.keys() - {coordinator})
+
+    def release_and_check(self):
+        self._hold_path.unlink()
+        version = wait_for_version(self._federation, self._receipts)
+        updates = [create_update(seed, spec=SPEC) for seed in range(3)]
+        assert version.model_digest == merge_updates(SPEC, updates, base_model=self._base_model).model_digest
+
+
+@pytest.fixture
+def held_round(tmp_path):
+    with ControlledCluster(tmp_path / "cluster") as cluster:
+        yield HeldRound(cluster, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("role", "control", "content"),
+    [
+        ("coordinator", "task-error", "crash"),
+        ("coordinator", "task-error", "memory"),
+        ("coordinator", "no-memory", ""),
+        ("worker", "task-error", "memory"),
+    ],
+)
+def test_node_without_memory_stalls_no_round(held_round, role, control, content):
+    held_round.cluster.write_control(f"{held_round.choose_node(role)}.{control}", content)
+    held_round.release_and_check()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+def test_node_with_a_slow_link_stalls_no_round(held_round, role):
+    cluster, name = held_round.cluster, held_round.choose_node(role)
+    with ExitStack() as links:
+
+        def start_relay(target_name):
+            link = links.enter_context(Link(cluster.nodes[target_name].config.peer_url))
+            link.bulk_bytes_per_second = SLOW_BYTES_PER_SECOND
+            return link.url
+
+        peer_names = cluster.nodes.keys() - {name}
+        cluster.write_control(f"{name}.relays", json.dumps({peer: start_relay(peer) for peer in peer_names}))
+        for peer in peer_names:
+            cluster.write_control(f"{peer}.relays", json.dumps({name: start_relay(name)}))
+        held_round.release_and_check()
