@@ -60,14 +60,12 @@ def kill_node(process):
 
 def start_nodes(directory, cleanup):
     run_commands(f"fedmerge cluster init --hosts {','.join(HOSTS)} --output-dir {directory}")
-    processes = {}
     for host in HOSTS:
         command = f"ip netns exec {host} fedmerge node --config {directory}/{host}/node.toml --threads 1"
         with (directory / f"{host}.log").open("w") as log:
-            processes[host] = subprocess.Popen(command.split(), stdout=log, stderr=log, process_group=0)
-        cleanup.callback(kill_node, processes[host])
+            process = subprocess.Popen(command.split(), stdout=log, stderr=log, process_group=0)
+        cleanup.callback(kill_node, process)
     run_commands(f"fedmerge cluster nodes --wait --config {directory}/operator.toml")
-    return processes
 
 
 def create_inputs():
@@ -87,7 +85,7 @@ def create_inputs():
 def time_publication(base, updates, role, fault):
     """Return the seconds from the fault and the round's deadline to the version, and its digest."""
     with tempfile.TemporaryDirectory() as root, ExitStack() as cleanup:
-        processes = start_nodes(directory := Path(root, "cluster"), cleanup)
+        start_nodes(directory := Path(root, "cluster"), cleanup)
         write_model_file(directory / "initial", base)
         operator = fedmerge.OperatorClient(
             directory / "operator.toml", "test", state_directory=f"{root}/state"

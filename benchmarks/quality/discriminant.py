@@ -62,8 +62,8 @@ def measure_statistics(model, samples, use_bfloat16):
 
     with get_classifier(model.eval()).register_forward_pre_hook(record_features):
         for batch_indices in indices.split(256):
-            inputs = samples.inputs[batch_indices]
-            with torch.autocast(inputs.device.type, torch.bfloat16, enabled=use_bfloat16):
+            inputs = samples.inputs[batch_indices].float()
+            with training.enable_autocast(inputs.device, use_bfloat16):
                 training.compute_logits(model, inputs)
     return summarize_features(torch.cat(features), samples.labels[indices])
 

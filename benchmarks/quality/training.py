@@ -13,6 +13,12 @@ def create_model(task, class_count, seed, device="cpu"):
     return task.create_model(class_count).to(device, memory_format=torch.channels_last)
 
 
+def enable_autocast(device, use_bfloat16=True):
+    """A CPU without bfloat16 instructions computes in float32, because the emulation is much slower."""
+    is_supported = device.type != "cpu" or torch.cpu.get_capabilities().get("avx512_bf16", False)
+    return torch.autocast(device.type, torch.bfloat16, enabled=use_bfloat16 and is_supported)
+
+
 def compute_logits(model, inputs):
     outputs = model(inputs)
     return getattr(outputs, "logits", outputs)
@@ -56,10 +62,10 @@ def train_model(run, task, model, member, samples, step_count, seed):
         rate_factor = min((step + 1) / max(task.warm_up_share * step_count, 1), 1 - step / step_count)
         for group, initial_rate in zip(optimizer.param_groups, initial_rates, strict=True):
             group["lr"] = initial_rate * rate_factor
-        inputs = samples.inputs[indices]
+        inputs = samples.inputs[indices].float()
         if task.augment_inputs:
             inputs = task.augment_inputs(inputs)
-        with torch.autocast(inputs.device.type, torch.bfloat16, enabled=task.use_bfloat16):
+        with enable_autocast(inputs.device, task.use_bfloat16):
             logits = compute_logits(model, inputs)
         member.compute_loss(logits, samples.labels[indices]).backward()
         optimizer.step()
@@ -71,7 +77,7 @@ def pretrain_backbone(model, samples, step_count, batch_size):
     optimizer = torch.optim.AdamW(model.to(memory_format=torch.channels_last).parameters(), fused=True)
     for step, indices in enumerate(draw_batches(samples, step_count, batch_size)):
         optimizer.param_groups[0]["lr"] = PRETRAINING_RATE * (1 - step / step_count)
-        with torch.autocast("cpu", torch.bfloat16):
+        with enable_autocast(samples.labels.device):
             loss = torch.nn.functional.cross_entropy(model(samples.inputs[indices]), samples.labels[indices])
         loss.backward()
         optimizer.step()
