@@ -1,6 +1,6 @@
 # Build from the repository root: docker build -f deploy/Dockerfile -t fedmerge .
-# Bookworm has etcd 3.4.23, a version that the tests run against.
-FROM python:3.11-slim-bookworm
+# Trixie has etcd 3.5.16, a version that the tests run against.
+FROM python:3.11-slim-trixie
 
 RUN apt-get update \
     && apt-get install --yes --no-install-recommends etcd-server \

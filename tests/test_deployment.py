@@ -22,7 +22,8 @@ def test_each_compose_node_sees_only_its_bundle_and_publishes_only_its_api(tmp_p
     for name, service in nodes.items():
         (mount,) = service["volumes"]
         directory = tmp_path / mount["volume"]["subpath"]
-        assert sorted(path.name for path in directory.iterdir()) == ["ca.crt", "node.pem", "node.toml"]
+        names = sorted(path.name for path in directory.iterdir())
+        assert names == ["ca.crt", "creation-permit", "node.pem", "node.toml"]
         assert not any(token in path.read_text() for path in directory.iterdir())
         assert f'"{mount["target"]}/node.toml"' in (ROOT / "deploy/Dockerfile").read_text()
         config = NodeConfig.load(directory / "node.toml")
