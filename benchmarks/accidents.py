@@ -17,6 +17,7 @@ from functools import cache, partial
 from statistics import mean
 from unittest.mock import patch
 
+import numpy as np
 import torch
 
 from benchmarks.quality import training
@@ -27,9 +28,7 @@ from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import TASKS
 from fedmerge import InvalidInputError, Update, merge_updates
 from fedmerge.formats.update_schema import LEARNING_RATE_KEY, STEP_COUNT_KEY
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
-from fedmerge.merge.rules import MergeRules
 
 MAX_MEMBER_COUNT = 12
 
@@ -148,10 +147,11 @@ class AccidentFederation(Federation):
 
 def score_merge(federation, base_model, updates, has_outlier_stage=True):
     """Return the merge's accuracy in percent, and the weight factor of each update."""
-    rules_type = type(get_algorithm(NEWEST_ALGORITHM_VERSION).rules)
-    methods = {name: getattr(MergeRules, name) for name in ("build_outlier_tasks", "read_reports")}
+    count = len(updates)
+    undiscounted = {"weight_factors": np.ones(count), "faults": np.zeros(count, int), "step": np.array(1.0)}
+    disable_outlier_stage = patch("fedmerge.merge.outliers.tasks._weigh_inputs", return_value=undiscounted)
     try:
-        with nullcontext() if has_outlier_stage else patch.multiple(rules_type, **methods):
+        with nullcontext() if has_outlier_stage else disable_outlier_stage:
             result = merge_updates(federation.strategy.spec, updates, base_model=base_model, thread_count=1)
     except InvalidInputError as error:
         if error.code == ALL_REJECTED_CODE:

@@ -66,7 +66,9 @@ def measure_placement(task_name, seed, placement):
     options = {"round_count": 4, "algorithm_version": 3, "has_mean_comparison": False}
     run, task = settings.create_tuned_run(task_name, "fedmerge", seed, **options), TASKS[task_name]
     strategy_type = StartingPointStrategy if placement == "start" else merging.MergeStrategy
-    federation = simulation.Federation(run, task, runs.load_data(task.create_data, seed, "cpu"), strategy_type)
+    federation = simulation.Federation(
+        run, task, runs.load_data(task.create_data, seed, "cpu"), strategy_type
+    )
     federation.compute_exact_metrics = lambda *_: None
     with patch.object(ExtrapolatedLayer, "_compute_extrapolation", EXTRAPOLATIONS[placement]):
         return [round(100 * item["accuracy"], 1) for item in deployment.select_fedmerge_models(federation)]

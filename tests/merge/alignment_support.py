@@ -9,10 +9,13 @@ from fedmerge import ModelSpec, Update
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.algorithms import get_algorithm
+from fedmerge.merge.alignment import build_alignment
 from fedmerge.merge.api import prepare_merge
 from fedmerge.merge.graph import TaskGraph
 from fedmerge.merge.local_executor import run_task_graph
 from fedmerge.merge.permutation import permute_tensor
+from fedmerge.merge.rules import MergeRules
+from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
 
 def create_general_spec():
@@ -70,6 +73,8 @@ def create_update(spec, model, importance, sample_count, generator, noise=0.0):
     """Return an update of ``model`` plus uniform noise, with random and uneven importance."""
     arrays = {}
     for key, expected in list_expected_tensors(spec, importance).items():
+        if importance == "diagonal" and not expected.is_required:
+            continue
         values = generator.random(expected.resolve_shape(2))
         if key.startswith("weight/"):
             values = model[key.removeprefix("weight/")].astype(float) + noise * (2 * values - 1)
@@ -98,7 +103,12 @@ def run_alignment(spec, updates, base_model=None, realignment_count=None, thread
     plan, read_tensor = prepare_merge(
         spec, updates, base_model, realignment_count=realignment_count, **arguments
     )
-    alignment = get_algorithm(plan.algorithm_version).rules.build_alignment(plan)
+    rules = get_algorithm(plan.algorithm_version).rules
+    if isinstance(rules, MergeRules):
+        shares = normalize_weights(compute_size_weights(plan))
+        alignment = build_alignment(plan, shares, rules.alignment_parameters)
+    else:
+        alignment = rules.build_alignment(plan)
     executed_keys = []
 
     def record_task(task, context):

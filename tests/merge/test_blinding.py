@@ -14,8 +14,6 @@ from tests.merge.test_outliers import scale_arrays, train_member, train_peers
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
     BASE,
-    MAX_EXPLAINED_SHARE,
-    SAMPLING_TOLERANCE,
     SPEC,
     WEIGHT,
     compute_explained_shares,
@@ -36,21 +34,12 @@ def list_downloads(*results):
 
 @pytest.mark.parametrize("rows", [slice(None), slice(40, None)], ids=["layer", "rows"])
 @pytest.mark.parametrize("contributor_count", [1, 2])
-def test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged(contributor_count, rows):
-    shares = []
-    for seed in range(8):
-        changes = np.array([create_change(member, seed) for member in range(6)])
-        changes[contributor_count:, rows] = 0
-        downloads = list_downloads(merge_changes(changes))
-        known = [*downloads, changes[1]]
-        if contributor_count == 2:  # Input 1 computes its own noise, by a merge with invented updates.
-            known += list_downloads(merge_changes([1e-4 * create_change(9), *changes[1:]]))
-        shares.append(compute_explained_shares([array[rows] for array in known], [changes[0, rows]]))
-    assert np.mean(shares) == pytest.approx(MAX_EXPLAINED_SHARE, abs=SAMPLING_TOLERANCE)
-
-    mean = changes.mean(axis=0)
-    assert np.vdot(downloads[0][rows], mean[rows]) == pytest.approx(np.square(mean[rows]).sum(), rel=0.1)
-    np.testing.assert_allclose(np.delete(downloads[0] - mean, rows, axis=0), 0, atol=1e-6)
+def test_rows_that_fewer_than_three_inputs_changed_keep_the_base(contributor_count, rows):
+    changes = np.array([create_change(member) for member in range(6)])
+    changes[contributor_count:, rows] = 0
+    downloads = list_downloads(merge_changes(changes))
+    assert not np.array(downloads)[:, rows].any()
+    np.testing.assert_allclose(np.delete(downloads[0] - changes.mean(axis=0), rows, axis=0), 0, atol=1e-6)
 
 
 def test_rows_that_three_inputs_changed_and_unchanged_tensors_get_no_noise():
@@ -61,7 +50,7 @@ def test_rows_that_three_inputs_changed_and_unchanged_tensors_get_no_noise():
         np.testing.assert_array_equal(blinded.tensors[name], BASE[name])
 
 
-def test_class_of_one_member_is_blinded_as_by_a_third_input_of_the_least_weight():
+def test_class_of_one_member_is_hidden_as_by_a_third_input_of_the_least_weight():
     names = create_class_names(100)
     spec, generator = create_mlp_spec((128, 100), class_names=names), np.random.default_rng(0)
     base = {tensor.name: generator.standard_normal(tensor.shape, np.float32) for tensor in spec.tensors}
@@ -75,7 +64,7 @@ def test_class_of_one_member_is_blinded_as_by_a_third_input_of_the_least_weight(
         (item.tensors[WEIGHT] - base[WEIGHT])[10:]
         for item in (merge_updates(spec, updates, base_model=base), updates[0])
     )
-    assert compute_explained_shares([published], [trained]) == pytest.approx(16 / 17, abs=0.01)
+    assert 0.9 < compute_explained_shares([published], [trained]) < 16 / 17
 
 
 @pytest.mark.parametrize("sample_counts", [(500, 500, 500), (500, 5000, 100)])
@@ -108,7 +97,6 @@ def test_discounted_third_input_does_not_reveal_a_buffer():
     assert error > 0.1 * change
 
 
-@pytest.mark.xfail(reason="A buffer is mixed only between two inputs without a strong discount.", strict=True)
 def test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third():
     base, name = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0)), "range"
     updates = train_peers(3, step=0.1, start=base, spec=NETWORK_SPEC)
@@ -134,7 +122,7 @@ def test_running_statistics_of_two_inputs_are_hidden_and_stay_between_them(sampl
     assert (np.abs(merged - (own + other) / 2) <= np.abs(other - own) / 2 + 1e-4).all()
 
 
-def test_noise_follows_the_rows_of_a_permuted_late_input():
+def test_rows_that_only_a_permuted_late_input_changed_keep_the_base():
     changes = np.array([create_change(member) for member in range(5)])
     changes[1:, 40:] = 0
     old_base = BASE | {WEIGHT: BASE[WEIGHT] + create_change(9)}
@@ -145,9 +133,8 @@ def test_noise_follows_the_rows_of_a_permuted_late_input():
     result = merge_updates(SPEC, updates, base_model=BASE, old_bases={0: OldBase(1, old_base)})
 
     changes[0] /= 2
-    noise = 5 * list_downloads(result)[0] - changes.sum(axis=0)
-    np.testing.assert_allclose(noise[:40], 0, atol=1e-5)
-    assert np.linalg.norm(noise[40:]) == pytest.approx(np.linalg.norm(changes[0, 40:]), rel=0.1)
+    changes[0, 40:] = 0
+    np.testing.assert_allclose(list_downloads(result)[0], changes.mean(axis=0), atol=2e-6)
 
 
 def test_noise_of_all_inputs_has_the_requested_variance_and_full_rank():

@@ -7,7 +7,7 @@ from fedmerge import Update, create_mlp_spec, merge_updates
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
 from fedmerge.merge import parallel
-from fedmerge.merge.alignment import certificate, schedule
+from fedmerge.merge.alignment import schedule, separation
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.averaging import diagonal
 from tests.support.catalogs import create_class_names, create_named_update, select_update_classes
@@ -60,7 +60,7 @@ def test_uncertain_units_are_found_whether_or_not_they_are_gathered(monkeypatch,
     arguments = create_merge_arguments("diagonal", 20)
     expected = merge_updates(SPEC, **arguments)
     monkeypatch.setattr(schedule, "_TASK_SECONDS", 1e-3)  # A small model has no gather tasks.
-    monkeypatch.setattr(certificate, "MAX_GATHERED_BYTES", max_gathered_bytes)
+    monkeypatch.setattr(separation, "MAX_GATHERED_BYTES", max_gathered_bytes)
     result = merge_updates(SPEC, **arguments)
     assert result.aligned
     assert result.model_digest == expected.model_digest

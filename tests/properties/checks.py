@@ -1,10 +1,5 @@
 """The properties that every round of a federation of honest members must have."""
 
-from dataclasses import replace
-from unittest.mock import patch
-
-from fedmerge.merge.algorithms import ALGORITHMS, NEWEST_ALGORITHM_VERSION
-from fedmerge.merge.blinding import BlindingParameters
 from tests.properties.federation import Federation
 from tests.properties.plan import ROUND_COUNT, draw_plan
 
@@ -38,14 +33,7 @@ def check_seed(seed):
 
 
 def measure_permutation(federation, updates, index):
-    """Return the fraction of the merged model's predictions that permuting ``updates[index]`` changes.
-
-    The blinding noise is seeded by the stored weights, so both merges run without it.
-    """
-    algorithm = ALGORITHMS[NEWEST_ALGORITHM_VERSION]
-    blinding = BlindingParameters(rare_row_variance=0.0, rare_class_variance=0.0)
-    unblinded = replace(algorithm, rules=replace(algorithm.rules, blinding_parameters=blinding))
+    """Return the fraction of the merged model's predictions that permuting ``updates[index]`` changes."""
     permuted = updates | {index: federation.members[index].permute_update(updates[index])}
-    with patch.dict(ALGORITHMS, {NEWEST_ALGORITHM_VERSION: unblinded}):
-        first, second = (federation.merge_updates(inputs).result.tensors for inputs in (updates, permuted))
+    first, second = (federation.merge_updates(inputs).result.tensors for inputs in (updates, permuted))
     return (federation.predict_labels(first) != federation.predict_labels(second)).float().mean().item()

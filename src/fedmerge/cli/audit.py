@@ -1,6 +1,8 @@
-"""The commands that check what the cluster did: replay, export, verify and audit."""
+"""The commands that check what the cluster did: replay, objective, export, verify and audit."""
 
+import math
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -22,8 +24,12 @@ from fedmerge.system import raise_open_file_limit
 if TYPE_CHECKING:
     from fedmerge.client import OperatorClient
     from fedmerge.formats.export import ExportDirectory
+    from fedmerge.merge.api import MergeResult
 
 app = typer.Typer()
+
+_OBJECTIVE_TOLERANCE = 1e-3
+"""A head that stores its rows in another form, such as ``weight_norm``, rounds them again after the guard."""
 
 
 def _export_version(client: "OperatorClient", version: int, output_directory: Path) -> "ExportDirectory":
@@ -32,6 +38,12 @@ def _export_version(client: "OperatorClient", version: int, output_directory: Pa
 
 
 def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> str:
+    return _merge_export(export, thread_count).verify_replay(export.load_merge_manifest())
+
+
+def _merge_export(
+    export: "ExportDirectory", thread_count: int | None, scored_models: Sequence[Path] = ()
+) -> "MergeResult":
     from fedmerge.merge.api import run_merge_request
 
     raise_open_file_limit()
@@ -39,15 +51,15 @@ def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> st
     request = export.load_request(manifest)
     with show_progress("Merging") as on_progress:
         export.check_model(manifest)
-        result = run_merge_request(
+        return run_merge_request(
             request,
             export.load_specs(request),
             export.load_inputs(request),
             export.load_base_paths(request),
             thread_count,
             on_progress,
+            scored_models,
         )
-        return result.verify_replay(manifest)
 
 
 @app.command("replay")
@@ -104,6 +116,49 @@ def replay_version(
     )
     if digest != expected:
         print_error("digest_mismatch", f"The replay gave the digest {digest}; the manifest has {expected}.")
+        raise typer.Exit(1)
+
+
+@app.command("objective")
+def compute_objectives(
+    from_export: Annotated[Path, typer.Option(metavar="DIR", help="Exported version.")],
+    model: Annotated[Path | None, typer.Option(metavar="FILE", help="Also score this model.")] = None,
+    thread_count: ThreadsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Score an exported model on its round's objective; lower is better.
+
+    Exits 0 only if the manifest's values hold, and neither the unaligned merge nor the plain mean is better.
+    """
+    from fedmerge.formats.export import ExportDirectory
+
+    export = ExportDirectory(from_export)
+    result = _merge_export(export, thread_count, [export.model_path, *filter(None, [model])])
+    manifest, (objective, *model_objectives) = export.load_merge_manifest(), result.model_objectives
+    limit = min(result.unaligned_objective, result.mean_objective or 0.0)
+    pairs = (
+        (objective, manifest.objective),
+        (result.unaligned_objective, manifest.unaligned_objective),
+        (objective, min(objective, limit)),
+    )
+    matches = all(
+        math.isclose(value, expected or 0, rel_tol=_OBJECTIVE_TOLERANCE) for value, expected in pairs
+    )
+    document = {
+        "version": export.load_manifest().version,
+        "objective": objective,
+        "unaligned_objective": result.unaligned_objective,
+        "mean_objective": result.mean_objective,
+        **dict(zip(["model_objective"], model_objectives, strict=False)),
+        "matches": matches,
+    }
+    print_result(document, as_json)
+    if not matches:
+        print_error(
+            "objective_mismatch",
+            f"The model has the objective {objective}, and must have at most {limit}. The manifest has "
+            f"objective {manifest.objective} and unaligned_objective {manifest.unaligned_objective}.",
+        )
         raise typer.Exit(1)
 
 

@@ -10,8 +10,7 @@ from typing import Any
 from fedmerge.errors import ConflictError
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.merge.algorithm_4 import Algorithm4Rules
-from fedmerge.merge.builder import build_guarded_graph
+from fedmerge.merge import algorithm_4
 from fedmerge.merge.classifier.heads import build_with_linear_head, drop_unused_statistics
 from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
@@ -21,6 +20,7 @@ from fedmerge.merge.released import memory as released_memory
 from fedmerge.merge.released.algorithm_3 import Algorithm3Rules
 from fedmerge.merge.released.algorithms_1_2.algorithm_1 import Algorithm1Rules
 from fedmerge.merge.released.algorithms_1_2.algorithm_2 import Algorithm2Rules
+from fedmerge.merge.rules import MergeRules
 
 
 @dataclass(frozen=True)
@@ -28,18 +28,18 @@ class Algorithm:
     """``accepts_carried_inputs`` permits ``InputSummary.is_carried``, and ``accepts_old_bases`` permits an
     ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults.
     ``blinds_repeated_merges`` permits a ``noise_variance``, and ``retires_classes`` retired classes.
-    ``accepts_reduced_updates`` permits inputs that omit tensors.
+    ``accepts_reduced_updates`` permits inputs that omit tensors, and ``scores_models`` scored models.
     """
 
     version: int
     rules: Any
     build_graph: Callable[[MergePlan, Any], TaskGraph] = released_builder.build_guarded_graph
-    estimate_bytes: Callable[..., tuple[int, int, str]] = released_memory.estimate_guarded_merge
     accepts_carried_inputs: bool = False
     accepts_old_bases: bool = False
     blinds_repeated_merges: bool = False
     retires_classes: bool = False
     accepts_reduced_updates: bool = False
+    scores_models: bool = False
 
     @property
     def parameters(self) -> Any:
@@ -48,7 +48,10 @@ class Algorithm:
     def estimate_memory(
         self, spec: ModelSpec, importance: ImportanceKind, input_count: int
     ) -> MemoryEstimate:
-        return MemoryEstimate(*self.estimate_bytes(spec, importance, input_count, self.rules.kronecker_bytes))
+        if isinstance(self.rules, MergeRules):
+            return estimate_guarded_merge(spec, importance, input_count)
+        costs = self.rules.kronecker_bytes
+        return MemoryEstimate(*released_memory.estimate_guarded_merge(spec, importance, input_count, costs))
 
 
 ALGORITHMS = {
@@ -66,11 +69,11 @@ ALGORITHMS = {
         ),
         Algorithm(
             4,
-            Algorithm4Rules(),
-            build_guarded_graph,
-            estimate_guarded_merge,
+            MergeRules(),
+            algorithm_4.build_graph,
             accepts_old_bases=True,
             blinds_repeated_merges=True,
+            scores_models=True,
             retires_classes=True,
             accepts_reduced_updates=True,
         ),

@@ -40,6 +40,7 @@ from fedmerge.merge.sources import (
     check_base,
     check_common_base,
     check_distinct,
+    load_scored_model,
     load_updates,
 )
 from fedmerge.system import get_core_count
@@ -62,7 +63,8 @@ class MergeResult:
 
     ``input_reports`` has an entry for the digest of each update. ``mean_step`` and ``refitted_classifier``
     are None if the merge has none. ``refitted_classifier.apply_to(base_model)`` gives the refitted base.
-    ``omitted_names`` are the tensors that every update omitted.
+    ``omitted_names`` are the tensors that every update omitted. From algorithm 4 on, ``mean_objective`` is
+    the objective of the inputs' plain unaligned mean, and ``model_objectives`` has that of each scored model.
     """
 
     tensors: ModelArrays
@@ -73,6 +75,8 @@ class MergeResult:
     mean_step: MeanStep | None = None
     refitted_classifier: RefittedClassifier | None = None
     omitted_names: frozenset[str] = frozenset()
+    mean_objective: float | None = None
+    model_objectives: tuple[float, ...] = ()
 
     @property
     def side_outputs(self) -> dict[SideOutputKind, TensorFile]:
@@ -113,6 +117,8 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         mean_step=MeanStep(steps, graph.metadata) if steps else None,
         refitted_classifier=RefittedClassifier(refitted, graph.metadata) if refitted else None,
         omitted_names=frozenset(compress(graph.output_keys, summary.get("is_omitted", ()))),
+        mean_objective=float(summary["mean_objective"]) if "mean_objective" in summary else None,
+        model_objectives=tuple(map(float, summary.get("model_objectives", ()))),
     )
 
 
@@ -129,6 +135,7 @@ def merge_updates(
     carried_updates: Iterable[UpdateSource] = (),
     old_bases: Mapping[int, OldBase] | None = None,
     noise_variance: float = 0.0,
+    scored_models: Sequence[ModelSource] = (),
 ) -> MergeResult:
     """Align and merge ``updates``, which are ``Update`` objects or paths, in any order.
 
@@ -139,7 +146,8 @@ def merge_updates(
 
     ``carried_updates`` are earlier updates of absent members. An update whose ``base_version`` is a key of
     ``old_bases`` was trained from that entry, and every other update from ``base_model``.
-    ``noise_variance`` is that of the manifest, for a merge that replaces an undone one.
+    ``noise_variance`` is that of the manifest, for a version of algorithm 3. ``scored_models`` are any models
+    of ``spec``; they get ``MergeResult.model_objectives``, and do not affect the merge.
 
     A faulty update is discounted or left out; ``MergeResult.input_reports`` says which, and why.
 
@@ -149,6 +157,9 @@ def merge_updates(
     thread_count = _resolve_thread_count(thread_count)
     if not 0 <= noise_variance < float("inf"):
         message = f"noise_variance is {noise_variance}; expected a finite number of at least 0."
+        raise InvalidInputError("invalid_argument", message)
+    if noise_variance and not get_algorithm(algorithm_version).blinds_repeated_merges:
+        message = f"algorithm_version {algorithm_version} takes no noise_variance."
         raise InvalidInputError("invalid_argument", message)
     plan, reader = prepare_merge(
         spec,
@@ -161,7 +172,7 @@ def merge_updates(
         carried_updates=carried_updates,
         old_bases=old_bases,
     )
-    plan = replace(plan, noise_variance=noise_variance)
+    plan, reader = _add_scored_models(replace(plan, noise_variance=noise_variance), reader, scored_models)
     reports: dict[str, InputReport] = {}
     while True:  # A cluster also revokes rejected inputs and merges again, so that the manifest lists none.
         result = _run_plan(plan, reader, thread_count, on_progress)
@@ -180,6 +191,7 @@ def run_merge_request(
     base_models: Mapping[int, ModelSource],
     thread_count: int | None = None,
     on_progress: ProgressCallback | None = None,
+    scored_models: Sequence[ModelSource] = (),
 ) -> MergeResult:
     """Merge a stored ``request``. The caller has checked the other arguments against its digests.
 
@@ -197,7 +209,7 @@ def run_merge_request(
         for index, model in get_models_by_index(request).items()
     }
     plan, reader = _plan_request(request, specs[request.spec_digest], loaded_updates, summaries, bases)
-    return _run_plan(plan, reader, thread_count, on_progress)
+    return _run_plan(*_add_scored_models(plan, reader, scored_models), thread_count, on_progress)
 
 
 def prepare_merge(
@@ -292,6 +304,16 @@ def _plan_request(
     plan, order = create_plan(request, spec, summaries, {i: model.tensors for i, model in bases.items()})
     inputs: dict[int, LoadedInput] = {**bases, **dict(enumerate(updates[position] for position in order))}
     return plan, LoadedInputReader(inputs)
+
+
+def _add_scored_models(
+    plan: MergePlan, reader: LoadedInputReader, sources: Sequence[ModelSource]
+) -> tuple[MergePlan, LoadedInputReader]:
+    if sources and not get_algorithm(plan.algorithm_version).scores_models:
+        message = f"The objective of algorithm_version {plan.algorithm_version} cannot score a given model."
+        raise InvalidInputError("invalid_argument", message)
+    indices = tuple(reader.add_model(load_scored_model(plan.spec, source)) for source in sources)
+    return replace(plan, scored_indices=indices), reader
 
 
 def _run_plan(

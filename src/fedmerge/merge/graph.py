@@ -60,7 +60,8 @@ class MergePlan:
     """``inputs`` is in canonical order: by sample count, descending, then by digest.
 
     ``retirement_masks`` marks the retired rows of each base model that has any, by input index.
-    ``noise_variance`` is that of the merge request.
+    ``noise_variance`` is that of the merge request, for algorithm 3. ``scored_indices`` are negative
+    input indices of further models, whose objectives the summary reports. They affect no other result.
     """
 
     spec: ModelSpec
@@ -70,6 +71,7 @@ class MergePlan:
     algorithm_version: int
     retirement_masks: Mapping[int, Array] = field(default_factory=dict, compare=False)
     noise_variance: float = 0.0
+    scored_indices: tuple[int, ...] = ()
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

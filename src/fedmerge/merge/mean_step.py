@@ -19,7 +19,7 @@ from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
 from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
-from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, add_differences, create_permuted_matrix
 from fedmerge.merge.parallel import map_row_blocks
 from fedmerge.merge.shares import find_hiding_inputs
@@ -34,12 +34,6 @@ def list_mean_step_tensors(plan: MergePlan, component: Component) -> list[str]:
         return []
     tensors = (plan.spec.tensors_by_name[name] for name in component.tensor_names)
     return [tensor.name for tensor in tensors if tensor.has_importance and tensor.element_count]
-
-
-def list_mean_step_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
-    """Return what ``compute_mean_step`` reads besides the inputs' weights."""
-    names = list_mean_step_tensors(plan, component)
-    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
 
 
 def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:

@@ -11,23 +11,16 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import MAX_FEATURE_COUNT
 from fedmerge.merge.averaging.components import Component, list_components
-from fedmerge.merge.blinding import estimate_noise_bytes
 
 # Two candidates, and on the coordinator the collected result and the chunks that it stores.
 _MODEL_COPY_COUNT = 4
 _COST_BYTES_PER_UNIT_PAIR = 4.2
 _DIAGONAL_BYTES_PER_ELEMENT = 14  # With the mean step.
-
-
-class KroneckerBytes(NamedTuple):
-    """Bytes per element of a layer. The others are also per input, with the SDK's factors of rank 32."""
-
-    per_element: int
-    per_row: int
-    per_column: int
-    per_classifier_element: int
-    per_feature_pair: int = 0
-    """For the classifier's (D, D) matrices, whatever the number of inputs."""
+_KRONECKER_BYTES_PER_ELEMENT = 44
+# These two are also per input, with the SDK's factors of rank 32.
+_KRONECKER_BYTES_PER_ROW = 500
+_KRONECKER_BYTES_PER_COLUMN = 1900
+_CLASSIFIER_BYTES_PER_FEATURE_PAIR = 56
 
 
 class MemoryEstimate(NamedTuple):
@@ -44,34 +37,27 @@ def estimate_matching_bytes(unit_count: int) -> int:
 
 
 def estimate_component_bytes(
-    spec: ModelSpec,
-    importance: ImportanceKind,
-    input_count: int,
-    component: Component,
-    costs: KroneckerBytes,
+    spec: ModelSpec, importance: ImportanceKind, input_count: int, component: Component
 ) -> int:
     tensors = [spec.tensors_by_name[name] for name in component.tensor_names]
     element_count = sum(tensor.element_count for tensor in tensors)
     for layer in component.layers:
         if importance == "kronecker" and layer.supports_kronecker and layer.weight is not None:
             shape = spec.tensors_by_name[layer.weight].shape
-            input_bytes = costs.per_row * shape[0] + costs.per_column * math.prod(shape[1:])
-            layer_bytes = costs.per_element * element_count
-            if layer.name == spec.classifier:
-                if shape[1] <= MAX_FEATURE_COUNT:
-                    layer_bytes += costs.per_feature_pair * shape[1] * shape[1]
-                input_bytes += costs.per_classifier_element * element_count
+            input_bytes = _KRONECKER_BYTES_PER_ROW * shape[0] + _KRONECKER_BYTES_PER_COLUMN * math.prod(
+                shape[1:]
+            )
+            layer_bytes = _KRONECKER_BYTES_PER_ELEMENT * element_count
+            if layer.name == spec.classifier and shape[1] <= MAX_FEATURE_COUNT:
+                layer_bytes += _CLASSIFIER_BYTES_PER_FEATURE_PAIR * shape[1] * shape[1]
             return layer_bytes + input_count * input_bytes
-    noise_bytes = sum(estimate_noise_bytes(tensor, input_count) for tensor in tensors)
-    return _DIAGONAL_BYTES_PER_ELEMENT * element_count + noise_bytes
+    return _DIAGONAL_BYTES_PER_ELEMENT * element_count
 
 
-def estimate_guarded_merge(
-    spec: ModelSpec, importance: ImportanceKind, input_count: int, costs: KroneckerBytes
-) -> MemoryEstimate:
+def estimate_guarded_merge(spec: ModelSpec, importance: ImportanceKind, input_count: int) -> MemoryEstimate:
     tasks = [
         (
-            estimate_component_bytes(spec, importance, input_count, component, costs),
+            estimate_component_bytes(spec, importance, input_count, component),
             f"averaging {component.name!r}",
         )
         for component in list_components(spec)

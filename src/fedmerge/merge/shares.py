@@ -6,6 +6,8 @@ from collections.abc import Sequence
 
 from fedmerge.merge.graph import MergePlan
 
+MIN_CONTRIBUTOR_COUNT = 3
+"""A member can compute another's change from a merge of fewer changes."""
 MAX_SIZE_WEIGHT = 4.0
 UNTRUSTED_WEIGHT_FACTOR = 2.0**-30
 """The factor of an input whose labels may be wrong. Every other discount leaves at least 2⁻²⁰."""

@@ -17,6 +17,7 @@ from fedmerge.formats.tensor_file import compute_model_digest, describe_array
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX, fit_classifier
 from fedmerge.formats.values import validate_model
+from fedmerge.merge.graph import BASE_INDEX
 
 UpdateSource = Update | str | os.PathLike[str]
 ModelSource = Mapping[str, Array] | str | os.PathLike[str]
@@ -117,6 +118,12 @@ class LoadedInputReader:
     def __call__(self, input_index: int, key: str) -> Array:
         return self._inputs[input_index].read_tensor(key)
 
+    def add_model(self, model: LoadedModel) -> int:
+        """Return the new input index of ``model``, which lies below those of all bases."""
+        index = min(BASE_INDEX, *self._inputs) - 1
+        self._inputs = {**self._inputs, index: model}
+        return index
+
     def select_inputs(self, indices: Sequence[int]) -> "LoadedInputReader":
         """Return a reader with the same base models, whose updates 0, 1, ... are this one's ``indices``."""
         bases = {index: item for index, item in self._inputs.items() if index < 0}
@@ -143,6 +150,16 @@ def load_updates(parameter: str, sources: Iterable[UpdateSource]) -> list[Loaded
             "invalid_argument", f"{parameter} is a single value; expected a list of updates."
         )
     return [LoadedUpdate(f"{parameter}[{index}]", source) for index, source in enumerate(sources)]
+
+
+def load_scored_model(spec: ModelSpec, source: ModelSource) -> LoadedModel:
+    """Unlike a base, a scored model must have every class of the catalog."""
+    model = LoadedModel(spec, "The scored model", source)
+    try:
+        validate_model(spec, model.tensors)
+    except InvalidInputError as error:
+        raise InvalidInputError(error.code, f"{model.name}: {error.message}") from None
+    return model
 
 
 def check_distinct(updates: Sequence[LoadedUpdate], is_replay: bool) -> None:

@@ -7,19 +7,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.update_schema import FEATURE_MAP_KEYS, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.rebasing import RebasedContext
 from fedmerge.merge.catalog import is_class_tensor
-from fedmerge.merge.graph import BASE_INDEX, MergePlan, Rows, TensorReference
+from fedmerge.merge.graph import BASE_INDEX, Rows
 from fedmerge.merge.permutation import compute_column_index
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT
-
-
-def list_step_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
-    names = component.tensor_names if plan.has_base else ()
-    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
 
 
 def scale_changes(
@@ -48,8 +43,6 @@ class _ScaledChangeContext(RebasedContext):
     step: float
     row_factors: Sequence[float]
     kept_names: Collection[str]
-
-    rounds_to_dtype = False
 
     def _get_origin(self, input_index: int, name: str) -> tuple[int, float] | None:
         step = self.step * (self.row_factors[input_index] if is_class_tensor(self.plan, name) else 1)

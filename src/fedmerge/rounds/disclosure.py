@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.merge.blinding import MIN_CONTRIBUTOR_COUNT
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 
 NOISE_VARIANCES = (0.0, 0.25, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, 8.0, 12.0, 16.0, 24.0)
 """The values are coarse, because the manifest publishes the chosen one."""

@@ -24,7 +24,7 @@ def find_ambiguous_units(
     """Return bool ``is_ambiguous`` (inputs, units), for evenly spaced units of the base."""
     units = np.arange(0, step.size, -(-step.size // _SAMPLED_UNIT_COUNT))
     is_ambiguous = np.zeros((len(plan.inputs), units.size), np.bool_)
-    is_movable = context.get_result(MOVABLE_KEY).get(get_movable_key(plan, step.group), ())
+    is_movable = context.get_result(MOVABLE_KEY).get(get_movable_key(step.group), ())
     for index in np.flatnonzero(is_movable).tolist():
         reader, base = (InputReader(context, plan, i) for i in (index, get_own_base_index(plan, index)))
         permutations = read_permutations(context, inputs[index])

@@ -4,7 +4,7 @@ A tensor that is identical in every input must be published bit for bit, but mat
 swap two nearly dead units to suit the next layer. So every input keeps the order of its groups. With
 ``align_equal_units``, units whose frozen slices are equal form a class, within which they may still move.
 
-The same pass measures the distances that ``certificate.py`` needs.
+The same pass measures the distances that ``separation.py`` needs.
 """
 
 import math
@@ -16,7 +16,6 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import Segment, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
-from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differences
 from fedmerge.merge.omission import is_omitted_by_all
@@ -29,9 +28,8 @@ def get_classes_key(group: str) -> str:
     return f"classes/{group}"
 
 
-def get_movable_key(plan: MergePlan, group: str) -> str:
-    """The bare name can equal another group's ``get_classes_key``. Algorithms 1 and 2 must replay that."""
-    return group if plan.algorithm_version <= 2 else f"movable/{group}"
+def get_movable_key(group: str) -> str:
+    return f"movable/{group}"
 
 
 def get_anchor_index(plan: MergePlan) -> int:
@@ -44,9 +42,7 @@ def get_own_base_index(plan: MergePlan, input_index: int) -> int:
     return BASE_INDEX if base_index is None else base_index
 
 
-def inspect_tensors(
-    plan: MergePlan, parameters: AlignmentParameters, tensors: Iterable[TensorSpec], context: TaskContext
-) -> Arrays:
+def inspect_tensors(plan: MergePlan, tensors: Iterable[TensorSpec], context: TaskContext) -> Arrays:
     """Return ``classes/<group>`` as (units,), ``trained/<group>``, and ``distances/<group>`` (inputs, units).
 
     Units of different classes must not be exchanged. A group is trained if a parameter of it is not frozen.
@@ -56,8 +52,7 @@ def inspect_tensors(
     for tensor in tensors:
         is_unchanged = is_omitted_by_all(plan, [tensor.name])
         is_frozen = is_unchanged or (
-            _is_frozen(plan, tensor, context)
-            and not (parameters.align_reordered_tensors and _is_reordered(plan, tensor, context))
+            _is_frozen(plan, tensor, context) and not _is_reordered(plan, tensor, context)
         )
         for axis, segment in _list_segments(tensor):
             size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
@@ -65,7 +60,6 @@ def inspect_tensors(
                 array = context.read_tensor(BASE_INDEX if is_unchanged else 0, WEIGHT_PREFIX + tensor.name)
                 classes = _classify_units(array, axis, segment, size)
                 if classes.any():
-                    classes = classes if parameters.align_equal_units else np.arange(size)
                     result[key] = _intersect_classes([classes, result.get(key, classes)])
             elif tensor.has_importance:
                 result[f"trained/{segment.group}"] = np.array(True)

@@ -20,14 +20,14 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import tasks as functions
 from fedmerge.merge.alignment.ambiguity import find_ambiguous_inputs, find_ambiguous_units
 from fedmerge.merge.alignment.attachments import Step, list_steps
-from fedmerge.merge.alignment.certificate import (
+from fedmerge.merge.alignment.parameters import AlignmentParameters
+from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
+from fedmerge.merge.alignment.separation import (
     find_movable_inputs,
     find_uncertain_units,
     gather_uncertain_units,
     measure_separations,
 )
-from fedmerge.merge.alignment.parameters import AlignmentParameters
-from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
 from fedmerge.merge.alignment.tasks import (
     AMBIGUITY_KEY,
     DECISION_KEY,
@@ -84,17 +84,17 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
     """
     forward_steps, refinement_steps = list_steps(plan.spec)
     input_count = len(plan.inputs)
-    is_rebased = plan.has_base and parameters.match_all_to_base and any(item.age for item in plan.inputs)
+    is_rebased = plan.has_base and any(item.age for item in plan.inputs)
     if (input_count < 2 and not is_rebased) or not refinement_steps:
         return Alignment((), {})
     schedule = _Schedule(plan, shares, refinement_steps)
-    schedule.add_pinning(refinement_steps, parameters)
+    schedule.add_pinning(refinement_steps)
 
     # A refinement step waits for later groups. Without them, each group runs through the stages on its own.
     sweep_count = plan.settings.realignment_count if input_count > 1 else 0
     is_deferred = parameters.defer_refinement and sweep_count > 0 and not plan.has_base
     steps = forward_steps if is_deferred else forward_steps + refinement_steps
-    if plan.has_base and parameters.match_all_to_base:
+    if plan.has_base:
         schedule.add_stage("own-base", steps, range(input_count), None, matches_own_base=True)
         schedule.add_ambiguity_check(refinement_steps, parameters.min_moved_fraction)
     if plan.has_base:
@@ -139,7 +139,7 @@ class _Schedule:
         runs = _pack_tiny_items(list(layers.values()), lambda items: (tensor for _, tensor in items))
         self._layers = [[item for items in run for item in items] for run in runs]
 
-    def add_pinning(self, steps: Sequence[Step], parameters: AlignmentParameters) -> None:
+    def add_pinning(self, steps: Sequence[Step]) -> None:
         plan = self._plan
         inputs = list(dict.fromkeys([get_anchor_index(plan), *range(len(plan.inputs))]))
         layer_names = {name: layer.name for layer in plan.spec.layers for name in layer.tensor_names}
@@ -153,22 +153,22 @@ class _Schedule:
             key, groups = f"align/inspect-{index}", get_tensor_groups(tensors)
             task = Task(
                 key,
-                partial(inspect_tensors, plan, parameters, tensors),
+                partial(inspect_tensors, plan, tensors),
                 _list_weight_reads(inputs, tensors),
                 cost_seconds=len(inputs) * _estimate_streaming_seconds(tensors),
             )
             self.tasks.append(task)
             for group in groups:
                 inspection_keys.setdefault(group, []).append(key)
-        keys = tuple(self._add_certificate(step, inputs, inspection_keys[step.group]) for step in steps)
+        keys = tuple(self._add_separation_test(step, inputs, inspection_keys[step.group]) for step in steps)
         self.tasks.append(Task(MOVABLE_KEY, partial(functions.merge_results, keys), dependencies=keys))
-        if plan.has_base and parameters.replace_distant_references:
+        if plan.has_base:
             keys = tuple(dict.fromkeys(chain(*inspection_keys.values())))
             task = Task(DISTANT_KEY, partial(functions.find_distant_inputs, keys), (), (MOVABLE_KEY, *keys))
             self._add_conditional_task(task, MOVABLE_KEY)
             self._distant_keys = (DISTANT_KEY,)
 
-    def _add_certificate(self, step: Step, inputs: Sequence[int], inspection_keys: Sequence[str]) -> str:
+    def _add_separation_test(self, step: Step, inputs: Sequence[int], inspection_keys: Sequence[str]) -> str:
         """Return the key of the task that lists the group's movable inputs. ``inputs[0]`` is the anchor."""
         plan, tensors = self._plan, [attachment.tensor for attachment in step.attachments]
         uncertain = Task(

@@ -86,7 +86,7 @@ class MatchInputs:
             get_reference = functools.partial(read_reference, base_index)
             permutations = read_permutations(context, locations)
             for step in self.steps:
-                is_movable = movable.get(get_movable_key(self.plan, step.group))
+                is_movable = movable.get(get_movable_key(step.group))
                 if is_movable is not None and is_movable[input_index]:
                     classes = movable.get(get_classes_key(step.group))
                     permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
@@ -107,7 +107,7 @@ class AverageInputs:
     replaces_distant_inputs: bool
 
     def __call__(self, context: TaskContext) -> Arrays:
-        keys = (get_movable_key(self.plan, group) for group in self.groups)
+        keys = (get_movable_key(group) for group in self.groups)
         if context.get_result(MOVABLE_KEY).keys().isdisjoint(keys):
             return {}
 

@@ -1,7 +1,5 @@
 """The running statistics of a BatchNorm that is not folded into its source layer. They are outside J."""
 
-from collections.abc import Callable
-
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
@@ -12,9 +10,6 @@ from fedmerge.merge.graph import Arrays
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector, sum_floats, sum_rows
-
-VarianceScaling = Callable[[AlignedInputs, Array, Array], Array]
-"""Maps the squared row norms of the merged weight (O,) and of the inputs (K, O) to the factors of var_k."""
 
 
 def get_statistic_names(layer: LayerSpec) -> tuple[str, str]:
@@ -74,14 +69,7 @@ def _summarize_weight(weight: Array) -> tuple[Array, Array]:
     return sum_rows(np.moveaxis(values, 2, 0)), dot_rows(rows, rows)
 
 
-def compute_input_norm_ratios(inputs: AlignedInputs, merged_norms: Array, norms: Array) -> Array:
-    """Return ‖W‖² / ‖W_k‖² (K, O), as algorithms 1 and 2 do. It is unbounded if one input's row is dead."""
-    is_defined = (norms > 0) & (merged_norms > 0)
-    ratios: Array = np.divide(merged_norms, norms, out=np.ones_like(norms), where=is_defined)
-    return ratios
-
-
-def compute_pooled_norm_ratios(inputs: AlignedInputs, merged_norms: Array, norms: Array) -> Array:
+def compute_norm_ratios(inputs: AlignedInputs, merged_norms: Array, norms: Array) -> Array:
     """Return ‖W‖² / Σ n_k ‖W_k‖² (O,), or 1 for a degenerate row."""
     mean_norms = inputs.average(norms)
     is_defined = (mean_norms > 0) & (merged_norms > 0) & ~find_degenerate_rows(merged_norms, norms)
@@ -90,11 +78,7 @@ def compute_pooled_norm_ratios(inputs: AlignedInputs, merged_norms: Array, norms
 
 
 def refit_statistics(
-    inputs: AlignedInputs,
-    layer: LayerSpec,
-    batch_norm: LayerSpec,
-    merged: Arrays,
-    compute_norm_ratios: VarianceScaling,
+    inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec, merged: Arrays
 ) -> Arrays:
     """Predict the statistics of the outputs of the ``merged`` linear or convolutional ``layer``.
 

@@ -44,7 +44,9 @@ def vote_on_buffer(inputs: AlignedInputs, name: str) -> Array:
     else:
         default = np.zeros_like(candidate)
     has_majority = (values == candidate).sum(axis=0) >= vote_count
-    return np.where(has_majority & np.isfinite(candidate), candidate, default)
+    merged = np.where(has_majority & np.isfinite(candidate), candidate, default)
+    # The sort orders 0.0 and -0.0 differently on each CPU type.
+    return np.where(merged == 0, np.zeros_like(merged), merged)
 
 
 def has_dissenting_minority(inputs: AlignedInputs, name: str) -> bool:

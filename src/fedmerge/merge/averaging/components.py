@@ -4,29 +4,19 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import (
-    VarianceScaling,
     has_statistics,
-    pool_statistics,
-    refit_statistics,
-    shift_pooled_statistics,
 )
 from fedmerge.merge.averaging.buffers import (
-    compute_singular_vectors,
     has_dissenting_minority,
-    is_discrete,
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
-from fedmerge.merge.averaging.diagonal import merge_diagonal_layer
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.kronecker import KroneckerLayer, merge_layer_vectors
 from fedmerge.merge.averaging.rebasing import list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
-from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads
-from fedmerge.merge.omission import is_omitted_by_all
+from fedmerge.merge.importance import list_importance_reads
 
 
 @dataclass(frozen=True)
@@ -44,11 +34,15 @@ class Component:
 
 @dataclass(frozen=True)
 class ComponentPart:
-    """A step of a component's merge that has a task of its own, and sees the same inputs as the rest."""
+    """A step of a component's merge that has a task of its own, and sees the same inputs as the rest.
+
+    ``dependencies`` name the earlier parts that it reads.
+    """
 
     name: str
     reads: tuple[TensorReference, ...]
     compute: Callable[[AlignedInputs], Arrays]
+    dependencies: tuple[str, ...] = ()
 
 
 def list_components(spec: ModelSpec) -> list[Component]:
@@ -97,9 +91,8 @@ def list_component_reads(plan: MergePlan, component: Component) -> tuple[TensorR
         reads += list_classifier_reads(plan, layer)
     reads += list_rebasing_reads(plan, component.tensor_names)
     if plan.has_base:
-        names = (name for name in component.tensor_names if is_discrete(plan.spec.tensors_by_name[name]))
-        reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names]
-    return tuple(reads)
+        reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in component.tensor_names]
+    return tuple(dict.fromkeys(reads))
 
 
 def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:
@@ -107,60 +100,3 @@ def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:
     return not component.layers or any(
         has_dissenting_minority(inputs, name) for name in component.tensor_names
     )
-
-
-def merge_component(
-    inputs: AlignedInputs,
-    component: Component,
-    layer_type: type[KroneckerLayer],
-    merge_buffer: Callable[[AlignedInputs, str], Array],
-    compute_norm_ratios: VarianceScaling,
-) -> tuple[Arrays, float]:
-    """Return the component's tensors as they would be published, and their term of J."""
-    tensors: Arrays = {}
-    objective = 0.0
-    if component.layers:
-        source, *batch_norms = component.layers
-        tensors, objective = _merge_layers(inputs, source, batch_norms, layer_type, compute_norm_ratios)
-    for norm in component.spectral_norms:
-        tensors |= compute_singular_vectors(inputs, norm, tensors[norm.weight])
-    tensors |= {name: merge_buffer(inputs, name) for name in component.tensor_names if name not in tensors}
-    return tensors, objective
-
-
-def _merge_layers(
-    inputs: AlignedInputs,
-    source: LayerSpec,
-    batch_norms: list[LayerSpec],
-    layer_type: type[KroneckerLayer],
-    compute_norm_ratios: VarianceScaling,
-) -> tuple[Arrays, float]:
-    def merge_factored_layer(batch_norm: LayerSpec | None) -> tuple[Arrays, float]:
-        names = (name for name in source.tensor_names if inputs.get_tensor_spec(name).element_count)
-        if is_omitted_by_all(inputs.plan, names):  # The layer is empty or unchanged.
-            return merge_layer_vectors(inputs, source, batch_norm), 0.0
-        return layer_type(inputs, source, batch_norm).merge()
-
-    parameters = inputs.parameters
-    if not has_kronecker_factors(inputs.plan, source):
-        damping = parameters.batch_norm_source_damping if batch_norms else parameters.diagonal_damping
-        tensors, objective = merge_diagonal_layer(inputs, source, damping)
-    elif len(batch_norms) == 1 and batch_norms[0].is_only_consumer and not inputs.has_frozen_weight:
-        return merge_factored_layer(batch_norms[0])
-    else:
-        tensors, objective = merge_factored_layer(None)
-    if has_statistics(inputs.plan.spec, source):
-        tensors |= pool_statistics(inputs, source)
-    for batch_norm in batch_norms:
-        affine_tensors, affine_objective = merge_diagonal_layer(
-            inputs, batch_norm, parameters.diagonal_damping
-        )
-        tensors |= affine_tensors
-        objective += affine_objective
-        if inputs.has_frozen_weight:
-            tensors |= shift_pooled_statistics(inputs, source, batch_norm, tensors)
-        elif source.supports_kronecker:
-            tensors |= refit_statistics(inputs, source, batch_norm, tensors, compute_norm_ratios)
-        else:
-            tensors |= pool_statistics(inputs, batch_norm)
-    return tensors, objective

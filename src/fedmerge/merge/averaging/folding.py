@@ -63,6 +63,10 @@ class FoldedLayer:
             np.broadcast_to(v, shape).copy() for v in self._fold_vectors(self._vectors)
         )
         self._squared_row_norms = self._compute_squared_row_norms()
+        self.fixed_rows, self.fixed_biases = (
+            inputs.withheld_rows.get(name or "", np.zeros(self.row_count, bool))
+            for name in (layer.weight, None if batch_norm else layer.bias)
+        )
 
     def _is_free(self, name: str | None) -> bool:
         return name is not None and name not in self.frozen_names
@@ -77,9 +81,10 @@ class FoldedLayer:
         shifts = (self._batch_norm.bias, self._batch_norm.running_mean) if self._batch_norm else ()
         return any(self._is_free(name) for name in (self._bias_name, *shifts))
 
-    @property
-    def free_column_count(self) -> int:
-        return self.input_count + self.has_free_bias
+    def clear_fixed_elements(self, offset: Array) -> None:
+        """Set ``offset`` to 0 in the withheld rows and in a bias that is frozen."""
+        offset[self.fixed_rows, : self.input_count] = 0
+        offset[self.fixed_biases | (not self.has_free_bias), self.input_count :] = 0
 
     def _get_vector(self, vectors: Arrays, name: str | None, default: float = 0.0) -> Array:
         return np.full(self.row_count, default) if name is None else vectors[name]
@@ -202,10 +207,6 @@ class FoldedLayer:
         return np.array(
             map_in_parallel(compute_norms, self.inputs.indices, self.row_count * self.input_count)
         )
-
-    def compute_squared_norms(self) -> list[float]:
-        """Return ‖W'_k‖² for each input."""
-        return list(dot_rows(np.square(self._scales), self._squared_row_norms))
 
     def find_degenerate_rows(self, squared_norms: Array) -> Array:
         """Return a mask (O,), from the squared row norms of a merged W', without its bias."""

@@ -7,17 +7,11 @@ journal/design/reduced-updates.md.
 from dataclasses import replace
 from itertools import cycle
 
-from fedmerge.formats.update_schema import WEIGHT_PREFIX, list_weighted_names
+from fedmerge.formats.update_schema import list_weighted_names
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.graph import BASE_INDEX, MergePlan, TensorReference
+from fedmerge.merge.graph import BASE_INDEX, MergePlan
 from fedmerge.merge.omission import is_omitted
-
-
-def list_comparison_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
-    """Return what ``assign_importance_sources`` reads besides the inputs' weights."""
-    groups = _list_compared_names(plan, component).values()
-    return [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for names in groups for name in names]
 
 
 def assign_importance_sources(inputs: AlignedInputs, component: Component) -> AlignedInputs:

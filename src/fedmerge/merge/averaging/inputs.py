@@ -12,7 +12,7 @@ from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.catalog import read_row_weights
-from fedmerge.merge.graph import MergePlan, Rows, TaskContext
+from fedmerge.merge.graph import Arrays, MergePlan, Rows, TaskContext
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, PermutedMatrix, copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.parallel import list_row_blocks
@@ -62,7 +62,8 @@ class AlignedInputs:
     ``importance_sources`` maps a layer name and an input index to another input, whose importance it uses.
     ``part_keys`` name the tasks of the component's parts. With ``has_frozen_weight``, the weight of the
     component's first layer is the same in all matched inputs, and no BatchNorm is folded into it. ``step`` is
-    the fraction of every input's change that the merge applies.
+    the fraction of every input's change that the merge applies. ``withheld_rows`` marks the rows that keep
+    the base's value, by tensor name.
     """
 
     context: TaskContext
@@ -71,9 +72,10 @@ class AlignedInputs:
     shares: Sequence[float]
     permutations: Sequence[Permutations]
     importance_sources: Mapping[tuple[str, int], int] = field(default_factory=dict)
-    part_keys: Sequence[str] = ()
+    part_keys: Mapping[str, str] = field(default_factory=dict)
     has_frozen_weight: bool = False
     step: float = 1.0
+    withheld_rows: Mapping[str, Array] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""
@@ -88,6 +90,10 @@ class AlignedInputs:
 
     def iterate_batches(self) -> Iterator[range]:
         return (self.indices[start : start + BATCH_SIZE] for start in self.indices[::BATCH_SIZE])
+
+    def read_parts(self, name_prefix: str) -> list[Arrays]:
+        keys = (key for name, key in self.part_keys.items() if name.startswith(name_prefix))
+        return list(map(self.context.get_result, keys))
 
     def get_importance_source(self, index: int, layer_name: str) -> int:
         return self.importance_sources.get((layer_name, index), index)

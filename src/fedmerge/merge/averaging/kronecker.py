@@ -1,169 +1,148 @@
-"""The merge of one layer with Kronecker importance, including the corrections and their terms of J."""
+"""The term of J of one layer with Kronecker importance, for W = [weight, bias] with its BatchNorm folded in:
 
-from collections.abc import Callable, Sequence
-from functools import partial
+    ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + the activation penalty
+
+with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
+extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs.
+"""
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.activation_scale import ActivationTarget
-from fedmerge.merge.averaging.batch_norm import pool_statistics
-from fedmerge.merge.averaging.diagonal import merge_buffer
-from fedmerge.merge.averaging.factors import (
-    Factor,
-    InverseFactor,
-    list_rank_slices,
-    pool_moments,
-    read_factors,
-)
+from fedmerge.merge.averaging.extrapolation import compute_extrapolation
+from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.averaging.solver import KroneckerObjective
-from fedmerge.merge.catalog import read_row_weights
+from fedmerge.merge.averaging.layer_factors import LayerFactors
+from fedmerge.merge.averaging.solver import KroneckerObjective, subtract_matrices
 from fedmerge.merge.graph import Arrays
-from fedmerge.merge.importance import compute_inverse_mean
-from fedmerge.merge.kernels.float_gemm import DEPTH_BLOCK
-from fedmerge.merge.kernels.floats import dot_rows
-from fedmerge.merge.parallel import map_in_parallel
-
-Correction = tuple[Array, Callable[[Array], float]]
-"""The corrected folded matrix, and the whole J of the layer as a function of a folded matrix."""
-
-
-def merge_layer_vectors(inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec | None) -> Arrays:
-    """Return the tensors of a layer whose weight is the same in all inputs.
-
-    The solution's rows would not be multiples of the frozen ones, so the vectors take their means.
-    """
-    tensors = pool_statistics(inputs, batch_norm) if batch_norm else {}
-    tensors[str(layer.weight)] = np.array(inputs.read_aligned(0, str(layer.weight)))
-    names = (*layer.tensor_names, *(batch_norm.tensor_names if batch_norm else ()))
-    return tensors | {name: merge_buffer(inputs, name) for name in names if name not in tensors}
+from fedmerge.merge.kernels.floats import dot_rows, sum_rows
 
 
 class KroneckerLayer:
-    """One layer of all inputs, with the BatchNorm that alone reads it, and the importance term of its J."""
-
-    _objective_type = KroneckerObjective
-    _folded_type = FoldedLayer
+    """One layer of all inputs, with the BatchNorm that alone reads it."""
 
     def __init__(self, inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec | None) -> None:
-        self._layer, self._batch_norm, self._parameters = layer, batch_norm, inputs.parameters
-        self._folded = folded = self._folded_type(inputs, layer, batch_norm)
-        self._moments, gradients = zip(
-            *(read_factors(inputs, i, layer, folded.has_bias) for i in inputs.indices), strict=True
-        )
-        second_moments = [member.second_moment for member in self._moments]
-        traces = [moment.compute_trace() for moment in second_moments]
-        self._inputs = folded.inputs = inputs = self._adjust_shares(inputs, traces)
-        self._parameters = self._adapt_parameters()
-        self._pooled = pool_moments(inputs, self._moments)
-        self._output_means, self._output_variances = np.empty((2, len(gradients), folded.row_count))
+        self._inputs, self._layer, self._batch_norm = inputs, layer, batch_norm
+        self._folded = folded = FoldedLayer(inputs, layer, batch_norm)
+        is_hidden = folded.has_free_weight and layer.name != inputs.plan.spec.classifier
+        has_shared_base = is_hidden and inputs.plan.has_base
+        damping_factor = self._compute_damping_factor() if has_shared_base else 1.0
+        self._parameters = parameters = inputs.parameters.adapt_to_shared_base(damping_factor)
+        self._factors = factors = LayerFactors(inputs, layer, folded.has_bias, parameters)
 
-        self._input_scales = [compute_inverse_mean(trace, self._pooled.mean.size) for trace in traces]
-        normalized_inputs = list(map(Factor.scale, second_moments, self._input_scales))
-        self._mean_input = Factor.average(normalized_inputs, inputs.shares)
-        input_factors = [factor.add_damping(self._parameters.input_damping) for factor in normalized_inputs]
-        self._mean_output, output_factors = self._weight_output_factors(gradients)
-        for index, factor in enumerate(output_factors):
-            if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
-                output_factors[index] = Factor(factor.basis, factor.diagonal * weights)
-        self._output_factors = output_factors
-        center, elementwise_value = folded.average(
-            np.array([factor.diagonal for factor in output_factors]),
-            np.array([factor.diagonal for factor in input_factors]),
-        )
-        # Below one block in each dimension, packing the operands costs as much as int16 products save.
-        is_quantized = (
-            self._parameters.quantize_products
-            and min(*center.shape, len(self._mean_output.basis)) >= DEPTH_BLOCK
-        )
-        self._objective = self._objective_type(
-            output_factors,
-            input_factors,
-            self._mean_output.basis,
-            center,
+        self._mean, elementwise_value = folded.average(factors.row_weights, factors.column_weights)
+        self._is_large = min(*self._mean.shape, len(factors.output_basis)) >= parameters.min_large_layer_size
+        self._output_means, self._output_variances = np.empty((2, len(inputs.indices), folded.row_count))
+        self._objective = KroneckerObjective(
+            factors.output_factors,
+            factors.input_factors,
+            factors.output_basis,
+            self._mean,
             elementwise_value,
-            partial(self._project_member, output_factors),
-            is_quantized,
+            self._project_member,
+            is_quantized=self._is_large,
         )
+        self._offset, self._trust = (
+            self._solve_offset(has_shared_base)
+            if folded.has_free_weight
+            else (self._solve_bias_offset(), 1.0)
+        )
+        self._offset *= np.float32(self._trust)
+        self._target = self._mean
+        if has_shared_base:
+            factor = parameters.extrapolation_factor / damping_factor
+            self._target = compute_extrapolation(
+                folded, self._mean + self._offset, factors.pooled_moments, factor
+            )
+            self._target += self._mean
+        has_activation_term = (
+            is_hidden and parameters.activation_scale and (batch_norm or not has_shared_base)
+        )
+        self._activations = self._pool_activations() if has_activation_term else None
 
-    def _weight_output_factors(self, gradients: Sequence[Factor]) -> tuple[Factor, list[Factor]]:
-        """Return the mean of the normalised factors, and its damped terms, which share its basis."""
-        shares, damping = self._inputs.shares, self._parameters.output_damping
-        normalized = map_in_parallel(Factor.normalize, gradients, gradients[0].basis.size)
-        mean = Factor.average(normalized, shares)
-        terms = zip(list_rank_slices(normalized), normalized, shares, strict=True)
-        return mean, [Factor(mean.basis[rows], (f.diagonal + damping) * share) for rows, f, share in terms]
+    def evaluate(self, tensors: Arrays) -> float:
+        matrix = self._folded.fold_tensors(tensors)
+        value = self._objective.evaluate(subtract_matrices(matrix, self._target), self._trust)
+        if self._activations:
+            value += self._activations.compute_penalty(matrix, self._parameters.activation_penalty)
+        return value
 
-    def _project_member(self, output_factors: list[Factor], index: int) -> tuple[Array, Array]:
+    def compute_mean(self) -> Arrays:
+        return self._folded.unfold(self._mean, self._factors.pooled_moments.mean)
+
+    def compute_solution(self) -> Arrays:
+        folded, matrix = self._folded, self._target + self._offset
+        if self._layer.name != self._inputs.plan.spec.classifier and folded.has_free_weight:
+            is_degenerate = folded.find_degenerate_rows(folded.compute_weight_norms(matrix))
+            matrix[is_degenerate] = self._mean[is_degenerate]
+        if self._activations:
+            matrix = self._activations.match(matrix, folded)
+        return folded.unfold(matrix, self._factors.pooled_moments.mean)
+
+    def _compute_damping_factor(self) -> float:
+        """Return λ ≥ 1. As it grows, the layer's merge approaches the plain mean.
+
+        Members far from the base have different features, so their factors are not comparable. The first
+        layer is exempt, because its inputs are the data. See journal/design/solver-step.md.
+        """
+        first_layer = next(layer for layer in self._inputs.plan.spec.layers if layer.supports_kronecker)
+        ratio = 1.0 if self._layer.name == first_layer.name else self._folded.compute_norm_ratio()
+        return ratio * ratio
+
+    def _project_member(self, index: int) -> tuple[Array, Array]:
         """Return W_k V_kᵀ and U_k W_k, and record the member's output statistics from the same products."""
-        member = self._moments[index]
+        member, output_basis = self._factors.moments[index], self._factors.output_factors[index].basis
         right, left, squares = self._folded.project_member(
-            index, output_factors[index].basis, member.second_moment.basis, member.covariance.diagonal
+            index, output_basis, member.second_moment.basis, member.covariance.diagonal
         )
         # The last row of a second moment's basis is the mean.
         self._output_means[index] = right[:, -1]
         self._output_variances[index] = dot_rows(right[:, :-1], right[:, :-1]) + squares
-        return (right * np.sqrt(self._input_scales[index])).astype(np.float32), left
+        return (right * np.sqrt(self._factors.input_scales[index])).astype(np.float32), left
 
-    def merge(self) -> tuple[Arrays, float]:
-        """Return the published tensors and their term of J.
-
-        The plain solution competes with the corrected one, on the whole J and as published, so the result is
-        never worse than the plain importance-weighted merge under the same permutations.
-        """
-        if not self._folded.has_free_weight:
-            return self._merge_around_frozen_weight()
-        plain, plain_value = self._objective.minimize(
-            InverseFactor(self._sum_output_factors()),
-            InverseFactor(self._mean_input.add_damping(self._parameters.input_damping)),
-            *self._parameters.get_solver_limits(self._folded.row_count * self._folded.input_count),
-            self._folded.free_column_count,
-        )
-        if self._layer.name == self._inputs.plan.spec.classifier:
-            corrected, evaluate = self._correct_classifier(plain)
-        else:
-            corrected, evaluate = self._correct_hidden_layer(plain, plain_value)
-        matrices = [plain] if corrected is plain else [plain, corrected]
-        unfold = partial(self._folded.unfold, input_mean=self._pooled.mean)
-        # Unfolding the better candidate again is cheap, and saves the memory of both candidates' tensors.
-        values = [evaluate(self._folded.fold_tensors(unfold(matrix))) for matrix in matrices]
-        index = min(range(len(values)), key=values.__getitem__)
-        return unfold(matrices[index]), values[index]
-
-    def _sum_output_factors(self) -> Factor:
-        return self._mean_output.add_damping(self._parameters.output_damping)
-
-    def _merge_around_frozen_weight(self) -> tuple[Arrays, float]:
-        tensors = merge_layer_vectors(self._inputs, self._layer, self._batch_norm)
-        return tensors, self._objective.evaluate(self._folded.fold_tensors(tensors))
-
-    def _adjust_shares(self, inputs: AlignedInputs, input_traces: Sequence[float]) -> AlignedInputs:
-        """Return ``inputs`` with the shares for this layer, given the trace of each input's second moment."""
-        return inputs
-
-    def _adapt_parameters(self) -> AveragingParameters:
-        return self._parameters
-
-    def _correct_classifier(self, plain: Array) -> Correction:
-        return plain, self._objective.evaluate
-
-    def _correct_hidden_layer(self, plain: Array, plain_value: float) -> Correction:
-        return self._scale_activations(plain, self._objective.evaluate)
-
-    def _scale_activations(self, solution: Array, evaluate: Callable[[Array], float]) -> Correction:
-        """J gains the activation penalty."""
-        if not self._parameters.activation_scale:
-            return solution, evaluate
+    def _pool_activations(self) -> ActivationTarget:
         mean = self._inputs.average(self._output_means)
         variance = self._inputs.average(self._output_variances + np.square(self._output_means - mean))
-        target = ActivationTarget(mean, np.sqrt(variance), self._pooled)
-        return (
-            target.match(solution, self._folded),
-            lambda matrix: (
-                evaluate(matrix) + target.compute_penalty(matrix, self._parameters.activation_penalty)
-            ),
-        )
+        return ActivationTarget(mean, np.sqrt(variance), self._factors.pooled_moments)
+
+    def _solve_offset(self, is_limited: bool) -> tuple[Array, float]:
+        """Return the offset from the plain mean that minimises Σ n_k ‖W - W_k‖²_k, and the trust ρ.
+
+        That sum describes a member's loss only near its weights, so an offset that ``is_limited`` must be no
+        longer than the members are apart. A part of a longer one is kept only with a BatchNorm, whose
+        activation scale restores the outputs, or in a model without a classifier. Elsewhere the first such
+        iterate ends the solver. See journal/bugs/k23-approximate-minimum.md.
+        """
+        parameters, objective = self._parameters, self._objective
+        limit = parameters.max_offset_ratio * objective.member_variance
+        keeps_long_offset = self._batch_norm is not None or self._inputs.plan.spec.classifier is None
+        offset = np.zeros_like(self._mean)
+        for _ in objective.iterate_solver_steps(
+            offset,
+            InverseFactor(self._factors.sum_output_factors()),
+            InverseFactor(self._factors.average_input_factors()),
+            parameters.large_layer_step_count if self._is_large else parameters.max_solver_step_count,
+            parameters.solver_tolerance,
+            self._folded.clear_fixed_elements,
+        ):
+            if is_limited and not keeps_long_offset and objective.compute_elementwise_norm(offset) > limit:
+                return offset, 0.0
+        norm = objective.compute_elementwise_norm(offset) if is_limited and keeps_long_offset else 0.0
+        return offset, limit / norm if norm > limit else 1.0
+
+    def _solve_bias_offset(self) -> Array:
+        """Minimise Σ n_k a_k (b - b_k)ᵀ G_k (b - b_k), where a_k is the last diagonal entry of A_k."""
+        offset, output_factors = np.zeros_like(self._mean), self._factors.output_factors
+        if self._batch_norm or not self._folded.has_free_bias:
+            return offset
+        scales = np.add(self._factors.input_scales, self._parameters.input_damping)
+        differences = self._inputs.stack_vectors(self._layer.bias, len(offset)) - self._mean[:, -1]
+        differences = (scales[:, None] * differences).astype(np.float32)
+        gradient = sum_rows(np.array(list(map(Factor.multiply_right, output_factors, differences[:, None]))))
+        hessian, is_free = Factor.average(output_factors, scales.tolist()), ~self._folded.fixed_biases
+        inverse = InverseFactor(Factor(hessian.basis * is_free, hessian.diagonal))
+        offset[:, -1] = inverse.multiply_right((gradient * is_free).astype(np.float32))[0]
+        return offset

@@ -1,4 +1,4 @@
-"""Algorithm 3's rebasing: inputs without a base, tensors that all inputs share, and dead channels."""
+"""The special cases of rebasing: inputs without a base, tensors that all inputs share, and dead channels."""
 
 from collections.abc import Collection
 from dataclasses import dataclass, replace
@@ -21,8 +21,6 @@ from fedmerge.merge.views import OverridingContext
 @dataclass(frozen=True)
 class _LateInputContext(RebasedContext):
     kept_names: Collection[str]
-
-    rounds_to_dtype = False
 
     def _get_origin(self, input_index: int, name: str) -> tuple[int, float] | None:
         """Without its own base, an input is θ + s² (w - θ): that difference also undoes the newer rounds."""

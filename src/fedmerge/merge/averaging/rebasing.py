@@ -1,4 +1,4 @@
-"""Presents a late or carried input as the newest base plus the change that its member trained.
+"""Presents a late input as the newest base plus the change that its member trained.
 
 Merged as it is, such an input would pull every weight back toward its old base.
 """
@@ -6,14 +6,13 @@ Merged as it is, such an input would pull every weight back toward its old base.
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import ClassVar
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.averaging.inputs import clip_to_dtype, round_to_dtype
+from fedmerge.merge.averaging.inputs import clip_to_dtype
 from fedmerge.merge.graph import (
     BASE_INDEX,
     MergePlan,
@@ -53,16 +52,13 @@ def list_rebasing_reads(plan: MergePlan, names: Iterable[str]) -> list[TensorRef
 class RebasedContext(ContextView):
     """Reads a weight w of an input from the old base θ' as θ + s (w - θ'), in the input's own unit order.
 
-    The step is s = 1 / (1 + age): the newer versions have learned a part of an old change, and every round of
-    a member's absence repeats it. A running variance changes by the factor 1 + s (w - θ') / max(w, θ'), so it
-    stays positive and bounded.
+    The step is s = 1 / (1 + age): the newer versions have learned a part of an old change. A running variance
+    changes by the factor 1 + s (w - θ') / max(w, θ'), so it stays positive and bounded. A 16-bit weight is
+    read as float32, which keeps a fraction of a unit in the last place.
     """
 
     plan: MergePlan
     permutations: Sequence[Permutations]
-
-    rounds_to_dtype: ClassVar[bool] = True
-    """If false, a 16-bit weight is read as float32, which keeps a fraction of a unit in the last place."""
 
     @cached_property
     def _inverse_permutations(self) -> list[Permutations]:
@@ -107,4 +103,4 @@ class RebasedContext(ContextView):
         rebased = rebase_values(values, base, old_base, step)
         if rebased.dtype == array.dtype:
             return rebased
-        return round_to_dtype(rebased, tensor) if self.rounds_to_dtype else clip_to_dtype(rebased, tensor)
+        return clip_to_dtype(rebased, tensor)

@@ -10,7 +10,7 @@ are float32; inner products accumulate in float64. In a quantised objective the 
 Their operands are differences between models, so the error is relative to the members' disagreement.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -122,9 +122,6 @@ class KroneckerObjective:
             self._stacks.append(FactorStack(outputs[members], inputs[members], basis, is_quantized))
             self._add_members(self._stacks[-1], start, project_member)
 
-    def copy_center(self) -> Array:
-        return self._center.copy()
-
     def _add_members(
         self, stack: FactorStack, first_index: int, project_member: Callable[[int], tuple[Array, Array]]
     ) -> None:
@@ -183,34 +180,33 @@ class KroneckerObjective:
             total += self._sum_over_rows(partial(compute_right_term, stack)) + left_term
         return total
 
-    def evaluate(self, matrix: Array) -> float:
-        """Return J(``matrix``)."""
-        offset, value = subtract_matrices(matrix, self._center), self._center_value
+    def evaluate(self, offset: Array, trust: float) -> float:
+        """Return J(W₀) - 2 ``trust`` ⟨X, B⟩ + ⟨X, H X⟩ for X = ``offset``. At 1, it is J(W₀ + X)."""
+        value = self._center_value
         if offset.any():
-            value = value - 2 * dot_all(offset, self._right_side) + self.compute_squared_norm(offset)
+            value += self.compute_squared_norm(offset) - 2 * trust * dot_all(offset, self._right_side)
         return max(value, 0.0)
 
-    def minimize(
+    def iterate_solver_steps(
         self,
+        solution: Array,
         output_inverse: InverseFactor,
         input_inverse: InverseFactor,
         max_step_count: int,
         tolerance: float,
-        free_column_count: int,
-    ) -> tuple[Array, float]:
-        """Return W and J(W), by conjugate gradients from the center with the preconditioner R ↦ Ḡ⁻¹ R Ā⁻¹.
+        clear_fixed_elements: Callable[[Array], None],
+    ) -> Iterator[None]:
+        """Minimise J(W₀ + X) by conjugate gradients with the preconditioner R ↦ Ḡ⁻¹ R Ā⁻¹.
 
-        The iteration stops after a step that lowers J by less than the fraction ``tolerance``. Columns from
-        ``free_column_count`` on keep their values. W becomes the center.
+        X is ``solution``, which starts as 0. The iteration yields after each step, and stops after one that
+        lowers J by less than the fraction ``tolerance``.
         """
-        solution, residual, value = self._center, self._right_side, self._center_value
+        residual, value = self._right_side.copy(), self._center_value
         direction, previous_norm = np.zeros(solution.shape, np.float32), np.inf
         product = np.empty_like(solution)  # The preconditioned residual, and then H · direction.
 
         def precondition_rows(rows: slice) -> None:
-            product[rows] = residual[rows]
-            product[rows, free_column_count:] = 0
-            product[rows] = input_inverse.multiply_right(product[rows])
+            product[rows] = input_inverse.multiply_right(residual[rows])
 
         def update_direction(ratio: np.float32, rows: slice) -> None:
             direction[rows] *= ratio
@@ -221,9 +217,10 @@ class KroneckerObjective:
             solution[rows] += np.multiply(direction[rows], step, out=product[rows])
 
         for _ in range(max_step_count):
+            clear_fixed_elements(residual)
             map_row_blocks(precondition_rows, solution.shape)
             product = output_inverse.multiply_left(product)
-            product[:, free_column_count:] = 0
+            clear_fixed_elements(product)
             norm = dot_all(residual, product)
             if not norm > 0:
                 break
@@ -235,10 +232,9 @@ class KroneckerObjective:
             step = norm / curvature
             map_row_blocks(partial(apply_step, np.float32(step)), solution.shape)
             value, previous_norm = value - step * norm, norm
+            yield
             if step * norm < tolerance * value:
                 break
-        self._center_value = value
-        return solution, max(value, 0.0)
 
 
 def subtract_matrices(left: Array, right: Array) -> Array:

@@ -100,8 +100,8 @@ def correct_classifier(
     groups: list[list[InputStatistics]],
     merged: Arrays,
     parameters: ClassifierParameters,
-) -> Arrays:
-    """Return the mean of the ``merged`` tensors and a discriminant, for inputs from independent starts.
+) -> tuple[Arrays, GaussianClasses]:
+    """Return the mean of the ``merged`` tensors and a discriminant, and the classes, for independent starts.
 
     Their class means are those of different networks, and predict the merged features poorly.
     """
@@ -119,7 +119,7 @@ def correct_classifier(
     return {
         name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
         for name, array in tensors.items()
-    }
+    }, classes
 
 
 def merge_classifier(
@@ -127,8 +127,8 @@ def merge_classifier(
     layer: LayerSpec,
     groups: list[list[InputStatistics]],
     parameters: ClassifierParameters,
-) -> tuple[Arrays, Arrays]:
-    """Return the tensors of ``layer`` for the merged model, and those for the base, which may be none.
+) -> tuple[Arrays, Arrays, GaussianClasses]:
+    """Return the tensors of ``layer`` for the merged model, those for the base if any, and the classes.
 
     If most members scale their logits, the former include ``LOGIT_SCALE_KEY`` for the mean step. Otherwise
     the rows themselves get the training scale, but stay as long as the trained ones.
@@ -165,9 +165,11 @@ def merge_classifier(
         ratio = compute_row_norm(base_weight, parameters) / compute_row_norm(discriminant[0], parameters)
         for array in discriminant:
             array *= min(max(scale, ratio), 1.0)
-    return tensors | _create_tensors(
-        inputs, classes, discriminant, trained_weight, bias_scale, parameters
-    ), refitted
+    return (
+        tensors | _create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
+        refitted,
+        classes,
+    )
 
 
 def _compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:

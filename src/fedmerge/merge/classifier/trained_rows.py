@@ -17,9 +17,14 @@ from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_bl
 _PART_SIZE_MULTIPLE = 8  # About 16 MiB of each input. It does not affect the result.
 
 
+def list_part_rows(plan: MergePlan, component: Component) -> list[slice]:
+    row_count, column_count = plan.spec.tensors_by_name[str(component.layers[0].weight)].shape
+    return list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
+
+
 def list_row_parts(plan: MergePlan, component: Component) -> list[ComponentPart]:
     """Return one part per block of rows, for a classifier with a base."""
-    name, count_keys = str(component.layers[0].weight), (CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.counts)
+    count_keys = (CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.counts)
     statistics = list_classifier_reads(plan, component.layers[0])
     reads = [
         TensorReference(index, WEIGHT_PREFIX + tensor_name)
@@ -28,12 +33,11 @@ def list_row_parts(plan: MergePlan, component: Component) -> list[ComponentPart]
     ]
     reads += [read for read in statistics if read.key in (*count_keys, CLASS_STATISTIC_KEYS.classes)]
     reads += list_rebasing_reads(plan, component.tensor_names)
-    row_count, column_count = plan.spec.tensors_by_name[name].shape
     return [
         ComponentPart(
             f"rows-{rows.start}", tuple(dict.fromkeys(reads)), partial(_sum_changes, component, rows)
         )
-        for rows in list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
+        for rows in list_part_rows(plan, component)
     ]
 
 
@@ -66,8 +70,7 @@ def _sum_changes(component: Component, rows: slice, inputs: AlignedInputs) -> Ar
 def add_trained_changes(inputs: AlignedInputs, base_weight: Array) -> None:
     """Add the results of the parts to the float32 ``base_weight``."""
 
-    def add_part(key: str) -> None:
-        part = inputs.context.get_result(key)
+    def add_part(part: Arrays) -> None:
         add_scaled_rows(part["change"], np.ones(len(part["classes"])), base_weight, part["classes"])
 
-    map_in_parallel(add_part, inputs.part_keys, base_weight.size)
+    map_in_parallel(add_part, inputs.read_parts("rows-"), base_weight.size)

@@ -12,11 +12,10 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.averaging.folding import divide_or_default
-from fedmerge.merge.blinding import MIN_CONTRIBUTOR_COUNT
 from fedmerge.merge.graph import InputReport
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.outliers.parameters import OutlierParameters
-from fedmerge.merge.shares import UNTRUSTED_WEIGHT_FACTOR
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, UNTRUSTED_WEIGHT_FACTOR
 
 MAX_MAGNITUDE = 1e15
 """Larger values can overflow the float32 products of the merge."""

@@ -1,4 +1,4 @@
-"""The memory estimate of a layer with diagonal importance covers its blinding noise."""
+"""The memory estimate of a layer with diagonal importance covers the view of its withheld rows."""
 
 import tracemalloc
 
@@ -12,8 +12,7 @@ from tests.support.recovery import WEIGHT
 
 
 @pytest.mark.parametrize("widths", [(2048, 2048), (8192, 512)])
-@pytest.mark.parametrize(("frozen_count", "noise_variance"), [(1, 0), (0, 3)])
-def test_peak_of_a_blinded_layer_is_within_the_task_estimate(widths, frozen_count, noise_variance):
+def test_peak_of_a_withheld_layer_is_within_the_task_estimate(widths):
     spec, dtype, generator = create_mlp_spec(widths, "BF16"), NUMPY_DTYPES["BF16"], np.random.default_rng(0)
     base = {t.name: generator.standard_normal(t.shape, np.float32).astype(dtype) for t in spec.tensors}
     fisher = {name: np.ones(array.shape, np.float32) for name, array in base.items()}
@@ -23,10 +22,10 @@ def test_peak_of_a_blinded_layer_is_within_the_task_estimate(widths, frozen_coun
             name: (array + generator.standard_normal(array.shape, np.float32) / 10).astype(dtype)
             for name, array in base.items()
         }
-        if index < frozen_count:
+        if index == 0:
             tensors[WEIGHT] = base[WEIGHT]
         updates.append(Update.from_arrays(tensors, fisher, 100))
-    options = {"base_model": base, "thread_count": 1, "noise_variance": noise_variance}
+    options = {"base_model": base, "thread_count": 1}
     merge_updates(spec, updates, **options)  # This loads the kernels.
     tracemalloc.start()
     try:

@@ -1,4 +1,4 @@
-"""The separation certificate, which proves for most inputs of a shared start that no unit should move.
+"""The separation test, which proves for most inputs of a shared start that no unit should move.
 
 Let s_u be the distance from unit u of the anchor (the base, or else the first input) to the anchor's nearest
 other unit. If an input's unit u is closer than s_u / 2 to the anchor's unit u, then by the triangle
@@ -29,7 +29,7 @@ from fedmerge.merge.alignment.pinning import (
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, gather_units
 
-MIN_CERTIFICATE_FEATURE_COUNT = 32
+MIN_FEATURE_COUNT = 32
 """With fewer features per unit, one large Fisher value can overturn the Euclidean assignment."""
 
 MAX_UNCERTAIN_FRACTION = 0.5
@@ -57,7 +57,7 @@ def find_uncertain_units(
     restrictions = find_restrictions(step, inspections)
     if restrictions is None:
         return {}
-    if step.feature_count < MIN_CERTIFICATE_FEATURE_COUNT:
+    if step.feature_count < MIN_FEATURE_COUNT:
         return {"is_movable": np.ones(len(plan.inputs), np.bool_), **restrictions}
     distances = np.asarray(sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections))
     separations = (
@@ -134,7 +134,7 @@ def find_movable_inputs(
         ]
         margins = compute_margins(step, anchor, np.concatenate([units[index] for index in batch]), features)
         is_movable[np.repeat(batch, counts[batch_numbers == number])[margins <= 0]] = True
-    if not plan.has_base and step.feature_count >= MIN_CERTIFICATE_FEATURE_COUNT:
-        is_movable[0] = is_movable[1:].any()  # The anchor's own certificate says nothing.
+    if not plan.has_base and step.feature_count >= MIN_FEATURE_COUNT:
+        is_movable[0] = is_movable[1:].any()  # The anchor's own test says nothing.
     restrictions = {key: array for key, array in uncertain.items() if key == get_classes_key(step.group)}
-    return {get_movable_key(plan, step.group): is_movable, **restrictions} if is_movable.any() else {}
+    return {get_movable_key(step.group): is_movable, **restrictions} if is_movable.any() else {}

@@ -1,0 +1,66 @@
+"""All inputs' Kronecker factors of one layer, as they appear in the objective."""
+
+from functools import cached_property
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.merge.averaging.factors import Factor, Moments, list_rank_slices, pool_moments, read_factors
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.catalog import read_row_weights
+from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.parallel import map_in_parallel
+
+_MIN_RELATIVE_DIAGONAL = 1e-9
+"""Keeps the preconditioner bounded in a row that no input holds."""
+
+
+class LayerFactors:
+    """``input_factors`` are the damped A_k, and ``output_factors`` the damped n_k G_k.
+
+    ``moments`` are the uploaded ones, and ``input_scales`` the multipliers that normalise them.
+    """
+
+    def __init__(
+        self, inputs: AlignedInputs, layer: LayerSpec, has_bias: bool, parameters: AveragingParameters
+    ) -> None:
+        self._inputs = inputs
+        self.moments, gradients = zip(
+            *(read_factors(inputs, index, layer, has_bias) for index in inputs.indices), strict=True
+        )
+        second_moments = [member.second_moment for member in self.moments]
+        self.input_scales = [moment.compute_inverse_mean() for moment in second_moments]
+        self.input_factors = [
+            factor.add_damping(parameters.input_damping)
+            for factor in map(Factor.scale, second_moments, self.input_scales)
+        ]
+        normalized = map_in_parallel(Factor.normalize, gradients, gradients[0].basis.size)
+        self.output_basis = Factor.average(normalized, inputs.shares).basis
+        self.output_factors = []
+        for index, rows in enumerate(list_rank_slices(normalized)):
+            diagonal = (normalized[index].diagonal + parameters.output_damping) * inputs.shares[index]
+            if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
+                diagonal *= weights
+            self.output_factors.append(Factor(self.output_basis[rows], diagonal))
+
+    @property
+    def row_weights(self) -> Array:
+        """The plain mean weights element (o, d) of input k by row_weights[k, o] · column_weights[k, d]."""
+        return np.array([factor.diagonal for factor in self.output_factors])
+
+    @property
+    def column_weights(self) -> Array:
+        return np.array([factor.diagonal for factor in self.input_factors])
+
+    @cached_property
+    def pooled_moments(self) -> Moments:
+        return pool_moments(self._inputs, self.moments)
+
+    def average_input_factors(self) -> Factor:
+        return Factor.average(self.input_factors, self._inputs.shares)
+
+    def sum_output_factors(self) -> Factor:
+        diagonal = sum_rows(self.row_weights)
+        return Factor(self.output_basis, np.maximum(diagonal, _MIN_RELATIVE_DIAGONAL * diagonal.max()))

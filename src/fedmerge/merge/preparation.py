@@ -1,0 +1,95 @@
+"""Reads a component's inputs as the objective defines them, in the aligned or the unaligned unit order."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from fedmerge.merge.alignment import Alignment
+from fedmerge.merge.averaging.components import Component, needs_equal_shares
+from fedmerge.merge.averaging.importance_sources import assign_importance_sources
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.late_inputs import rebase_late_inputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
+from fedmerge.merge.averaging.substituted_rows import SubstitutedRowContext
+from fedmerge.merge.classifier.layer import supports_discriminant
+from fedmerge.merge.graph import MergePlan, TaskContext
+from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
+from fedmerge.merge.rare_changes import hide_rare_changes
+from fedmerge.merge.shares import compute_size_weights, normalize_weights
+from fedmerge.merge.step import scale_changes
+from fedmerge.merge.subset import SubsetContext, select_inputs
+
+
+class InputPreparer:
+    """Its methods need the results of the task ``outlier_key`` and of ``alignment_keys``."""
+
+    def __init__(
+        self,
+        plan: MergePlan,
+        parameters: AveragingParameters,
+        alignment: Alignment,
+        outlier_key: str,
+        component: Component,
+    ) -> None:
+        self.plan, self.component, self.outlier_key = plan, component, outlier_key
+        self._parameters, self._alignment = parameters, alignment
+        self._groups = get_tensor_groups(plan.spec.tensors_by_name[name] for name in component.tensor_names)
+        self.alignment_keys = alignment.get_dependencies(self._groups)
+
+    def _list_accepted_inputs(self, context: TaskContext) -> list[int]:
+        indices: list[int] = np.flatnonzero(context.get_result(self.outlier_key)["weight_factors"]).tolist()
+        return indices
+
+    def has_moved_units(self, context: TaskContext) -> bool:
+        """Return whether the two unit orders differ in this component."""
+        return not all(
+            is_identity(permutation)
+            for index in self._list_accepted_inputs(context)
+            for permutation in self._alignment.read_permutations(context, index, self._groups).values()
+        )
+
+    def read_inputs(self, context: TaskContext, is_aligned: bool) -> AlignedInputs:
+        """Both orders get the shares and importance that the aligned inputs determine.
+
+        The unaligned order applies one permutation to all inputs, which matches none to another. It restores
+        the base's order if most inputs share another one.
+        """
+        outliers, indices = context.get_result(self.outlier_key), self._list_accepted_inputs(context)
+        factors, plan = outliers["weight_factors"][indices].tolist(), select_inputs(self.plan, indices)
+        stored = AlignedInputs(
+            SubsetContext(context, indices),
+            plan,
+            self._parameters,
+            normalize_weights([w * f for w, f in zip(compute_size_weights(plan), factors, strict=True)]),
+            [self._alignment.read_permutations(context, index, self._groups) for index in indices],
+            step=float(outliers["step"]),
+        )
+        inputs = self._define_term(self._resolve_bases(stored, factors), factors)
+        if is_aligned or not any(inputs.permutations):
+            return inputs
+        common = find_common_permutations(inputs.permutations) if plan.has_base else {}
+        inputs = replace(inputs, context=stored.context, permutations=[common] * len(indices))
+        return self._hide_changes(self._resolve_bases(inputs, factors))
+
+    def _resolve_bases(self, inputs: AlignedInputs, weight_factors: Sequence[float]) -> AlignedInputs:
+        """Add the views that combine an input with a base's values, and so depend on its permutations."""
+        if any(inputs.permutations) and inputs.plan.has_base:
+            context = SubstitutedRowContext(inputs.context, inputs.plan, inputs.permutations)
+            inputs = replace(inputs, context=context)
+        return scale_changes(rebase_late_inputs(inputs, self.component), self.component, weight_factors)
+
+    def _hide_changes(self, inputs: AlignedInputs) -> AlignedInputs:
+        """The classifier does that only in those of its tasks that read all of the inputs' rows."""
+        if supports_discriminant(self.plan, self.component):
+            return inputs
+        return hide_rare_changes(inputs, self.component.tensor_names)
+
+    def _define_term(self, inputs: AlignedInputs, weight_factors: Sequence[float]) -> AlignedInputs:
+        """Decide every property of J that depends on which tensors are equal."""
+        if needs_equal_shares(inputs, self.component):
+            inputs = replace(inputs, shares=normalize_weights(weight_factors))
+        inputs = self._hide_changes(assign_importance_sources(inputs, self.component))
+        if self.component.layers and (weight := self.component.layers[0].weight):
+            inputs = replace(inputs, has_frozen_weight=inputs.is_frozen(weight))
+        return inputs

@@ -1,0 +1,156 @@
+"""Hides the changes that a merge would not mix with two others. No rule here is random or secret.
+
+A hidden row that fewer than three inputs changed is *withheld*: every input reads as the base there. That
+would erase a class that one member stocks, and a whole round of three inputs with one strong discount, so
+those changes are rounded coarsely instead. See journal/design/privacy-without-server-noise.md.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.buffers import is_discrete
+from fedmerge.merge.averaging.components import Component
+from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
+from fedmerge.merge.blinding import BlindingParameters, blind_changes
+from fedmerge.merge.graph import BASE_INDEX, Rows, TensorReference, select_rows
+from fedmerge.merge.kernels.floats import dot_all, dot_rows
+from fedmerge.merge.parallel import list_row_blocks
+from fedmerge.merge.permutation import compute_axis_index, compute_column_index, permute_tensor
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, find_hiding_inputs
+from fedmerge.merge.views import ContextView, OverridingContext
+
+
+def hide_rare_changes(
+    inputs: AlignedInputs, names: Sequence[str], rows: slice = slice(None)
+) -> AlignedInputs:
+    """Return the rebased ``inputs`` with a view that covers the aligned ``rows`` of the tensors ``names``.
+
+    Fewer than three inputs need ``allow_small_quorum``, which waives the protection.
+    """
+    if not inputs.plan.has_base or len(inputs.indices) < MIN_CONTRIBUTOR_COUNT:
+        return inputs
+    if inputs.plan.noise_variance:
+        return blind_changes(inputs, Component("", (), tuple(names)), BlindingParameters())
+    withheld, rounded, buffers = {}, {}, dict[TensorReference, Array]()
+    for tensor in map(inputs.get_tensor_spec, names):
+        if is_discrete(tensor) or not tensor.element_count:
+            continue
+        if not tensor.has_importance:
+            buffers |= _round_buffer(inputs, tensor.name)
+            continue
+        counts, hiding_counts = _count_changes(inputs, tensor.name, rows)
+        is_exposed = (counts > 0) & (hiding_counts < MIN_CONTRIBUTOR_COUNT)
+        is_class_tensor = tensor.name in inputs.plan.spec.class_tensor_names
+        is_class_bias = is_class_tensor and len(tensor.shape) < 2  # Rounding would leave one number as it is.
+        if is_exposed.any() and not is_class_bias and not inputs.is_frozen(tensor.name):
+            withheld[tensor.name] = is_exposed & (counts < MIN_CONTRIBUTOR_COUNT) & (not is_class_tensor)
+            rounded[tensor.name] = is_exposed & ~withheld[tensor.name]
+    context = _HidingContext(inputs.context, inputs, withheld, rounded) if withheld else inputs.context
+    return replace(inputs, context=OverridingContext(context, buffers), withheld_rows=withheld)
+
+
+def _read_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
+    """Return stored ``rows`` as a matrix. Each element of a vector is a row."""
+    if len(inputs.get_tensor_spec(name).shape) < 2:
+        return select_rows(inputs.read_stored_rows(index, name, None).T, rows)
+    return inputs.read_stored_rows(index, name, rows)
+
+
+def _read_base_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
+    """Return ``rows`` of the base, in the column order of the input ``index``."""
+    base = _read_rows(inputs, BASE_INDEX, name, rows)
+    columns = compute_column_index(inputs.get_tensor_spec(name), inputs.permutations[index])
+    return base if columns is None else base.take(np.argsort(columns, kind="stable"), 1)
+
+
+def _count_changes(inputs: AlignedInputs, name: str, rows: slice) -> tuple[Array, Array]:
+    """Return how many inputs changed each row, and how many without a strong discount. Both stop at three."""
+    tensor, is_hiding = inputs.get_tensor_spec(name), find_hiding_inputs(inputs.shares)
+    counts, hiding_counts = np.zeros((2, math.prod(tensor.shape[:1])), int)
+    selected = np.arange(counts.size)[rows]
+    for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:])):
+        undecided = selected[block]
+        for index in inputs.indices:  # Usually three inputs decide every row.
+            order = compute_axis_index(tensor, 0, inputs.permutations[index])
+            values = _read_rows(inputs, index, name, undecided if order is None else order[undecided])
+            is_changed = (values != _read_base_rows(inputs, index, name, undecided)).any(axis=1)
+            counts[undecided] += is_changed
+            hiding_counts[undecided] += is_changed & is_hiding[index]
+            if not (undecided := undecided[hiding_counts[undecided] < MIN_CONTRIBUTOR_COUNT]).size:
+                break
+    return counts, hiding_counts
+
+
+def round_changes(changes: Array, is_vector: bool) -> Array:
+    """Round float64 ``changes`` (M, N) to multiples of each row's root mean square, or of the vector's.
+
+    The error is about 1/12 of the squared norm, more than the 1/16 that a third input of the least size
+    weight would add.
+    """
+    squares = (
+        np.array([dot_all(changes, changes) / len(changes)]) if is_vector else dot_rows(changes, changes)
+    )
+    units = np.sqrt(np.where(squares > 0, squares / changes.shape[1], 1))[:, None]
+    rounded: Array = np.rint(changes / units) * units
+    return rounded
+
+
+@dataclass(frozen=True)
+class _HidingContext(ContextView):
+    """``withheld`` and ``rounded`` are masks of aligned rows, by tensor name."""
+
+    inputs: AlignedInputs
+    withheld: Mapping[str, Array]
+    rounded: Mapping[str, Array]
+
+    def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
+        array, name = self.context.read_tensor(input_index, key, rows), key.removeprefix(WEIGHT_PREFIX)
+        if input_index < 0 or name == key or name not in self.withheld:
+            return array
+        tensor = self.inputs.get_tensor_spec(name)
+        order = compute_axis_index(tensor, 0, self.inputs.permutations[input_index])
+        aligned_rows = select_rows(
+            np.arange(self.withheld[name].size) if order is None else np.argsort(order, kind="stable"), rows
+        )
+        positions = np.flatnonzero((self.withheld[name] | self.rounded[name])[aligned_rows])
+        if not positions.size:
+            return array
+        matrix = array.reshape(aligned_rows.size, -1).astype(np.promote_types(array.dtype, np.float32), "C")
+        values = _read_base_rows(self.inputs, input_index, name, aligned_rows[positions]).astype(np.float64)
+        if (is_rounded := self.rounded[name][aligned_rows[positions]]).any():
+            changes = matrix[positions[is_rounded]] - values[is_rounded]
+            values[is_rounded] += round_changes(changes, len(tensor.shape) < 2)
+        matrix[positions] = clip_to_dtype(values, tensor)
+        return matrix.reshape(array.shape)
+
+
+def _round_buffer(inputs: AlignedInputs, name: str) -> dict[TensorReference, Array]:
+    """Return replacements for a buffer of the inputs without a strong discount, if there are under three.
+
+    Two get their midpoint, rounded to the largest power of 2 within their difference. That lies between
+    them, so a variance stays positive. A single one is paired with the base, except in running statistics,
+    which must fit its weights.
+    """
+    tensor, indices = inputs.get_tensor_spec(name), np.flatnonzero(find_hiding_inputs(inputs.shares)).tolist()
+    if len(indices) >= MIN_CONTRIBUTOR_COUNT or (len(indices) == 1 and tensor.role != "buffer"):
+        return {}
+    if inputs.is_frozen(name):
+        return {}
+    arrays = [inputs.read_aligned(index, name) for index in indices]
+    pair = np.array([*arrays, inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)][:2], np.float64)
+    first, second = np.where(np.isfinite(pair).all(axis=0), pair / 2, 0)
+    units = np.ldexp(1.0, np.frexp(first - second)[1])
+    midpoint = round_to_dtype(np.rint((first + second) / units) * units, tensor)
+    return {
+        TensorReference(index, WEIGHT_PREFIX + name): permute_tensor(
+            np.where(first != second, midpoint, array),
+            tensor,
+            {group: np.argsort(order, kind="stable") for group, order in inputs.permutations[index].items()},
+        )
+        for index, array in zip(indices, arrays, strict=True)
+    }
