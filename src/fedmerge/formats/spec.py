@@ -12,6 +12,7 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints, model_validator
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.backbone import Backbone
 from fedmerge.formats.catalog import (
     check_known_classes,
     find_rows,
@@ -128,6 +129,7 @@ class ModelSpec(StoredDocument):
     logits, if there is one, and ``head`` describes it unless it is a linear layer whose output is the logits.
     ``class_names`` is the catalog: the class of each of its rows.
     ``retired_class_names`` are those of them that a model of this spec never predicts, in the same order.
+    ``backbone`` computes the classifier's features, if the model could be exported.
     """
 
     format_version: Literal[1] = 1
@@ -140,6 +142,7 @@ class ModelSpec(StoredDocument):
     class_names: tuple[str, ...] | None = Field(default=None, exclude_if=lambda names: names is None)
     retired_class_names: tuple[str, ...] = Field(default=(), exclude_if=lambda names: not names)
     spectral_norms: tuple[SpectralNorm, ...] = Field(default=(), exclude_if=lambda value: not value)
+    backbone: Backbone | None = Field(default=None, exclude_if=lambda value: value is None, repr=False)
 
     @cached_property
     def tensors_by_name(self) -> dict[str, TensorSpec]:
@@ -181,6 +184,15 @@ class ModelSpec(StoredDocument):
     def feature_count(self) -> int:
         """The length of each row of the classifier, which the spec must have."""
         return self.tensors_by_name[self.classifier_head.weight].shape[1 - self.classifier_head.class_axis]
+
+    @cached_property
+    def backbone_shapes(self) -> dict[str, tuple[int, ...]]:
+        """The shapes of the tensors that ``backbone`` may read."""
+        return {t.name: t.shape for t in self.tensors if not (t.tied_to or t.name in self.class_tensor_names)}
+
+    @cached_property
+    def backbone_cost(self) -> int:
+        return self.backbone.estimate_cost(self.backbone_shapes) if self.backbone else 0
 
     def can_hold_head(self, head: HeadSpec) -> bool:
         """Return whether ``head`` names whole layers of untied parameters, whose shapes agree."""
@@ -290,6 +302,8 @@ class ModelSpec(StoredDocument):
                 raise ValueError(f"head does not describe the tensors of classifier {self.classifier!r}")
         elif self.classifier is not None and (classifier is None or classifier.kind != "linear"):
             raise ValueError(f"classifier {self.classifier!r} is not a linear layer")
+        if self.backbone is not None:
+            self.check_backbone(self.backbone)
         if self.class_names is not None:
             self._check_catalog(self.class_names)
         if self.retired_class_names and (
@@ -298,6 +312,22 @@ class ModelSpec(StoredDocument):
         ):
             raise ValueError("retired_class_names must be some, but not all, of class_names, in their order")
         return self
+
+    def check_backbone(self, backbone: Backbone) -> None:
+        """Raise ``ValueError`` unless ``backbone`` is valid for this spec's tensors and classifier."""
+        if self.classifier is None:
+            raise ValueError("a backbone needs a classifier")
+        backbone.validate_operations(self.backbone_shapes, self.feature_count)
+        if (first := backbone.first_layer) is None:
+            return
+        layer = self.layers_by_name.get(first.name)
+        if layer is None or not layer.supports_kronecker:
+            raise ValueError(f"first_layer {first.name!r} is neither a linear layer nor a convolution")
+        shape = backbone.infer_shapes(self.backbone_shapes)[first.operand]
+        if (shape[-1:] if layer.kind == "linear" else shape[1:2]) != self.tensors_by_name[
+            str(layer.weight)
+        ].shape[1:2]:
+            raise ValueError(f"first_layer {first.name!r} cannot read an operand of the shape {shape}")
 
     def _check_catalog(self, class_names: tuple[str, ...]) -> None:
         validate_class_names(class_names, "The spec's class_names")

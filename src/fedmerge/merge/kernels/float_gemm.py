@@ -343,3 +343,17 @@ def multiply_blocks_by_factors(
         # Numba would compile the callee once for each literal argument.
         _multiply(rows, factor, np.True_, core, np.False_, np.intp(DENSE), np.intp(0))
         _multiply(core, factor, np.False_, result, np.True_, np.intp(DENSE), np.intp(0))
+
+
+@compile_kernel
+def _multiply_stacks(left: Array, right: Array, output: Array) -> None:
+    for index in range(len(output)):
+        _multiply(left[index], right[index], np.False_, output[index], np.False_, np.intp(DENSE), np.intp(0))
+
+
+def multiply_matrix_stacks(left: Array, right: Array) -> Array:
+    """Return ``multiply_matrices`` of each pair in the float32 stacks (..., M, K) and (..., K, N)."""
+    output = np.empty((*left.shape[:-1], right.shape[-1]), np.float32)
+    stacks = (prepare_floats(left), prepare_floats(right), output)
+    _multiply_stacks(*(stack.reshape(-1, *stack.shape[-2:]) for stack in stacks))
+    return output

@@ -11,6 +11,7 @@ from torch import nn
 from fedmerge.formats.catalog import parse_class_names
 from fedmerge.formats.spec import FrozenGroup, ModelSpec, PermutationGroup
 from fedmerge.torch.data.batches import LOSS_FUNCTION_HINT
+from fedmerge.torch.export.backbone import add_backbone
 from fedmerge.torch.model.inference import ModelFunction, prepare_arguments
 from fedmerge.torch.model.losses import (
     LossFunction,
@@ -48,14 +49,15 @@ def derive_spec(
     ``loss_function``, which is that of ``create_update``, ``example_input`` is one item of the loader.
 
     Every group is verified numerically. Hidden units that must keep their order are listed in
-    ``frozen_groups``, each with its reason.
+    ``frozen_groups``, each with its reason. A classifier's backbone is exported for inputs of the example's
+    shape; a warning is logged if that is impossible.
     """
     names = None if class_names is None else parse_class_names(class_names)
     if loss_function is not None:
         refuse_classifier_options(class_names=names)
         function = partial(collect_outputs, partial(call_loss_function, loss_function))
         return _derive_architecture(model, ((example_input,), {}), function)
-    spec = _derive_architecture(model, example_input)
+    spec = add_backbone(_derive_architecture(model, example_input), model, example_input)
     return spec if names is None else spec.name_classes(names)
 
 

@@ -1,0 +1,1 @@
+"""Measures the merged backbone on reference inputs; docs/internals/reference-inputs.md has the method."""

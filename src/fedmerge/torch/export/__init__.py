@@ -1,0 +1,1 @@
+"""Exports a model's backbone into the spec, so that nodes can run it without torch."""

@@ -1,0 +1,101 @@
+"""Records the ATen operators of one forward pass as a graph."""
+
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+from torch._decomp import decomposition_table
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_map_only
+
+from fedmerge.torch.export.graph import ExportError, Graph, Node
+from fedmerge.torch.export.rules import RULES
+from fedmerge.torch.model.operations import list_tensors
+
+
+class _Entry(NamedTuple):
+    """``tensor`` is kept alive, so that its id is not reused. A secondary output has no ``node``."""
+
+    tensor: Tensor
+    node: Node | None
+    write_count: int
+
+
+def _get_address(tensor: Tensor) -> int:
+    return int(tensor.untyped_storage().data_ptr())
+
+
+class GraphRecorder(TorchDispatchMode):
+    """A tensor that depends on neither ``inputs`` nor the state dictionary ``tensors`` becomes a constant."""
+
+    def __init__(self, inputs: Tensor, tensors: Mapping[str, Tensor]) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.graph = Graph(tuple(inputs.shape))
+        self.scalars: dict[Node, float] = {}
+        self._entries: dict[int, _Entry] = {}
+        self._write_counts: Counter[int] = Counter()
+        self._set_node(inputs, self.graph.nodes[0])
+        for name, tensor in tensors.items():
+            self._set_node(tensor, self.graph.add_tensor(name, tuple(tensor.shape)))
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        """Nothing is compiled in an isolated model, and importing the compiler takes a second."""
+        return False
+
+    def _set_node(self, tensor: Tensor, node: Node | None) -> None:
+        write_count = self._write_counts.setdefault(_get_address(tensor), 0)
+        self._entries[id(tensor)] = _Entry(tensor, node, write_count)
+        if node and tensor.numel() == 1:
+            self.scalars[node] = float(tensor.item())
+
+    def _is_recorded(self, tensor: Tensor) -> bool:
+        return bool(tensor.numel()) and _get_address(tensor) in self._write_counts
+
+    def get_node(self, tensor: Tensor) -> Node:
+        if not self._is_recorded(tensor):
+            return self.graph.add_constant(tensor.detach().float().cpu().numpy())
+        entry = self._entries.get(id(tensor))
+        if entry is None or entry.write_count != self._write_counts[_get_address(tensor)]:
+            raise ExportError("it reads a tensor after an assignment to a view of it")
+        if entry.node is None:
+            raise ExportError("it reads a secondary output of an operator, such as the indices of a maximum")
+        return entry.node
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs, name = kwargs or {}, func.overloadpacket.__name__
+        tensors = list_tensors((*args, *kwargs.values()))
+        reads_only_shapes = name.startswith("new_") or name.endswith("_like")
+        if reads_only_shapes or not any(map(self._is_recorded, tensors)):
+            return func(*args, **kwargs)
+        rule = RULES.get(name.removesuffix("_"))
+        if rule is None:
+            try:
+                with self:
+                    if (
+                        result := decomposition_table.get(func, func.decompose)(*args, **kwargs)
+                    ) is not NotImplemented:
+                        return result
+            except ExportError as error:
+                raise ExportError(f"it calls {func}, for which {error}") from None
+        selects_by_mask = name == "index" and any(tensor.dtype == torch.bool for tensor in tensors[1:])
+        if rule is None or selects_by_mask or "out" in kwargs:
+            raise ExportError(f"it calls {func}")
+        parameters = func._schema.arguments[len(args) :]
+        arguments = tree_map_only(
+            Tensor,
+            lambda tensor: self.get_node(tensor) if tensor.numel() else None,
+            [*args, *(kwargs.get(parameter.name, parameter.default_value) for parameter in parameters)],
+        )
+        result = func(*args, **kwargs)
+        outputs = list_tensors([result])
+        if outputs[0].numel():
+            nodes = rule(tuple(outputs[0].shape), *arguments)
+            nodes = [nodes] if isinstance(nodes, Node) else nodes
+            if func._schema.is_mutable and torch.Tag.inplace_view not in func.tags:
+                self._write_counts[_get_address(result)] += 1
+            for index, output in enumerate(outputs):
+                self._set_node(output, nodes[index].reshape(*output.shape) if index < len(nodes) else None)
+        return result
