@@ -186,7 +186,6 @@ def test_unsafe_state_change_is_refused(states, target, is_live, replica_count, 
             live_names=set("abcd" if is_live else "bcd"),
             voting_urls=set("abcd"),
             replica_count=replica_count,
-            min_host_count=2,
         )
     assert caught.value.code == code
 

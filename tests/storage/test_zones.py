@@ -62,7 +62,7 @@ async def test_nothing_is_confirmed_in_one_zone(start_cluster):
 
 
 @pytest.mark.parametrize(
-    ("zones", "replicas", "expected_count"), [("abc", 3, 2), ("aaabc", 3, 2), ("aabbc", 3, 3)]
+    ("zones", "replicas", "expected_count"), [("abc", 3, 2), ("aaabc", "auto", 2), ("aabbc", 3, 3)]
 )
 async def test_uploads_continue_without_a_zone_and_are_completed_on_its_return(
     start_cluster, zones, replicas, expected_count

@@ -15,10 +15,12 @@ from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.files import create_directory, write_file_durably
 from fedmerge.formats.schema import Identifier, Schema
+from fedmerge.membership.records import ReplicaSetting
 from fedmerge.membership.tls import TlsFiles
+from fedmerge.membership.topology import MIN_REPLICA_COUNT, check_replica_count, check_zones
 from fedmerge.membership.voters import choose_voters
 from fedmerge.node.config import ETCD_PORT_OFFSET, EtcdConfig, NodeConfig, SqliteConfig, format_url
-from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, MAX_REPLICA_COUNT, Serial
+from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, Serial
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 PORTS_PER_NODE = 5
@@ -94,14 +96,11 @@ def _locate_address(host: str, port: int) -> NodeLocation:
     return NodeLocation(name, str(address), str(address) if address.is_loopback else wildcard, port)
 
 
-def choose_replica_count(node_count: int, replica_count: int | None) -> int:
+def choose_replica_setting(node_count: int, replica_count: int | None) -> ReplicaSetting:
     """Five nodes keep their quorum, and three nodes for new replicas, after the loss of any two."""
     if replica_count is None:
-        return 3 if node_count >= 5 else 2
-    max_count = min(node_count, MAX_REPLICA_COUNT)
-    if not 2 <= replica_count <= max_count:
-        message = f"replicas is {replica_count}; expected 2 to {max_count} for {node_count} nodes."
-        raise InvalidInputError("invalid_replica_count", message)
+        return "auto" if node_count >= 5 else MIN_REPLICA_COUNT
+    check_replica_count(replica_count, node_count)
     return replica_count
 
 
@@ -153,11 +152,8 @@ class ClusterDirectory:
         replica_count: int | None = None,
     ) -> None:
         """Create the CA and bundles. Without ``sqlite``, earlier ``locations`` are preferred as voters."""
-        replica_count = choose_replica_count(len(locations), replica_count)
-        names = [location.name for location in locations if location.zone is None]
-        if 0 < len(names) < len(locations):
-            message = f"These hosts have no zone, although others have one: {', '.join(names)}."
-            raise InvalidInputError("zone_missing", message)
+        replicas = choose_replica_setting(len(locations), replica_count)
+        check_zones({location.name: location.zone for location in locations})
         bundle_paths = [*self.list_config_paths(), *self.path.glob("*/node.pem")]
         for path in filter(os.path.lexists, [self.operator_config_path, self._authority_path, *bundle_paths]):
             raise ConflictError(
@@ -173,7 +169,7 @@ class ClusterDirectory:
         voter_urls = [voter.etcd_url for voter in voters]
         for location in locations:
             metadata = sqlite or _configure_etcd(location, voter_urls, is_voter=location in voters)
-            self._write_bundle(location, metadata, token, replica_count)
+            self._write_bundle(location, metadata, token, replicas)
             if sqlite is None and location in voters:
                 permit.write_permit(NodeConfig.load(self.get_config_path(location.name)))
         self._write_dashboard_ca()
@@ -257,7 +253,7 @@ class ClusterDirectory:
         location: NodeLocation,
         metadata: SqliteConfig | EtcdConfig,
         token: str,
-        replica_count: int | None = None,
+        replicas: ReplicaSetting | None = None,
     ) -> NodeConfig:
         config_path = self.get_config_path(location.name)
         authority = CertificateAuthority.load(self._authority_path)
@@ -267,7 +263,7 @@ class ClusterDirectory:
             name=location.name,
             host=location.host,
             zone=location.zone,
-            replicas=replica_count,
+            replicas=replicas,
             address=location.address,
             bind_address=location.bind_address,
             api_port=location.port,

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
-from typing import Self
+from typing import Literal, Self
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.schema import StoredRecord
@@ -11,6 +11,8 @@ from fedmerge.metadata.store import Delete, Guard, Listing, MetadataStore, Put, 
 NODE_PREFIX = "nodes/"
 # Holds a node's disk id exactly while the node is active, so that one comparison checks both.
 _ACTIVE_DISK_PREFIX = "active-disks/"
+
+ReplicaSetting = int | Literal["auto"]
 
 
 class NodeState(StrEnum):
@@ -42,6 +44,7 @@ class NodeRecord(StoredRecord):
 
     ``zone`` is the node's site. ``required_replica_count`` is the cluster's number of replicas before a
     receipt, and equal in all members' records. A node's configuration gives both only their first value.
+    ``disk_bytes`` is the size of the replicas' volume, as of the node's last start.
 
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
     ``certificate_serials``: those with which a node has started, and those that the operator has registered.
@@ -68,7 +71,8 @@ class NodeRecord(StoredRecord):
     replaced_disk_ids: tuple[str, ...] = ()
     is_restored: bool = False
     zone: str | None = None
-    required_replica_count: int | None = None
+    required_replica_count: ReplicaSetting | None = None
+    disk_bytes: int | None = None
     candidate_url: str | None = None
     voter_change_count: int = 0
     feature_version: int = 0

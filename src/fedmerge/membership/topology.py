@@ -1,9 +1,11 @@
 """The cluster's zones, and the hosts and zones that must have a chunk. Pure functions of the node records."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from fedmerge.membership.records import NodeRecord, NodeState
+from fedmerge.errors import InvalidInputError
+from fedmerge.membership.records import NodeRecord, NodeState, ReplicaSetting
+from fedmerge.protocol.node_messages import MAX_REPLICA_COUNT
 
 MIN_REPLICA_COUNT = 2
 FULL_REPLICA_COUNT = 3
@@ -59,6 +61,25 @@ class Redundancy(NamedTuple):
         return node.host not in coverage.hosts and self.host_count - len(coverage.hosts) > missing_zone_count
 
 
+def check_zones(zones_by_name: Mapping[str, str | None]) -> None:
+    """Raise unless no node has a zone, or all have one and there are several."""
+    names = [name for name, zone in zones_by_name.items() if zone is None]
+    if 0 < len(names) < len(zones_by_name):
+        message = f"These nodes have no zone, although others have one: {', '.join(names)}."
+        raise InvalidInputError("zone_missing", message)
+    if not names and len(set(zones_by_name.values())) < MIN_ZONE_COUNT:
+        raise InvalidInputError(
+            "too_few_zones", "All nodes have the same zone; expected two or more, or none."
+        )
+
+
+def check_replica_count(replica_count: int, host_count: int) -> None:
+    max_count = min(host_count, MAX_REPLICA_COUNT)
+    if not MIN_REPLICA_COUNT <= replica_count <= max_count:
+        message = f"replicas is {replica_count}; expected 2 to {max_count} for {host_count} hosts."
+        raise InvalidInputError("invalid_replica_count", message)
+
+
 def list_zones(nodes: Iterable[NodeRecord]) -> list[str]:
     """Return the members' zones, sorted. Zones apply only once every member has one."""
     zones = {node.zone or "" for node in nodes if node.is_member}
@@ -69,14 +90,16 @@ def count_active_hosts(nodes: Iterable[NodeRecord]) -> int:
     return len({node.host for node in nodes if node.state is NodeState.ACTIVE})
 
 
-def get_required_replica_count(nodes: Iterable[NodeRecord]) -> int:
+def get_replica_setting(nodes: Iterable[NodeRecord]) -> ReplicaSetting:
     settings = (node.required_replica_count for node in nodes if node.is_member)
     return next(filter(None, settings), MIN_REPLICA_COUNT)
 
 
 def compute_configured_redundancy(nodes: Collection[NodeRecord]) -> Redundancy:
     """``auto`` leaves one spare host, so that a restart in a cluster that has shrunk stops no upload."""
-    setting = get_required_replica_count(nodes)
+    setting = get_replica_setting(nodes)
+    if setting == "auto":
+        setting = FULL_REPLICA_COUNT if count_active_hosts(nodes) > FULL_REPLICA_COUNT else MIN_REPLICA_COUNT
     return Redundancy(setting, MIN_ZONE_COUNT if list_zones(nodes) else 0)
 
 

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeRecord, NodeState
+from fedmerge.membership.topology import Redundancy, compute_configured_redundancy, compute_coverage
 
 MIN_VOTER_COUNT = 3
 
@@ -28,7 +29,6 @@ def check_transition(
     live_names: Collection[str],
     voting_urls: Collection[str],
     replica_count: int,
-    min_host_count: int,
 ) -> None:
     """Raise ``ConflictError`` if moving ``node``, one of ``nodes``, to ``state`` could lose data.
 
@@ -44,12 +44,11 @@ def check_transition(
         raise ConflictError("node_not_drained", f"Node {node.name} still holds {replica_count} replicas.")
     others = [other for other in nodes if other.name != node.name]
     active_nodes = [other for other in others if other.state is NodeState.ACTIVE]
-    host_count = len({other.host for other in active_nodes if other.name in live_names})
-    if state is NodeState.DRAINING and host_count < min_host_count:
-        message = (
-            f"Draining {node.name} would leave {host_count} active hosts that answer; "
-            f"replicas need {min_host_count}."
-        )
+    coverage = compute_coverage(other for other in active_nodes if other.name in live_names)
+    required = compute_configured_redundancy([*others, node.model_copy(update={"state": state})])
+    if state is NodeState.DRAINING and not required.is_met_by(coverage):
+        remaining = Redundancy(len(coverage.hosts), len(coverage.zones))
+        message = f"Draining {node.name} would leave {remaining} that take replicas; expected {required}."
         raise ConflictError("too_few_nodes", message)
     voter_count = sum(other.is_member and other.etcd_url in voting_urls for other in others)
     if state is NodeState.REMOVED and node.etcd_url and voter_count < MIN_VOTER_COUNT:

@@ -13,7 +13,7 @@ from yarl import URL
 from fedmerge.errors import IntegrityError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.schema import Digest, Identifier, Schema
-from fedmerge.membership.disk import load_disk_id
+from fedmerge.membership.disk import load_disk_id, read_volume_usages
 from fedmerge.membership.features import FEATURE_VERSION
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.tls import TlsFiles
@@ -187,6 +187,7 @@ class NodeConfig(Schema):
             url=self.url,
             peer_url=self.peer_url,
             disk_id=load_disk_id(self.data_directory),
+            disk_bytes=read_volume_usages(self.data_directory)[0].total_bytes,
             etcd_url=self.etcd_url,
             candidate_url=self.candidate_url,
             feature_version=FEATURE_VERSION,

@@ -13,7 +13,7 @@ from fedmerge.formats.schema import Identifier, Schema
 NodeStateName = Literal["active", "draining", "lost", "removed"]
 
 MAX_REPLICA_COUNT = 5
-ReplicaCount = Annotated[int, Field(ge=2, le=MAX_REPLICA_COUNT)]
+ReplicaCount = Annotated[int, Field(ge=2, le=MAX_REPLICA_COUNT)] | Literal["auto"]
 
 HOSTNAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,62}(\.[a-z0-9][a-z0-9-]{0,62})*")
 
@@ -67,8 +67,32 @@ class CertificateSerials(Schema):
     serials: tuple[Serial, ...]
 
 
+class Topology(Schema):
+    """``zones`` has the zone of each node, and ``replicas`` is the number of replicas before a receipt.
+
+    ``auto`` is 3 while more than three hosts are active, and 2 otherwise. A request omits what stays.
+    """
+
+    zones: dict[Identifier, Identifier | None] = Field(default_factory=dict)
+    replicas: ReplicaCount | None = None
+
+
+class FaultTolerance(Schema):
+    """How many hosts or zones can fail at once, as the cluster is configured and as it is now.
+
+    Up to ``survivable_count``, service continues. Up to ``lossless_count``, no stored chunk is lost.
+    ``limited_by`` has those of ``replicas``, ``voters`` and ``writable_nodes`` that fall short.
+    """
+
+    failure: Literal["host", "zone"]
+    configured_count: int
+    survivable_count: int
+    lossless_count: int
+    limited_by: tuple[str, ...]
+
+
 class NodeListQuery(Schema):
-    """A new ``verification_id`` makes each node hash its replicas. They count once that node has finished."""
+    """A new ``verification_id`` makes each node hash its new and changed replicas before any counts."""
 
     verification_id: str | None = Field(default=None, min_length=1, max_length=64)
 

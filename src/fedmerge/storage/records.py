@@ -9,8 +9,6 @@ from pydantic import Field, NonNegativeInt, StringConstraints
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Digest, Schema, StoredRecord
 
-MIN_REPLICA_COUNT = 2
-
 ObjectId = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_-]{1,128}$")]
 
 

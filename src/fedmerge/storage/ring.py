@@ -5,6 +5,7 @@ slots belong to different hosts and zones, as far as the nodes allow.
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
@@ -24,7 +25,8 @@ def build_ring(nodes: Collection[NodeRecord], redundancy: Redundancy) -> list[st
     zones: defaultdict[str | None, defaultdict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
     for node in sorted(nodes, key=lambda node: node.name):
         zones[node.zone if redundancy.zone_count else None][node.host].append(node.name)
-    weights = {node.name: float(getattr(node, "disk_bytes", 1)) for node in nodes}
+    default_bytes = statistics.median([node.disk_bytes for node in nodes if node.disk_bytes] or [1])
+    weights = {node.name: float(node.disk_bytes or default_bytes) for node in nodes}
     host_groups = [names for hosts in zones.values() for names in hosts.values()]
     zone_groups = [[name for names in hosts.values() for name in names] for hosts in zones.values()]
     for _ in range(_LIMIT_ITERATION_COUNT):  # A host has at most one replica of a chunk, and no zone has all.

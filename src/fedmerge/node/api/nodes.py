@@ -13,7 +13,7 @@ from fedmerge.membership.records import (
     build_record_writes,
     decode_records,
 )
-from fedmerge.membership.topology import get_required_replica_count, list_zones
+from fedmerge.membership.topology import get_replica_setting, list_zones
 from fedmerge.membership.transitions import check_transition
 from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
@@ -29,7 +29,6 @@ from fedmerge.protocol.node_messages import (
     NodeList,
     NodeListQuery,
 )
-from fedmerge.storage.records import MIN_REPLICA_COUNT
 
 
 async def list_nodes(call: Call) -> NodeList:
@@ -69,7 +68,7 @@ async def add_node(call: Call) -> None:
 
     async def prepare(transaction: StoreTransaction) -> None:
         records = await _read_guarded_records(call.node, transaction)
-        changes: dict[str, object] = {"required_replica_count": get_required_replica_count(records)}
+        changes: dict[str, object] = {"required_replica_count": get_replica_setting(records)}
         for other in records:
             if other.is_member and (other.name == name or other.url == record.url):
                 if (other.name, other.url, other.etcd_url) == (name, record.url, record.etcd_url):
@@ -111,7 +110,6 @@ async def change_node_state(call: Call) -> None:
             live_names=await call.node.membership.find_reachable_names() if needs_liveness else (),
             voting_urls=await _find_voting_urls(call.node) if state is NodeState.REMOVED else (),
             replica_count=health.replica_count_by_node[name],
-            min_host_count=MIN_REPLICA_COUNT,
         )
         transaction.include_operations([], build_record_writes(record.model_copy(update={"state": state})))
         transaction.add_audit_entry("node_state_changed", None, node=name, state=state.value)
