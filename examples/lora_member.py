@@ -141,7 +141,9 @@ def train_round(arguments):
 
     # finish_round may read this loader's start again, so it must not follow the checkpoint's skip_count.
     micro_batches = DataLoader(copy.copy(stream), arguments.batch_size // arguments.accumulation_steps)
-    member = fedmerge.torch.Member(arguments.config, model, micro_batches, class_names=stream.class_names)
+    member = fedmerge.torch.Member(
+        arguments.config, model, micro_batches, class_names=stream.class_names, sharding="disjoint"
+    )
     version = member.start_round()  # After a kill: the same version and catalog as before.
     model = fully_shard(model) if arguments.fsdp else torch.nn.parallel.DistributedDataParallel(model)
     optimizer = torch.optim.AdamW(parameter for parameter in model.parameters() if parameter.requires_grad)

@@ -83,6 +83,8 @@ class MemberProgram:
         inputs, labels = self._draw_samples(job.seed, profile.sample_count, job.behaviour.omits_class)
         self._loader = task.create_loader(profile.loader_kind, inputs, labels, rank, profile.rank_count)
         self._loss_function, options = LOSS_FUNCTIONS.get(job.plan.task_kind), {}
+        if profile.loader_kind != "data_loader":
+            options["sharding"] = "disjoint"
         if profile.has_validation_loader:
             held_out = self._draw_samples(job.seed + 1, _VALIDATION_SAMPLE_COUNT, omits_class=False)
             options["validation_loader"] = task.split_batches(*held_out)

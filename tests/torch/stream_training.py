@@ -61,7 +61,7 @@ class TrainingProcess:
     """The objects of one process, after ``start_round``."""
 
     def __init__(self, config, loader, class_names=CLASS_NAMES, restart=False, **options):
-        self.model = create_model()
+        self.model, options = create_model(), {"sharding": "disjoint"} | options
         self.member = fedmerge.torch.Member(config, self.model, loader, class_names=class_names, **options)
         self.version = self.member.start_round(restart=restart)
         self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=0.01)
@@ -126,6 +126,10 @@ def create_unsent_update(member):
     except UploadBlockedError:
         return read_update(member)
     raise AssertionError("finish_round did not upload.")
+
+
+def create_rank_member(*arguments, **options):
+    return fedmerge.torch.Member(*arguments, sharding="disjoint", **options)
 
 
 def run_ranks(function, directory, *arguments):

@@ -390,7 +390,7 @@ from tests.torch.test_member import Member, create_batches, create_model, train_
 rank, config, directory = int(sys.argv[1]), *sys.argv[2:]
 torch.distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
 model, batches = torch.nn.parallel.DistributedDataParallel(create_model()), create_batches(rank)
-member = Member(config, model, batches)
+member = Member(config, model, batches, sharding="disjoint")
 member.start_round()
 train_model(member, model, batches)
 torch.save((model.module.state_dict(), member.finish_round().digest), f"{directory}/rank-{rank}")

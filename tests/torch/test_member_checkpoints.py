@@ -83,6 +83,7 @@ def test_crash_while_the_update_is_saved_gives_the_uninterrupted_state(
         create_unsent_update(process.train_batches(BATCHES[2:]).member)
     state = MemberState(clients[1])
     assert state.read_update().digest == expected.digest
+    state.acquire_ownership()
     assert state.read_trained_counts() == MemberState(clients[0]).read_trained_counts()
     assert len({client.get_state_path("drift.safetensors").read_bytes() for client in clients}) == 1
 

@@ -22,6 +22,7 @@ from tests.torch.stream_training import (
     TrainingProcess,
     create_batch,
     create_model,
+    create_rank_member,
     read_update,
     run_ranks,
 )
@@ -53,7 +54,7 @@ def train_with_all_reduce(rank, directory, config):
     )
     assert PartialState(cpu=True).num_processes == 2
     model, batches = create_model(), list(Stream([[0, 1, 2, 3]] * (2 + rank), seed=rank))
-    member = fedmerge.torch.Member(
+    member = create_rank_member(
         config, model, batches, validation_loader=batches, loss_function=compute_normalized_loss
     )
     member.start_round()
@@ -87,7 +88,7 @@ def start_round_with_cached_all_reduce(rank, directory, config):
         lambda model, batch: get_total() * compute_local_loss(model, batch),
         lambda model, batch: compute_local_loss(model, batch) * get_total(),
     ):
-        member = fedmerge.torch.Member(
+        member = create_rank_member(
             config, create_model(), list(Stream([[0, 1]])), loss_function=loss_function
         )
         with pytest.raises(fedmerge.InvalidInputError, match="without the other ranks"):
@@ -107,7 +108,8 @@ def train_with_reducing_sampler(rank, directory, config):
 
     dataset = data.TensorDataset(*create_batch([0, 1, 2, 3], 0))
     loader = data.DataLoader(dataset, 4, sampler=ReducingSampler(dataset))
-    assert TrainingProcess(config, loader).train_batches(loader).finish_round().sample_count == len(dataset)
+    process = TrainingProcess(config, loader, sharding="replicated")
+    assert process.train_batches(loader).finish_round().sample_count == len(dataset)
 
 
 def test_round_completes_if_the_sampler_calls_all_reduce(create_federation, tmp_path):
@@ -138,7 +140,6 @@ def call_collective_overload(rank, directory):
         compute_sum()  # Both ranks call it, so that the test cannot deadlock.
 
 
-@pytest.mark.xfail(reason="OpOverload.__call__ is not intercepted.", strict=True)
 def test_overload_of_a_collective_on_an_isolated_rank_is_refused(tmp_path):
     run_ranks(call_collective_overload, tmp_path)
 

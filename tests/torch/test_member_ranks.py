@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import socket
 from functools import partial
 
 import numpy as np
@@ -15,7 +16,7 @@ import fedmerge
 import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from fedmerge.torch.data.samplers import unwrap_loader
-from fedmerge.torch.member import base_monitor, reviewer
+from fedmerge.torch.member import base_monitor, process_groups, reviewer
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from tests.torch.stream_training import (
@@ -27,6 +28,7 @@ from tests.torch.stream_training import (
     TrainingProcess,
     create_batch,
     create_model,
+    create_rank_member,
     create_unsent_update,
     run_ranks,
     train_batches,
@@ -60,7 +62,7 @@ def train_with_each_wrapper(rank, directory, config):
     def start_process(name, wrap, is_wrapped_first):
         client = fedmerge.Client(config, state_directory=directory / name)
         model = wrap(create_model(5)) if is_wrapped_first else create_model()
-        member = fedmerge.torch.Member(
+        member = create_rank_member(
             client, model, create_shard(rank), class_names=CLASS_NAMES, validation_loader=batches[:1]
         )
         member.start_round()
@@ -92,9 +94,7 @@ def train_with_each_wrapper(rank, directory, config):
     fedmerge.torch.load_model(expected, member.client.download_model(0), spec=member.client.get_spec())
     torch.testing.assert_close(model(CENTERS), expected(CENTERS))
     with pytest.raises(fedmerge.InvalidInputError, match="before wrapping"):
-        fedmerge.torch.Member(config, shard_model(create_model()), [], class_names=CLASS_NAMES).load_version(
-            0
-        )
+        create_rank_member(config, shard_model(create_model()), [], class_names=CLASS_NAMES).load_version(0)
 
 
 def test_restarted_fsdp_gives_the_update_of_uninterrupted_ddp(federation, tmp_path):
@@ -211,9 +211,7 @@ def train_with_prepared_loaders(rank, directory, config):
     for name, source, shuffle in [("indexed", dataset, True), ("stream", SampleStream(dataset), False)]:
         loader = accelerator.prepare(torch.utils.data.DataLoader(source, 8, shuffle))
         client, model = fedmerge.Client(config, state_directory=directory / name), create_model()
-        member = fedmerge.torch.Member(
-            client, model, loader, class_names=CLASS_NAMES, validation_loader=loader
-        )
+        member = create_rank_member(client, model, loader, class_names=CLASS_NAMES, validation_loader=loader)
         member.start_round()
         parallel_model = nn.parallel.DistributedDataParallel(model)
         train_batches(member, parallel_model, torch.optim.SGD(model.parameters(), lr=0.01), loader)
@@ -234,9 +232,7 @@ def load_version_with_one_empty_loader(rank, directory, config):
     options = {"class_names": CLASS_NAMES, "class_counts": [250] * 4, "validation_loader": batches}
     for empty_rank in range(2):
         client = fedmerge.Client(config, state_directory=directory / f"state-{empty_rank}")
-        member = fedmerge.torch.Member(
-            client, create_model(), [] if rank == empty_rank else batches, **options
-        )
+        member = create_rank_member(client, create_model(), [] if rank == empty_rank else batches, **options)
         assert member.load_version().number == 0
 
 
@@ -248,7 +244,7 @@ def load_version_with_one_validation_loader(rank, directory, config):
     batches = list(Stream([[0, 1, 2, 3]]))
     for validating_rank in range(2):
         options = {"validation_loader": batches if rank == validating_rank else None}
-        member = fedmerge.torch.Member(config, create_model(), batches, class_names=CLASS_NAMES, **options)
+        member = create_rank_member(config, create_model(), batches, class_names=CLASS_NAMES, **options)
         assert member.load_version().number == 0
 
 
@@ -267,7 +263,7 @@ def personalize_with_sorted_shards(rank, directory, config):
         torch.utils.data.DataLoader(dataset, 125, sampler=sampler),
     ):
         torch.manual_seed(0)
-        member = fedmerge.torch.Member(config, model := create_model(), loader, class_names=CLASS_NAMES)
+        member = create_rank_member(config, model := create_model(), loader, class_names=CLASS_NAMES)
         random_state = torch.get_rng_state()
         member.load_version(0, personalize=True)
         assert torch.equal(torch.get_rng_state(), random_state)
@@ -309,7 +305,7 @@ def compare_refit_on_all_shards(rank, directory, config):
 
     reviewer.measure_accuracy = record_labels
     loader = Stream([[2 * rank, 2 * rank + 1]], is_endless=True, seed=rank)
-    fedmerge.torch.Member(config, create_model(), loader, class_names=CLASS_NAMES).load_version()
+    create_rank_member(config, create_model(), loader, class_names=CLASS_NAMES).load_version()
     assert scored_labels == (set() if rank else {0, 1, 2, 3})
 
 
@@ -359,7 +355,7 @@ def call_member_after_destroying_group(rank, directory, config):
     from torch.distributed import device_mesh, fsdp
 
     batches = list(Stream([[2 * rank, 2 * rank + 1]]))
-    member = fedmerge.torch.Member(config, create_model(), batches, class_names=CLASS_NAMES)
+    member = create_rank_member(config, create_model(), batches, class_names=CLASS_NAMES)
     sharded_process = TrainingProcess(config, batches)
     fsdp.fully_shard(sharded_process.model, mesh=device_mesh.init_device_mesh("cpu", (2,)))
     torch.distributed.barrier()
@@ -385,7 +381,7 @@ def test_calls_that_need_all_ranks_are_refused_after_the_process_group_is_destro
 
 def personalize_after_loading_without_group(rank, directory, config):
     batches = list(Stream([[2 * rank, 2 * rank + 1]]))
-    member = fedmerge.torch.Member(
+    member = create_rank_member(
         config, create_model(), batches, validation_loader=batches, class_names=CLASS_NAMES
     )
     torch.distributed.barrier()
@@ -399,3 +395,18 @@ def personalize_after_loading_without_group(rank, directory, config):
 
 def test_load_version_does_not_end_the_refusal_after_the_process_group_is_destroyed(federation, tmp_path):
     run_ranks(personalize_after_loading_without_group, tmp_path, federation.paths[0])
+
+
+def start_on_machines_without_a_known_interface(rank, directory):
+    del os.environ["GLOO_SOCKET_IFNAME"]
+    socket.gethostname, process_groups._identify_network = lambda: "localhost", lambda: f"machine-{rank}"
+    with pytest.raises(fedmerge.InvalidInputError, match="GLOO_SOCKET_IFNAME") as error:
+        RankGroup().run_on_all_ranks(int)
+    assert error.value.code == "missing_network_interface"
+    process_groups._find_local_address = lambda host: "127.0.0.1"
+    assert RankGroup().run_on_all_ranks(lambda: rank) == [0, 1]
+    assert "GLOO_SOCKET_IFNAME" not in os.environ
+
+
+def test_ranks_on_several_machines_do_not_wait_on_loopback_addresses(tmp_path):
+    run_ranks(start_on_machines_without_a_known_interface, tmp_path)

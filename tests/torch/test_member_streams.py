@@ -445,7 +445,6 @@ def test_probe_of_an_endless_loader_that_catches_errors_terminates():
     assert not can_rebuild_loader(RetryingLoader(range(8), 2, sampler=[0, 0, 1, 2]))
 
 
-@pytest.mark.xfail(reason="create_update limits no loader over an indexed data set.", strict=True)
 def test_sample_count_ends_an_endless_loader_subclass_in_create_update():
     loader = INDEXED_LOADERS["endless_subclass"]
     assert fedmerge.torch.create_update(create_model(), loader, sample_count=256).sample_count == 256

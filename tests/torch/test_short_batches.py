@@ -58,7 +58,6 @@ def test_sampling_skips_only_the_batches_whose_samples_are_all_none(worker_count
     assert torch.equal(torch.cat([batch.inputs for batch in batches]), data.default_collate(samples)[0])
 
 
-@pytest.mark.xfail(reason="Only the sample None counts as unreadable.", raises=IndexError, strict=True)
 def test_update_skips_a_batch_whose_inputs_are_all_none():
     def collate_readable_inputs(samples):
         return data.default_collate([sample for sample in samples if sample[0] is not None])

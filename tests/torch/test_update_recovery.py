@@ -98,6 +98,49 @@ def test_round_completes_if_the_loop_skipped_a_non_finite_sample(create_federati
     assert process.finish_round().sample_count == 200
 
 
+class DamagedDataset(data.TensorDataset):
+    def __init__(self, damaged_indices):
+        super().__init__(*create_samples())
+        self._damaged_indices = damaged_indices
+
+    def __getitem__(self, index):
+        if index in self._damaged_indices:
+            raise OSError(f"{index}.jpg is truncated")
+        return super().__getitem__(index)
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+@pytest.mark.parametrize("options", [{}, {"loss_function": compute_loss}])
+def test_only_a_few_unreadable_samples_are_skipped(options, worker_count, caplog):
+    few, many = (
+        data.DataLoader(DamagedDataset(indices), 20, num_workers=worker_count)
+        for indices in ([0, 1, 77], range(0, 200, 4))
+    )
+    create_update(create_model(), few, **options)
+    assert "Skipped 3 of 200 samples that loader cannot read" in caplog.text
+    assert "77.jpg is truncated" in caplog.text
+    with pytest.raises(OSError, match="is truncated"):
+        create_update(create_model(), many, **options)
+
+
+class SampleStream(data.IterableDataset):
+    def __iter__(self):
+        return zip(*create_samples(), strict=True)
+
+
+@pytest.mark.parametrize("dataset", [SampleStream(), list(SampleStream())], ids=["stream", "indexed"])
+def test_collate_fn_that_requires_full_batches_does_not_change_the_update(dataset):
+    def collate_full_batch(samples):
+        assert len(samples) == 32
+        return data.default_collate(samples)
+
+    expected, actual = (
+        create_update(create_model(), data.DataLoader(dataset, 32, drop_last=True, collate_fn=collate_fn))
+        for collate_fn in (None, collate_full_batch)
+    )
+    assert actual.digest == expected.digest
+
+
 def limit_batch_size(model, max_size, error):
     def raise_error(_, args):
         if len(args[0]) > max_size:

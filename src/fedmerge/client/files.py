@@ -3,7 +3,7 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from fedmerge.errors import FedmergeError
@@ -39,27 +39,32 @@ def get_partial_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.partial")
 
 
-@contextmanager
-def lock_partial_file(path: Path) -> Iterator[int]:
+def lock_partial_file(path: Path) -> AbstractContextManager[int]:
     """Open and exclusively lock ``<path>.partial``, keeping its content. Yield the file descriptor.
 
     The holder renames the file to ``path`` or deletes it before it leaves the ``with`` block, or keeps it
     for a later attempt. A waiter that then finds another file under the name locks that one instead.
     """
-    partial_path = get_partial_path(path)
+    return lock_file(get_partial_path(path))
+
+
+@contextmanager
+def lock_file(path: Path, wait: bool = True) -> Iterator[int]:
+    """Yield a descriptor that locks ``path`` exclusively. Without ``wait``, raise ``BlockingIOError``."""
+    process_id = os.getpid()
     while True:
-        descriptor = os.open(partial_path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
         _lock_descriptors.add(descriptor)
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
             is_current = False
             with suppress(FileNotFoundError):
-                is_current = os.path.samestat(os.fstat(descriptor), partial_path.stat())
+                is_current = os.path.samestat(os.fstat(descriptor), path.stat())
             if is_current:
                 yield descriptor
                 return
         finally:
-            if descriptor in _lock_descriptors:
+            if os.getpid() == process_id:  # A forked child has closed the descriptor.
                 fcntl.flock(descriptor, fcntl.LOCK_UN)  # A fork can precede the descriptor's registration.
                 _lock_descriptors.remove(descriptor)
                 os.close(descriptor)

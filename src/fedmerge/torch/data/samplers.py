@@ -4,7 +4,6 @@ import copy
 import sys
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
-from functools import partial
 from itertools import chain, islice
 from typing import Any, TypeGuard
 
@@ -12,6 +11,8 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.utils import data
+
+from fedmerge.torch.data.read_errors import IndexBatches, ShortBatchCollator, read_batches
 
 # A balanced sampler of unknown type misses a third or more of its samples in each pass.
 _MAX_PASS_COUNT = 32
@@ -92,8 +93,25 @@ def list_epoch_batches(loader: data.DataLoader[Any]) -> list[list[Any]]:
 
 
 def is_sharded_by_rank(loader: Any) -> bool:
+    return find_shard_sampler(loader) is not None
+
+
+def find_shard_sampler(loader: data.DataLoader[Any]) -> Any:
+    """``DistributedSampler`` and its equivalents in other libraries have ``num_replicas``."""
     sampler = _get_outer_sampler(loader)
-    return _is_accelerate_shard(sampler) or _is_distributed(sampler)
+    while not (sampler is None or _is_accelerate_shard(sampler) or hasattr(sampler, "num_replicas")):
+        sampler = getattr(sampler, "sampler", None)
+    return sampler
+
+
+def is_prepared_loader(loader: Any) -> bool:
+    return "accelerate.data_loader" in sys.modules and hasattr(loader, "base_dataloader")
+
+
+def is_stream_shard(dataset: Any) -> bool:
+    """Return whether accelerate reads a whole stream for ``dataset``, and keeps this rank's batches."""
+    accelerate = sys.modules.get("accelerate.data_loader")
+    return accelerate is not None and isinstance(dataset, accelerate.IterableDatasetShard)
 
 
 def is_dispatched_loader(loader: Any) -> bool:
@@ -111,6 +129,10 @@ def unwrap_loader(loader: Any, keeps_device: bool) -> Any:
     accelerate = sys.modules.get("accelerate.data_loader")
     if accelerate is None or (base := getattr(loader, "base_dataloader", None)) is None:
         return loader
+    if is_stream_shard(base.dataset):  # It repeats samples to fill the last batch of each rank.
+        base = create_loader(
+            base, dataset=base.dataset.dataset, batch_size=base.batch_size, drop_last=base.drop_last
+        )
     if not keeps_device or (device := getattr(loader, "state", loader).device) is None:
         return base
     return accelerate.prepare_data_loader(
@@ -232,36 +254,41 @@ def _follows_batch_sampler(loader: data.DataLoader[Any]) -> bool:
 
 
 class _SubclassLoader(data.DataLoader[Any]):
-    """Reads ``batch_sampler`` through the ``__iter__`` of ``loader``, which may end early or never."""
+    """Reads ``batch_sampler`` through the ``__iter__`` of ``loader``."""
 
     def __init__(self, loader: data.DataLoader[Any], **options: Any) -> None:
         super().__init__(loader.dataset, **options)
         self._loader = loader
 
     def __iter__(self) -> Any:
-        batches = list(self.batch_sampler or ())
-        while batches:
-            item_count = 0
-            for item in islice(_copy_loader(self._loader, batch_sampler=batches), len(batches)):
-                item_count += 1
-                yield item
-            batches = batches[item_count:] if item_count else []
+        return (item for item, _ in read_index_batches(self._loader, list(self.batch_sampler or ())))
 
 
 class _FilteredLoader(data.DataLoader[Any]):
-    """Skips a batch whose samples are all None, which a ``collate_fn`` that drops None cannot collate."""
-
-    def __init__(self, dataset: Any, collate_fn: Callable[[Any], Any], **options: Any) -> None:
-        super().__init__(dataset, collate_fn=partial(_collate_samples, collate_fn), **options)
+    """Skips what ``read_batches`` and ``ShortBatchCollator`` skip."""
 
     def __iter__(self) -> Any:
-        return (item for item in super().__iter__() if item is not None)
+        if self.batch_sampler is None or not is_indexed_loader(self):
+            return (item for item in super().__iter__() if item is not None)
+        items = read_batches(
+            self, lambda batches: create_loader(self, batch_sampler=batches), list(self.batch_sampler)
+        )
+        return (item for item, _ in items)
 
 
-def _collate_samples(collate_fn: Callable[[Any], Any], samples: Any) -> Any:
-    if isinstance(samples, list) and all(sample is None for sample in samples):
-        return None
-    return collate_fn(samples)
+def _create_collator(loader: data.DataLoader[Any]) -> ShortBatchCollator:
+    batch_size = 0 if loader.batch_sampler is None else get_batch_size(loader)
+    drops_last = getattr(loader.batch_sampler, "drop_last", False)
+    return ShortBatchCollator(loader.collate_fn, batch_size, not _overrides_iter(loader), drops_last)
+
+
+def read_index_batches(loader: data.DataLoader[Any], batches: IndexBatches) -> Iterator[tuple[Any, int]]:
+    """Yield the item and the size of each of ``batches``, without a few unreadable samples."""
+    copy_loader: Callable[..., Iterable[Any]] = _copy_loader if _overrides_iter(loader) else create_loader
+    collator = _create_collator(loader)
+    return read_batches(
+        loader, lambda part: copy_loader(loader, batch_sampler=part, collate_fn=collator), batches
+    )
 
 
 def _copy_loader(loader: data.DataLoader[Any], **attributes: Any) -> data.DataLoader[Any]:
@@ -285,7 +312,7 @@ def rebuild_loader(loader: data.DataLoader[Any], indices: Sequence[Any] | None) 
             if loader.batch_sampler is None
             else {"batch_sampler": batches}
         )
-    return create_loader(loader, _FilteredLoader, **options)
+    return create_loader(loader, _FilteredLoader, collate_fn=_create_collator(loader), **options)
 
 
 def include_last_batch(loader: Iterable[Any], indices: Sequence[Any] | None) -> Iterable[Any]:
@@ -301,9 +328,8 @@ def create_loader(
     """Return a loader with the data set, collation and workers of ``loader``. ``options`` set sampling."""
     if _overrides_iter(loader):  # Its __iter__ may transform the batches.
         return _SubclassLoader(loader, **options)
+    options = {"dataset": loader.dataset, "collate_fn": loader.collate_fn, **options}
     return loader_class(
-        loader.dataset,
-        collate_fn=loader.collate_fn,
         num_workers=loader.num_workers,
         worker_init_fn=loader.worker_init_fn,
         multiprocessing_context=loader.multiprocessing_context,

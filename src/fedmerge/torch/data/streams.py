@@ -62,15 +62,17 @@ def limit_stream(
     label_counts: Array | None = None,
     min_sample_count: int = 0,
 ) -> Iterable[Any]:
-    """Return the first ``sample_count`` samples of a stream, and any other loader as it is.
+    """Return the first ``sample_count`` samples of a stream, or one epoch of any other loader.
 
     With ``label_counts``, a shorter prefix suffices once it has ``min_sample_count`` samples and represents
     every label: by the samples that the class statistics need, and by half of the label's expected share.
     """
     check_reiterable(loader, "loader")
     is_bounded = isinstance(loader, list | tuple | SelectedSamples | LoaderPrefix)
-    if not sample_count or is_bounded or is_indexed_loader(loader):
+    if not sample_count or is_bounded:
         return loader
+    if is_indexed_loader(loader):
+        return limit_epoch(loader, read_labels)
     prefix = LoaderPrefix(loader, read_labels, sample_count)
     if label_counts is not None and label_counts.any():
         shares, counts = label_counts / label_counts.sum(), np.zeros(len(label_counts), np.int64)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import partial
 from operator import length_hint
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn, Self
 
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
@@ -24,6 +24,7 @@ from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.label_alignment import align_validation_labels
 from fedmerge.torch.data.samplers import unwrap_loader
+from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.drift import DriftState
@@ -53,6 +54,11 @@ class _PreparedRound(NamedTuple):
     is_continued: bool
 
 
+class _UnpickledMember:
+    def __getattr__(self, name: str) -> NoReturn:
+        raise AttributeError(f"An unpickled Member has no {name}; create a Member in each process.")
+
+
 class Member:
     """Trains ``model`` in a federation's rounds, with the recipe and drift correction.
 
@@ -73,6 +79,8 @@ class Member:
             is better. It requires ``loss_function``, from which the default is derived.
         check_inputs: Whether to refuse a training loop or a ``validation_loader`` whose inputs have another
             scale than those of ``loader``, and a loop that gives the model other arguments.
+        sharding: "disjoint" if each rank's ``loader`` has other samples, or "replicated" if each has all.
+            Several ranks require it, unless a ``DistributedSampler`` or accelerate shards ``loader``.
     """
 
     def __init__(
@@ -88,6 +96,7 @@ class Member:
         loss_function: LossFunction | None = None,
         score_function: ScoreFunction | None = None,
         check_inputs: bool = True,
+        sharding: Sharding | None = None,
     ) -> None:
         if score_function is not None and loss_function is None:
             raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
@@ -95,7 +104,15 @@ class Member:
         validation_loader = unwrap_loader(validation_loader, keeps_device=loss_function is not None)
         self._model, self._ranks = model, RankGroup()
         self._training = LocalTraining(
-            model, loader, self._ranks, class_names, class_counts, unpack_batch, loss_function, check_inputs
+            model,
+            loader,
+            self._ranks,
+            class_names,
+            class_counts,
+            unpack_batch,
+            loss_function,
+            check_inputs,
+            sharding,
         )
         self._trainer, self._source = self._training.trainer, self._training.source
         if validation_loader is not None and loss_function is None:
@@ -117,6 +134,14 @@ class Member:
         self._base_version: Version | None = None
         self._has_unfinished_round = False
 
+    def __deepcopy__(self, memo: dict[int, Any]) -> Self:
+        """A module may keep its member as an attribute. A copy of that module, as for EMA, shares it."""
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle of such a module must not hold the credentials."""
+        return _UnpickledMember, ()
+
     @property
     def row_names(self) -> RowNames | None:
         """The class of each of the model's logits, once a version with a catalog is loaded."""
@@ -136,8 +161,21 @@ class Member:
         A round that an earlier process left unfinished continues with its base and catalog, unless
         ``restart`` is true or that base can no longer be merged. Load the checkpoints of the model and the
         optimizer after this call.
+
+        Until the round ends, another process that calls this with the same state directory is refused.
         """
         self._training.refuse_destroyed_group()
+        self._ranks.run_on_first_rank(self._state.acquire_ownership)
+        try:
+            return self._start_round(restart)
+        finally:
+            self._release_idle_directory()
+
+    def _release_idle_directory(self) -> None:
+        if not self._training.is_in_round:
+            self._state.release_ownership()
+
+    def _start_round(self, restart: bool) -> Version | None:
         restart, self._created_update = restart or self._has_unfinished_round, None
         with unshard_model(self._model):
             self._inspect_data()
@@ -180,7 +218,12 @@ class Member:
                     self._ranks.run_on_first_rank(partial(self._save_update, create_update))
                 self._training.complete_round()
                 self._has_unfinished_round = False
-        return self._ranks.run_on_first_rank(self._upload_update)
+            else:
+                self._ranks.run_on_first_rank(self._state.acquire_ownership)
+        try:
+            return self._ranks.run_on_first_rank(self._upload_update)
+        finally:
+            self._release_idle_directory()
 
     def load_version(self, version: Version | int | None = None, *, personalize: bool = False) -> Version:
         """Load a version for production, by default the best approved one. It ends a round in progress.
@@ -192,6 +235,7 @@ class Member:
         if personalize or any(map(is_sharded_module, self._model.modules())):
             self._training.refuse_destroyed_group()
         self._training.end_round()
+        self._release_idle_directory()
         is_scored = version is None and self._reviewer.validation_loader is not None
         needs_counts = self._source.has_labels and self._source.class_counts is None
         # A machine that only deploys may have an empty loader.

@@ -14,7 +14,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, distributed
-from torch._ops import OpOverloadPacket
+from torch._ops import OpOverload, OpOverloadPacket
 
 from fedmerge.errors import InvalidInputError
 
@@ -69,7 +69,7 @@ def _call_collective(group: Any, name: str, method: Callable[..., Any], /, *args
 def _call_operator(operator: Any, method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     """Refuse functional collectives, which do not call the Python methods of ``ProcessGroup``."""
     if _IS_ISOLATED.get() and str(operator).startswith("_c10d_functional"):
-        names = (argument.name for argument in operator.default._schema.arguments)
+        names = (argument.name for argument in getattr(operator, "default", operator)._schema.arguments)
         group = (dict(zip(names, args, strict=False)) | kwargs).get("group_name")
         if isinstance(group, str):
             group = torch._C._distributed_c10d._resolve_process_group(group)  # type: ignore[arg-type]
@@ -109,9 +109,10 @@ def isolate_rank(is_isolated: bool = True) -> Iterator[None]:
         if is_isolated and distributed.is_available() and distributed.is_initialized():
             # A backward pass on a GPU would otherwise run in another thread.
             stack.enter_context(torch.autograd.set_multithreading_enabled(False))
-            call_method = OpOverloadPacket.__call__
-            stack.callback(setattr, OpOverloadPacket, "__call__", call_method)
-            OpOverloadPacket.__call__ = partialmethod(_call_operator, call_method)  # type: ignore[assignment]
+            for operator_class in (OpOverloadPacket, OpOverload):
+                call_method = operator_class.__call__
+                stack.callback(setattr, operator_class, "__call__", call_method)
+                operator_class.__call__ = partialmethod(_call_operator, call_method)  # type: ignore[assignment]
             for name, descriptor in list(vars(distributed.ProcessGroup).items()):
                 if name.removeprefix("monitored").lstrip("_").startswith(_COLLECTIVE_PREFIXES):
                     wrapper = partialmethod(_call_collective, name, getattr(distributed.ProcessGroup, name))

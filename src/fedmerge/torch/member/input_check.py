@@ -7,7 +7,7 @@ journal/design/member-inputs.md has its error rates.
 
 import math
 from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -38,24 +38,17 @@ class _ForwardPassAbortedError(Exception):
     pass
 
 
-def capture_loss_inputs(
-    model: nn.Module, loss_function: LossFunction, batch: Any, includes_submodules: bool = False
-) -> list[Tensor]:
-    """Return the tensors of the first call of ``model`` in ``loss_function``, without running that call.
-
-    With ``includes_submodules``, it is the first call of any module that has a tensor argument.
-    """
+def capture_loss_inputs(model: nn.Module, loss_function: LossFunction, batch: Any) -> list[Tensor]:
+    """Return the tensors of the first call of ``model`` in ``loss_function``, without running that call."""
     tensors: list[Tensor] = []
 
     def abort_call(_module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         tensors.extend(list_call_tensors((args, kwargs)))
-        if tensors or not includes_submodules:
-            raise _ForwardPassAbortedError
+        raise _ForwardPassAbortedError
 
+    hook = model.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True)
     # The ranks may have different batch counts, so their collective operations would not match.
-    with isolate_rank(), ExitStack() as stack, suppress(_ForwardPassAbortedError):
-        for module in model.modules() if includes_submodules else [model]:
-            stack.enter_context(module.register_forward_pre_hook(abort_call, prepend=True, with_kwargs=True))
+    with hook, isolate_rank(), suppress(_ForwardPassAbortedError):
         loss_function(model, copy_item(batch))
     return tensors
 

@@ -1,7 +1,6 @@
 """Lets the ranks of a data-parallel job act as one member: rank 0 talks to the cluster for all of them."""
 
 from collections.abc import Callable, Iterator
-from datetime import timedelta
 from functools import cached_property
 from itertools import chain, islice
 from typing import Any, TypeVar
@@ -12,15 +11,9 @@ from torch import distributed
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.member.collectives import isolate_rank
+from fedmerge.torch.member.process_groups import create_process_group
 
 Result = TypeVar("Result")
-
-# Rank 0 can wait for days for a version. NCCL's watchdog would end the other ranks after minutes.
-_TIMEOUT = timedelta(days=365)
-
-
-def create_process_group() -> Any:
-    return distributed.new_group(backend="gloo", timeout=_TIMEOUT)
 
 
 def _capture_outcome(function: Callable[[], Result]) -> tuple[Result | None, Exception | None]:

@@ -27,6 +27,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.ownership import Ownership, acquire_ownership
 from fedmerge.torch.member.trainer import LARGE_DISCOUNT
 
 logger = logging.getLogger("fedmerge")
@@ -35,6 +36,7 @@ Content = TypeVar("Content")
 
 # These errors are no answer of the cluster to an upload, so its update stays pending.
 _LOCAL_ERROR_CODES = ("invalid_state_file", "sdk_too_old")
+_DUPLICATE_ERROR_CODES = ("already_uploaded", "upload_superseded")
 
 
 class StoredReceipt(StoredRecord):
@@ -55,22 +57,38 @@ class TrainedCounts(StoredRecord):
 
 
 class MemberRecord(StoredRecord):
-    """``update_digest`` is that of the last update. It is pending until it is merged or rejected."""
+    """``update_digest`` is that of the last update. It is pending until it is merged or rejected.
+
+    ``is_duplicate`` tells that the cluster refused it, because its round has another update of the member.
+    """
 
     noise_seed: int = Field(default_factory=lambda: secrets.randbits(128))
     federation_id: Digest | None = None
     update_digest: Digest | None = None
     is_pending: bool = False
+    is_duplicate: bool = False
     receipt: StoredReceipt | None = None
     merged_version: int | None = None
     unfinished_round: UnfinishedRound | None = None
+
+    def get_pending_receipt(self) -> Receipt | None:
+        if not (self.is_pending and self.receipt and self.update_digest):
+            return None
+        return Receipt(upload_id=self.receipt.upload_id, round=self.receipt.round, digest=self.update_digest)
+
+
+def _create_duplicate_error() -> UploadRejectedError:
+    return UploadRejectedError(
+        "already_uploaded",
+        "The round has another update of this member, which stands. Call start_round for the next round.",
+    )
 
 
 class MemberState:
     """Each file is replaced atomically, and a missing or damaged one reads as empty.
 
     Writing the record commits an update. The next round's correction and counts are staged until then,
-    because a round that resumes after a crash needs the previous ones.
+    because a round that resumes after a crash needs the previous ones. Only the owner commits.
     """
 
     def __init__(self, client: Client) -> None:
@@ -80,6 +98,13 @@ class MemberState:
         self._drift_path = client.get_state_path("drift.safetensors")
         self._counts_path = client.get_state_path("trained-counts.json")
         self._staging_directory = client.get_state_path("staged")
+        self._ownership: Ownership | None = None
+
+    def acquire_ownership(self) -> None:
+        self._ownership = acquire_ownership(self._client.get_state_path("member.lock"))
+
+    def release_ownership(self) -> None:
+        self._ownership = None
 
     @translate_state_errors()
     def create_directory(self) -> None:
@@ -104,7 +129,7 @@ class MemberState:
 
     @translate_state_errors()
     def _commit_staged_files(self) -> None:
-        if self._staging_directory.exists() and self.read_record().is_pending:
+        if self._ownership and self._staging_directory.exists() and self.read_record().is_pending:
             for path in (self._drift_path, self._counts_path):
                 with suppress(FileNotFoundError):
                     (self._staging_directory / path.name).replace(path)
@@ -169,6 +194,9 @@ class MemberState:
     @translate_state_errors()
     def save_update(self, update: Update, drift: DriftState, trained_counts: Mapping[str, float]) -> None:
         record = self.read_record()
+        # Another Member of this process may have finished the round.
+        if (receipt := record.get_pending_receipt()) and self._client.get_upload(receipt).state != "rejected":
+            raise _create_duplicate_error()
         update.save(self._update_path)
         create_directory(self._staging_directory)
         drift.save(self._staging_directory / self._drift_path.name)
@@ -178,6 +206,7 @@ class MemberState:
             record,
             update_digest=update.digest,
             is_pending=True,
+            is_duplicate=False,
             receipt=None,
             merged_version=None,
             unfinished_round=None,
@@ -194,17 +223,26 @@ class MemberState:
                     f"{self._update_path} is missing or damaged, and its upload has no receipt. If the "
                     "cluster has not accepted it, the training of that round is lost.",
                 )
+            if record.is_duplicate and not self._is_first_update_rejected(update):
+                raise _create_duplicate_error()
             return self._send_update(update)
-        if not (record.is_pending and record.receipt and record.update_digest):
-            return None
-        return Receipt(
-            upload_id=record.receipt.upload_id, round=record.receipt.round, digest=record.update_digest
-        )
+        return record.get_pending_receipt()
+
+    def _is_first_update_rejected(self, duplicate: Update) -> bool:
+        """Whether the update that displaced ``duplicate`` is neither in a round nor in a version."""
+        status = self._client.get_status()
+        is_accepted = self._client.credentials.member in status.accepted_members
+        return not is_accepted and (status.latest_version or 0) == duplicate.base_version
 
     def _send_update(self, update: Update) -> Receipt:
-        receipt = self._client.upload(update, wait=True)
+        try:
+            receipt = self._client.upload(update, wait=True)
+        except UploadRejectedError as error:
+            if error.code in _DUPLICATE_ERROR_CODES:
+                self._write_record(self.read_record(), is_duplicate=True)
+            raise
         stored_receipt = StoredReceipt(upload_id=receipt.upload_id, round=receipt.round)
-        self._write_record(self.read_record(), receipt=stored_receipt)
+        self._write_record(self.read_record(), receipt=stored_receipt, is_duplicate=False)
         return receipt
 
     def _upload_intact_update(self) -> Receipt | None:
@@ -222,6 +260,9 @@ class MemberState:
         self._commit_staged_files()
         version, weight_factor = None, 1.0
         try:
+            if self.read_record().is_duplicate:
+                logger.warning("The last update is discarded: its round has another update of this member.")
+                self._discard_duplicate()
             if receipt := self._upload_intact_update():
                 receipt, version = self._wait_for_version(receipt)
                 discount = self._client.get_upload(receipt).discount
@@ -241,6 +282,11 @@ class MemberState:
                 elif drift is not None and drift.pending_digest == record.update_digest:
                     drift.add_mean_step(self.read_mean_step(version)).save(self._drift_path)
             self._write_record(record, is_pending=False, merged_version=version and version.number)
+
+    @translate_state_errors()
+    def _discard_duplicate(self) -> None:
+        self._drift_path.unlink(missing_ok=True)
+        self._write_record(self.read_record(), is_pending=False, is_duplicate=False)
 
     def _wait_for_version(self, receipt: Receipt) -> tuple[Receipt, Version]:
         while True:

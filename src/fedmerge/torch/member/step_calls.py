@@ -16,7 +16,8 @@ from weakref import WeakKeyDictionary, WeakMethod
 import torch
 from torch import distributed
 
-from fedmerge.torch.member.ranks import RankGroup, create_process_group
+from fedmerge.torch.member.process_groups import create_process_group
+from fedmerge.torch.member.ranks import RankGroup
 
 # A rank announces the index of a callback, or one of these.
 _WAITING, _JOINED = -1, -2

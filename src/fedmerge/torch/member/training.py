@@ -22,7 +22,8 @@ from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.class_mapping import ClassMapping
-from fedmerge.torch.data.samplers import is_dispatched_loader, unwrap_loader
+from fedmerge.torch.data.samplers import unwrap_loader
+from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.drift import DriftState
@@ -86,20 +87,29 @@ class LocalTraining:
         unpack_batch: BatchUnpacker | None,
         loss_function: LossFunction | None,
         check_inputs: bool,
+        sharding: Sharding | None = None,
     ) -> None:
+        validate_sharding(sharding)
         if loss_function is not None:
             refuse_classifier_options(
                 class_names=class_names, class_counts=class_counts, unpack_batch=unpack_batch
             )
         check_reiterable(loader, "loader")
-        is_dispatched = is_dispatched_loader(loader)
+        training_loader = loader
         loader = unwrap_loader(loader, keeps_device=loss_function is not None)
         counts = None if class_counts is None else validate_class_counts(convert_class_counts(class_counts))
         self.trainer = RoundTrainer(
             model, loader, self._count_labels, class_names, loss_function=loss_function
         )
         self.source = DataSource(
-            loader, unpack_batch, self.trainer.class_names, counts, loss_function, check_inputs, is_dispatched
+            loader,
+            unpack_batch,
+            self.trainer.class_names,
+            counts,
+            loss_function,
+            check_inputs,
+            training_loader,
+            sharding,
         )
         self._model, self._ranks = model, ranks
         self._last_rank_count = ranks.size
@@ -110,6 +120,10 @@ class LocalTraining:
         self._has_optimizer = False
         self._initial_shapes = {name: item.shape for name, item in get_parameters(model).items()}
         self._has_read_rows = False
+
+    @property
+    def is_in_round(self) -> bool:
+        return self._round is not None
 
     def get_row_names(self) -> RowNames | None:
         self._has_read_rows = True
@@ -293,7 +307,11 @@ class LocalTraining:
         names = self.source.class_names
         if names is None or spec.class_names is None or self._has_read_rows:
             return False
-        has_row_per_label = self._initial_shapes[spec.class_tensor_names[0]][0] == len(names)
+        weight_name = spec.class_tensor_names[0]
+        shape = self._initial_shapes.get(weight_name)
+        has_row_per_label = shape is not None and spec.class_tensor_names.count_classes(
+            weight_name, shape
+        ) == len(names)
         return has_row_per_label and spec.class_names[: len(names)] != match_class_names(
             names, spec.class_names
         )

@@ -8,7 +8,7 @@ on, whatever the sampler does. journal/design/member-streams.md has the alternat
 import hashlib
 import logging
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -22,21 +22,19 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import IMPORTANCE_SAMPLE_COUNT
-from fedmerge.importance.class_statistics import MIN_EXACT_SAMPLE_COUNT
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, parse_batch, read_item_labels
-from fedmerge.torch.data.fingerprints import select_arrays
 from fedmerge.torch.data.label_counts import (
-    LoaderSummary,
     expand_label_counts,
     summarize_loader,
 )
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
+    is_dispatched_loader,
     is_indexed_loader,
     list_sample_indices,
     rebuild_loader,
 )
-from fedmerge.torch.data.shards import compute_loader_fingerprints, select_shard_ranks
+from fedmerge.torch.data.sharding import Sharding, describe_shard, select_shard_ranks
 from fedmerge.torch.data.streams import LoaderPrefix, limit_epoch, limit_stream
 from fedmerge.torch.member.argument_check import ArgumentCheck
 from fedmerge.torch.member.input_check import InputCheck, LoaderInputs, LoopMonitor, capture_loss_inputs
@@ -60,7 +58,10 @@ _MIN_UNMIXED_PROBABILITY = 0.8
 
 @dataclass(frozen=True)
 class DataSource:
-    """The arguments of ``Member`` that describe its data. With a loss function, every label counts as 0."""
+    """The arguments of ``Member`` that describe its data. With a loss function, every label counts as 0.
+
+    One rank can read ``loader`` without the others, unlike the ``training_loader`` of the loop.
+    """
 
     loader: Iterable[Any]
     unpack_batch: BatchUnpacker | None
@@ -68,7 +69,12 @@ class DataSource:
     class_counts: Array | None
     loss_function: LossFunction | None
     check_inputs: bool
-    is_dispatched: bool
+    training_loader: Iterable[Any]
+    sharding: Sharding | None
+
+    @property
+    def is_dispatched(self) -> bool:
+        return is_dispatched_loader(self.training_loader)
 
     @property
     def has_labels(self) -> bool:
@@ -86,19 +92,6 @@ class DataSource:
         batch = parse_batch(root, item, self.unpack_batch)
         return list_tensors(batch.inputs), batch.get_class_indices()
 
-    def read_fields(self, root: nn.Module, item: Any) -> Iterable[tuple[Hashable, Any]]:
-        """Return what identifies the samples. A string that the loss ignores, such as a path, does not."""
-        if self.loss_function is None:
-            batch = parse_batch(root, item, self.unpack_batch)
-            return [("inputs", batch.inputs), ("labels", batch.get_class_indices().tolist())]
-        arrays, has_other_values = select_arrays(item)
-        zeros = self.read_labels(root, item).tolist()  # Their checksum counts the samples.
-        fields: list[tuple[Hashable, Any]] = [("arrays", arrays), ("labels", zeros)]
-        if has_other_values:
-            inputs = capture_loss_inputs(root, self.loss_function, item, includes_submodules=True)
-            fields.append(("inputs", inputs or item))
-        return fields
-
     def read_first_items(self, root: nn.Module, sample_limit: int) -> Iterator[Any]:
         return iter(LoaderPrefix(self.loader, partial(self.read_labels, root), sample_limit))
 
@@ -113,6 +106,7 @@ class TrainingData:
     def __init__(self, model: nn.Module, source: DataSource, spec: ModelSpec, ranks: RankGroup) -> None:
         self._model, self._source, self._ranks = model, source, ranks
         self._loader_inputs, self._reads_inputs = LoaderInputs(), source.check_inputs
+        shard_ranks, self._copy_count = self._find_shard_ranks()
         with isolate_model(model, source.loader) as root:
             label_count = ranks.run_on_all_ranks(partial(_count_labels, root, source, spec))[0]
             read_limit = 2 * IMPORTANCE_SAMPLE_COUNT + _READ_COUNT_PER_LABEL * label_count
@@ -121,7 +115,6 @@ class TrainingData:
             summaries = ranks.run_on_all_ranks(
                 partial(summarize_loader, source.loader, read_labels, self._read_limit)
             )
-            shard_ranks, self._max_copy_count = self._find_shard_ranks(root, summaries)
         self._label_names = source.class_names or tuple(map(str, range(label_count)))
         self._estimated_counts = expand_label_counts(
             sum((summary.label_counts for summary in summaries), Counter()), label_count
@@ -136,20 +129,17 @@ class TrainingData:
         self._last_labels: tuple[Tensor, Tensor] | None = None
         self._unlabeled_batch_size = 0
 
-    def _find_shard_ranks(self, root: nn.Module, summaries: list[LoaderSummary]) -> tuple[list[int], int]:
-        """Return one rank for each distinct set of samples, and how many of these may be copies."""
-        source = self._source
-        if self._ranks.size == 1 or source.is_dispatched:
+    def _find_shard_ranks(self) -> tuple[list[int], int]:
+        """Return one rank for each distinct set of samples, and how many ranks train on each sample."""
+        source, ranks = self._source, self._ranks
+        if ranks.size == 1:
             return [0], 1
-        compute_fingerprints = partial(
-            compute_loader_fingerprints,
-            source.loader,
-            partial(source.read_labels, root),
-            partial(source.read_fields, root),
-            self._read_limit,
-            all(summary.sample_count for summary in summaries),
+        shards = ranks.run_on_all_ranks(
+            partial(describe_shard, source.training_loader, ranks.rank, ranks.size)
         )
-        return select_shard_ranks(self._ranks.run_on_all_ranks(compute_fingerprints))
+        sharding = ranks.run_on_first_rank(lambda: source.sharding)
+        copy_count = ranks.size if sharding == "replicated" and not any(shards) else 1
+        return select_shard_ranks(sharding, shards), copy_count
 
     def _inspect_item(self, root: nn.Module, item: Any) -> Array:
         """Return the labels of ``item``, and add its inputs to the reference of the input checks."""
@@ -196,7 +186,7 @@ class TrainingData:
             return self._dataset_size
         read_count = sum(shard.label_counts.total() for shard in self._shards)
         limit = sum(shard.sample_count or shard.declared_count or np.inf for shard in self._shards)
-        return round(max(min(float(self._trained_counts.sum()), limit), read_count))
+        return round(max(min(float(self._trained_counts.sum()) / self._copy_count, limit), read_count))
 
     def name_counts(self) -> tuple[NamedCounts, NamedCounts]:
         """Return the first estimate, and the labels that all ranks have trained on up to the last step."""
@@ -319,11 +309,6 @@ class TrainingData:
             sample_count = update_options.get("sample_count") or options.get("sample_count") or counts.sum()
             batches = source.read_first_batches(root, self._read_limit)
             distinct_counts = counts * (float(sample_count) / counts.sum())
-            if options.get("sample_count") == sample_count:
-                # The counts may include copies, and a class that would be rare without them needs noise.
-                min_counts = distinct_counts / self._max_copy_count
-                is_rare = np.rint(min_counts) < MIN_EXACT_SAMPLE_COUNT
-                distinct_counts = np.where(is_rare, min_counts, distinct_counts)
             return self._recorder.collect_samples(self._ranks, batches, distinct_counts), options
 
     def _limit_epoch(self) -> Iterable[Any]:

@@ -22,6 +22,7 @@ from fedmerge.torch.data.samplers import (
     has_index_batches,
     list_epoch_batches,
     list_sample_indices,
+    read_index_batches,
     rebuild_loader,
 )
 from fedmerge.torch.data.slicing import slice_item
@@ -151,8 +152,7 @@ def sample_batches(loader: Iterable[Any], sample_limit: int, generator: np.rando
     selected = set(select_sample_indices(len(sizes), batch_limit, generator).tolist())
     if index_batches and can_rebuild_loader(loader):
         index_batches = [index_batches[index] for index in sorted(selected)]
-        subset_loader = create_loader(loader, batch_sampler=index_batches)
-        batches: Iterator[tuple[Any, int]] = zip(subset_loader, map(len, index_batches), strict=True)
+        batches = read_index_batches(loader, index_batches)
     else:
         batches = (
             (item, count_batch_samples(item)) for index, item in enumerate(loader) if index in selected

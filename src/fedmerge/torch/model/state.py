@@ -20,6 +20,7 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.tensor_file import describe_array, write_tensor_file
 from fedmerge.formats.update_schema import validate_model_entries
+from fedmerge.torch.data.loader_state import list_loader_generators, preserve_loader_state
 from fedmerge.torch.model.classifier_rows import (
     get_recorded_classes,
     list_resized_tensors,
@@ -126,6 +127,16 @@ def preserve_random_state(cuda_devices: Sequence[int] = ()) -> Iterator[None]:
 
 
 @contextmanager
+def use_fixed_seeds() -> Iterator[None]:
+    """Seed the global generators of the CPU, and restore their states on exit."""
+    with preserve_random_state():
+        random.seed(0)
+        np.random.seed(0)
+        torch.default_generator.manual_seed(0)
+        yield
+
+
+@contextmanager
 def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
     """Yield the unwrapped model in eval mode; then restore all of its state, and the random generators.
 
@@ -158,22 +169,12 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
             torch.backends.cudnn.enabled = False
         if "torch._dynamo" in sys.modules:  # Importing it takes a second, and nothing is compiled without it.
             stack.enter_context(torch.compiler.set_stance("force_eager"))
-        objects = list_reachable_objects(root, _list_generators(loader))
+        objects = list_reachable_objects(root, list_loader_generators(loader))
         snapshots = stack.enter_context(preserve_values(objects))
         stack.enter_context(preserve_attributes(root))
+        stack.enter_context(preserve_loader_state(loader))
         set_evaluation_mode(root, snapshots)
         yield root
-
-
-def _list_generators(source: Any) -> list[Any]:
-    """List the ``generator`` attributes of a loader or a sampler, and of those that it wraps."""
-    if source is None:
-        return []
-    samplers = (getattr(source, name, None) for name in ("sampler", "batch_sampler", "loader"))
-    return [
-        getattr(source, "generator", None),
-        *(item for sampler in samplers for item in _list_generators(sampler)),
-    ]
 
 
 def get_state_tensors(model: nn.Module) -> dict[str, Tensor]:

@@ -13,10 +13,9 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_map, tree_map_only
 
 from fedmerge.formats.spec import ModelSpec, TensorSpec
-from fedmerge.torch.data.fingerprints import use_fixed_seeds
 from fedmerge.torch.model.inference import ModelFunction, prepare_arguments, run_model
 from fedmerge.torch.model.operations import Call, OperationMode
-from fedmerge.torch.model.state import get_first_parameter
+from fedmerge.torch.model.state import get_first_parameter, use_fixed_seeds
 
 # Reordered float64 sums differ by about 1e-15, and a wrong permutation by more than 1e-6.
 RELATIVE_TOLERANCE = 1e-10
