@@ -11,3 +11,5 @@ runs. Without a quorum, the admission port keeps serving it.
 member. Such a voter exits once its certificate is refused, although the quorum can need it.
 
 **Test.** `test_voter_with_an_empty_data_directory_refuses_a_retired_certificate`, which is marked `xfail`.
+
+**Later.** A node now keeps the serials outside its data directory too, and reads them from the quorum before etcd starts.

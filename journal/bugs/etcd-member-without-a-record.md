@@ -10,3 +10,5 @@
 Adding the name with `--voter` and declaring it lost does remove the member.
 
 **Test.** `test_member_whose_record_an_earlier_release_replaced_is_removed`, which is marked `xfail`.
+
+**Later.** `cluster nodes --wait` now waits for such a member, and the nodes remove it after the voter timeout if it does not vote.

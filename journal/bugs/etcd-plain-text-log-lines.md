@@ -10,3 +10,5 @@
 its etcd member once the pipe is full. The documented `jq` command skips these lines.
 
 **Test.** `test_voter_logs_only_json_lines` in tests/cluster/test_logs.py, an expected failure.
+
+**Later.** The node now reads etcd's output through a pipe, and logs each line of plain text as JSON.

@@ -1,4 +1,4 @@
-# K31, open: a voter can forget its vote
+# K31: a voter can forget its vote
 
 **Found by.** A reading of the admission rule.
 
@@ -18,3 +18,5 @@ and none was built:
 
 **Test.** `test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` in tests/cluster/test_voter_changes.py, an
 expected failure.
+
+**Later.** [lost-votes.md](../design/lost-votes.md) has the fix for the case that remained here.

@@ -1,4 +1,4 @@
-# K43, open: a restart stops service while one of three voters is down
+# K43: a restart stops service while one of three voters is down
 
 **Found by.** A reading of the admission rule.
 
@@ -11,3 +11,5 @@ writes.
 
 **Test.** `test_two_intact_voters_of_three_start_without_the_third` in tests/cluster/test_admission_histories.py, an
 expected failure.
+
+**Later.** [voter-replacement.md](../design/voter-replacement.md) has the fix for the case that remained here.

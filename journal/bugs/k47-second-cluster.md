@@ -19,3 +19,5 @@ cluster, because that is also what a first start looks like.
 
 **Tests.** In `tests/cluster/test_voter_changes.py`: `test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`,
 `test_added_voter_keeps_its_log_if_the_founders_have_another_history`.
+
+**Later.** [explicit-cluster-creation.md](../design/explicit-cluster-creation.md) has the fix for the case that remained here.

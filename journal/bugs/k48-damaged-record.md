@@ -17,3 +17,5 @@ would have needed a stop of all nodes, and a second key per record would have do
 checksum does not cover markers or etcd's own fields, such as a key's revision.
 
 **Tests.** The first four in `tests/metadata/test_integrity.py`.
+
+**Later.** [voter-consistency.md](../design/voter-consistency.md) has the fix for the case that remained here.

@@ -18,3 +18,5 @@ edit the lists, as after any other change of the voters.
 **Test.** `test_restore_keeps_a_voter_that_reuses_a_lost_name` and `test_voters_with_different_lists_create_no_etcd_cluster`.
 
 **Cost.** None.
+
+**Later.** [explicit-cluster-creation.md](../design/explicit-cluster-creation.md) has the fix for the case that remained here.

@@ -22,3 +22,5 @@ that directory would then start without its report.
 **Test.** tests/cluster/test_restore_with_lost_voters.py, with an xfail test for the restart.
 
 **Cost.** None.
+
+**Later.** [explicit-cluster-creation.md](../design/explicit-cluster-creation.md) has the fix for the case that remained here.
