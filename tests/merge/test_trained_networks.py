@@ -106,7 +106,6 @@ def test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_ra
     assert (model.eval()(inputs).argmax(dim=1) == labels).float().mean() > 0.9
 
 
-@pytest.mark.xfail(reason="No member can measure the class means of the first merged backbone.", strict=True)
 def test_first_version_from_independent_starts_beats_most_members_of_a_deep_network():
     torch.manual_seed(0)
     centers, test_labels = torch.randn(12, 32), torch.arange(1200) % 12

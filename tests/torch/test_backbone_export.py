@@ -63,6 +63,10 @@ def test_backbone_of_an_architecture_gives_its_features(name):
     check_features(create_model(name))
 
 
+def test_backbone_of_a_channels_last_model_gives_its_features():
+    check_features(create_model("resnet").to(memory_format=torch.channels_last))
+
+
 FUNCTIONS = {
     "activations": lambda: nn.Sequential(
         *(nn.GELU("tanh"), nn.SiLU(True), nn.Mish(), nn.ELU(), nn.PReLU(4), nn.LeakyReLU(inplace=True)),

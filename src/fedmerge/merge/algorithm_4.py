@@ -4,7 +4,7 @@
 2. ``outliers`` gives each input a weight factor.
 3. ``preparation`` reads the inputs as the objective J does: rebased, scaled, and without rare changes.
 4. ``objective`` defines each component's term of J, and proposes tensors: ``averaging`` for a layer, and
-   ``classifier`` for a head with class statistics.
+   ``classifier`` for a head with class statistics, after ``reference`` has measured the merged backbone.
 5. ``guard`` scores the proposals as they would be published, and selects the best.
 
 ``builder`` arranges these steps as tasks, and this module adds the views through which they read.

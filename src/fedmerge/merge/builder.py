@@ -7,7 +7,7 @@
 for the guard. A layer that every input omits has no candidates: its publish task copies the base.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -28,6 +28,7 @@ from fedmerge.merge.memory import estimate_component_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_reports
 from fedmerge.merge.preparation import InputPreparer
+from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, Measurement, list_measured_inputs
 from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
@@ -49,20 +50,26 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     outlier_key, objective_keys, output_tasks = tasks[-1].key, [], []
     output_keys: dict[str, str] = {}
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
-    for component in list_components(plan.spec):
+    candidate_keys: dict[str, Sequence[str]] = {}
+    for component in sorted(list_components(plan.spec), key=partial(supports_discriminant, plan)):
         aliases = {t.name: t.tied_to for t in tied_tensors if t.tied_to in component.tensor_names}
         sources = {name: aliases.get(name) or name for name in (*component.tensor_names, *aliases)}
         output_keys |= dict.fromkeys(sources, publish_key := f"publish/{component.name}")
         is_omitted = component.layers and is_omitted_by_all(plan, component.tensor_names)
         if not is_omitted or plan.scored_indices:
-            preparer = InputPreparer(plan, rules.parameters, alignment, outlier_key, component)
-            tasks += _build_scoring_tasks(preparer, rules)
+            reference_tasks = []
+            if supports_discriminant(plan, component) and list_measured_inputs(plan):
+                reference_tasks = _build_reference_tasks(plan, rules, outlier_key, candidate_keys)
+            other_names = list(candidate_keys if reference_tasks else ())
+            preparer = InputPreparer(plan, rules.parameters, alignment, outlier_key, component, other_names)
+            tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
             objective_keys.append(tasks[-1].key)
         if is_omitted:
             reads = _list_model_reads([BASE_INDEX], component)
             output_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
         else:
             output_tasks += _build_output_tasks(plan, component, sources, tasks[-1].dependencies[:2])
+            candidate_keys |= dict.fromkeys(component.tensor_names, tasks[-1].dependencies[:2])
     function = partial(apply_guard, plan, outlier_key, objective_keys)
     tasks.append(Task(GUARD_KEY, function, dependencies=(*objective_keys, outlier_key)))
     choice = Task(CHOICE_KEY, lambda context: {})
@@ -82,13 +89,33 @@ def _list_model_reads(indices: Sequence[int], component: Component) -> tuple[Ten
     return tuple(TensorReference(i, WEIGHT_PREFIX + name) for i in indices for name in component.tensor_names)
 
 
-def _build_scoring_tasks(preparer: InputPreparer, rules: MergeRules) -> list[Task]:
+def _build_reference_tasks(
+    plan: MergePlan, rules: MergeRules, outlier_key: str, candidate_keys: Mapping[str, Sequence[str]]
+) -> list[Task]:
+    """``candidate_keys`` has the unaligned and any aligned candidate of each merged tensor of the backbone."""
+    measurement = Measurement(plan, outlier_key, rules.reference_parameters)
+    unaligned = {name: keys[:1] for name, keys in candidate_keys.items()}
+    tasks = [*measurement.tasks, *measurement.build_candidate_tasks("unaligned", unaligned)]
+    if unaligned != (aligned := {name: keys[::-1] for name, keys in candidate_keys.items()}):
+        tasks += measurement.build_candidate_tasks("aligned", aligned, MOVED_KEY)
+    return tasks
+
+
+def _list_regression_keys(reference_tasks: Sequence[Task], order: str) -> list[str]:
+    return [task.key for task in reference_tasks if task.key.startswith(REGRESSIONS_PREFIX + order)]
+
+
+def _build_scoring_tasks(
+    preparer: InputPreparer, rules: MergeRules, reference_tasks: Sequence[Task]
+) -> list[Task]:
     """Return a component's tasks up to the guard. The last one's first dependencies are the candidates."""
     name = preparer.component.name
-    guard, tasks = _build_candidate_tasks(preparer, rules, is_aligned=False)
+    regression_keys = _list_regression_keys(reference_tasks, "unaligned")
+    guard, tasks = _build_candidate_tasks(preparer, rules, regression_keys, is_aligned=False)
     unaligned, keys = tasks[-1], [tasks[-1].key]
     if preparer.alignment_keys:
-        _, conditional_tasks = _build_candidate_tasks(preparer, rules, is_aligned=True)
+        regression_keys = _list_regression_keys(reference_tasks, "aligned") or regression_keys
+        _, conditional_tasks = _build_candidate_tasks(preparer, rules, regression_keys, is_aligned=True)
         keys += [conditional_tasks[-1].key, f"rescored/{name}"]
         function, dependencies = partial(guard.score_candidate, keys[1]), (*unaligned.dependencies, keys[1])
         conditional_tasks.append(
@@ -103,7 +130,7 @@ def _build_scoring_tasks(preparer: InputPreparer, rules: MergeRules) -> list[Tas
 
 
 def _build_candidate_tasks(
-    preparer: InputPreparer, rules: MergeRules, is_aligned: bool
+    preparer: InputPreparer, rules: MergeRules, regression_keys: Sequence[str], is_aligned: bool
 ) -> tuple[ComponentGuard, list[Task]]:
     """Return the tasks of the component's parts in one unit order, and last that of its candidate."""
     plan, component = preparer.plan, preparer.component
@@ -113,7 +140,7 @@ def _build_candidate_tasks(
     if supports_discriminant(plan, component):
         reads = tuple(dict.fromkeys([*reads, *list_discriminant_reads(plan, component.layers[0])]))
         parts = list_classifier_parts(plan, component, reads)
-    part_keys = {part.name: f"{key}/{part.name}" for part in parts}
+    part_keys = {part.name: f"{key}/{part.name}" for part in parts} | {key: key for key in regression_keys}
     guard = ComponentGuard(preparer, rules.classifier_parameters, is_aligned, part_keys)
     dependencies = (*preparer.alignment_keys, preparer.outlier_key)
     size = len(plan.inputs) * sum(plan.spec.tensors_by_name[n].element_count for n in component.tensor_names)

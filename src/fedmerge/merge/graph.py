@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SideOutputKind
 from fedmerge.formats.spec import ModelSpec
@@ -23,6 +24,9 @@ BASE_INDEX = -1
 
 Older base models have the indices -2, -3 and so on. Their numbering does not affect the result.
 """
+
+REFERENCE_INDEX = -(1 << 20)
+"""The input index of the operator's reference inputs, below that of any model."""
 
 
 @dataclass(frozen=True)
@@ -72,6 +76,7 @@ class MergePlan:
     retirement_masks: Mapping[int, Array] = field(default_factory=dict, compare=False)
     noise_variance: float = 0.0
     scored_indices: tuple[int, ...] = ()
+    reference_inputs: ReferenceInputs | None = None
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

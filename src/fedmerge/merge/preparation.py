@@ -31,10 +31,14 @@ class InputPreparer:
         alignment: Alignment,
         outlier_key: str,
         component: Component,
+        other_names: Sequence[str] = (),
     ) -> None:
+        """The component's term also depends on the unit order of the tensors ``other_names``."""
         self.plan, self.component, self.outlier_key = plan, component, outlier_key
         self._parameters, self._alignment = parameters, alignment
-        self._groups = get_tensor_groups(plan.spec.tensors_by_name[name] for name in component.tensor_names)
+        self._groups = get_tensor_groups(
+            plan.spec.tensors_by_name[name] for name in (*component.tensor_names, *other_names)
+        )
         self.alignment_keys = alignment.get_dependencies(self._groups)
 
     def _list_accepted_inputs(self, context: TaskContext) -> list[int]:

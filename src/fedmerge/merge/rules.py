@@ -6,6 +6,7 @@ from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.reference.parameters import ReferenceParameters
 
 
 @dataclass(frozen=True)
@@ -14,3 +15,4 @@ class MergeRules:
     alignment_parameters: AlignmentParameters = field(default_factory=AlignmentParameters)
     classifier_parameters: ClassifierParameters = field(default_factory=ClassifierParameters)
     outlier_parameters: OutlierParameters = field(default_factory=OutlierParameters)
+    reference_parameters: ReferenceParameters = field(default_factory=ReferenceParameters)

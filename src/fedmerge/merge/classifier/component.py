@@ -3,9 +3,15 @@
 from fedmerge.merge.averaging.component_term import AveragedComponent
 from fedmerge.merge.averaging.components import Component, ComponentPart
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.classifier.layer import correct_classifier, group_statistics, merge_classifier
+from fedmerge.merge.classifier.layer import (
+    correct_classifier,
+    fit_first_classifier,
+    group_statistics,
+    merge_classifier,
+)
+from fedmerge.merge.classifier.measurement import read_measured_inputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.plain_mean import list_mean_parts
+from fedmerge.merge.classifier.plain_mean import assemble_mean, list_mean_parts
 from fedmerge.merge.classifier.term import FittedClassifier
 from fedmerge.merge.classifier.trained_rows import list_row_parts
 from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
@@ -34,6 +40,9 @@ def create_classifier_term(
         return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
     if inputs.plan.has_base:
         tensors, refitted, classes = merge_classifier(inputs, layer, groups, parameters)
+    elif len(measured := read_measured_inputs(inputs, groups[0])) == len(groups[0]):
+        weight, refitted = assemble_mean(inputs, layer)[str(layer.weight)], {}
+        tensors, classes = fit_first_classifier(inputs, layer, measured, weight, parameters)
     else:
         averaged, refitted = AveragedComponent(inputs, component).compute_solution(), {}
         tensors, classes = correct_classifier(inputs, layer, groups, averaged, parameters)

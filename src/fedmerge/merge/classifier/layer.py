@@ -24,6 +24,12 @@ from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discrimi
 from fedmerge.merge.classifier.estimation import estimate_classes
 from fedmerge.merge.classifier.gaussians import GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
+from fedmerge.merge.classifier.measurement import (
+    MeasuredInput,
+    map_base_classes,
+    map_own_statistics,
+    read_measured_inputs,
+)
 from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -122,6 +128,24 @@ def correct_classifier(
     }, classes
 
 
+def fit_first_classifier(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    measured: list[MeasuredInput],
+    averaged_weight: Array,
+    parameters: ClassifierParameters,
+) -> tuple[Arrays, GaussianClasses]:
+    """Return a discriminant and its classes, for independent starts whose merged backbone was measured."""
+    members = [map_own_statistics(inputs, layer, item) for item in measured]
+    weight = _compute_effective_rows(inputs, averaged_weight.astype(np.float32))
+    classes = estimate_classes([members], weight, np.zeros(len(weight)), parameters)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    calibration = measure_calibration(inputs, pairs, weight, parameters)
+    discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
+    _, bias_scale = read_bias_scales(inputs)
+    return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
+
+
 def merge_classifier(
     inputs: AlignedInputs,
     layer: LayerSpec,
@@ -153,7 +177,10 @@ def merge_classifier(
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
-        classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
+        if measured := read_measured_inputs(inputs, groups[0]):
+            classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
+        else:
+            classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
     add_trained_changes(inputs, trained_weight)
     base_weight = _compute_effective_rows(inputs, trained_weight)

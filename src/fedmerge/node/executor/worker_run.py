@@ -208,7 +208,7 @@ class WorkerRun:
         await self._write_reports(report)
 
     def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
-        """A task without reads only selects or stacks results, so it runs here, without copying them."""
+        """A task without reads or memory only selects or stacks results, so it runs here, without copies."""
 
         def get_result(key: str) -> Arrays:
             if (result := self.results.get(key)) is not None:
@@ -221,7 +221,7 @@ class WorkerRun:
             return self._processes.run_task(task.key, open_batch, get_result)
 
         start_time = time.perf_counter()
-        if not task.reads:
+        if not (task.reads or task.memory_bytes):
             result = run_with_default_floats(task.function, ResultContext(get_result))
         else:
             try:

@@ -27,6 +27,13 @@ def _get_address(tensor: Tensor) -> int:
     return int(tensor.untyped_storage().data_ptr())
 
 
+def _keeps_elements(tensor: Tensor, shape: list[int], strides: list[int], offset: int | None = None) -> bool:
+    """Return whether ``as_strided`` changes only the strides of axes of length 1, as for channels_last."""
+    return (offset, tuple(shape)) == (None, tensor.shape) and all(
+        length == 1 or old == new for length, old, new in zip(shape, tensor.stride(), strides, strict=True)
+    )
+
+
 class GraphRecorder(TorchDispatchMode):
     """A tensor that depends on neither ``inputs`` nor the state dictionary ``tensors`` becomes a constant."""
 
@@ -70,6 +77,8 @@ class GraphRecorder(TorchDispatchMode):
         reads_only_shapes = name.startswith("new_") or name.endswith("_like")
         if reads_only_shapes or not any(map(self._is_recorded, tensors)):
             return func(*args, **kwargs)
+        if name in ("as_strided", "as_strided_") and _keeps_elements(*args):
+            name = "alias"
         rule = RULES.get(name.removesuffix("_"))
         if rule is None:
             try:

@@ -1,0 +1,105 @@
+"""Maps the inputs' class statistics to the merged features, by the regressions on the reference inputs."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.residual_codes import decode_residuals
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
+from fedmerge.merge.averaging.class_statistics import read_class_statistics
+from fedmerge.merge.averaging.factors import Factor
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier.gaussians import GaussianClasses, Whitening
+from fedmerge.merge.classifier.neighbors import Neighborhoods
+from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.pooling import InputStatistics, average_means, compute_covariance
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all
+from fedmerge.merge.reference.regression import Regression
+from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, decode_regressions
+from fedmerge.merge.shares import normalize_weights
+
+_ROOT_DAMPING = 0.001
+
+MeasuredInput = tuple[InputStatistics, Regression]
+
+
+def read_measured_inputs(inputs: AlignedInputs, members: Sequence[InputStatistics]) -> list[MeasuredInput]:
+    """Return the ``members`` that have a regression; none unless three quarters of them do."""
+    regressions = decode_regressions(inputs.read_parts(REGRESSIONS_PREFIX))
+    digests = (inputs.plan.inputs[member.input_index].digest for member in members)
+    pairs = [
+        (item, regressions[key]) for item, key in zip(members, digests, strict=True) if key in regressions
+    ]
+    return pairs if 4 * len(pairs) >= 3 * len(members) else []
+
+
+def map_own_statistics(inputs: AlignedInputs, layer: LayerSpec, measured: MeasuredInput) -> InputStatistics:
+    """Return, in the merged features, the statistics that an input without a base has of its own."""
+    member, (matrix, offset, residual_covariance) = measured
+    stored = replace(inputs, permutations=[{}] * len(inputs.shares))
+    statistics = read_class_statistics(stored, layer, member.input_index)
+    roots = [
+        multiply_matrices(statistics.covariance.basis, matrix),
+        np.sqrt(statistics.covariance.diagonal).astype(np.float32)[:, None] * matrix,
+    ]
+    covariance = multiply_by_transpose(np.concatenate(roots)) + residual_covariance
+    factor = Factor(Whitening.from_covariance(covariance, _ROOT_DAMPING).root, np.zeros(len(offset)))
+
+    def read_means(selection: slice | Array) -> Array:
+        return np.asarray(multiply_matrices(statistics.read_means(selection), matrix) + offset)
+
+    return member._replace(statistics=statistics._replace(read_means=read_means, covariance=factor))
+
+
+def map_base_classes(
+    inputs: AlignedInputs,
+    measured: Sequence[MeasuredInput],
+    base: GaussianClasses,
+    neighborhoods: Neighborhoods,
+    parameters: ClassifierParameters,
+) -> GaussianClasses:
+    """Apply the mean of the inputs' regressions on the base's features to every class of ``base``.
+
+    A class also moves by the regressions on its holders' residuals or, without samples, with its neighbours.
+    """
+    size, shares = len(base.center), normalize_weights([member.share for member, _ in measured])
+    matrix, covariance = np.zeros((2, size, size), np.float32)
+    offset = np.zeros(size, np.float32)
+    for share, (_, regression) in zip(shares, measured, strict=True):
+        matrix += share * regression.matrix[:size]
+        offset += share * regression.offset
+        covariance += share * regression.covariance
+    residuals = [_map_residuals(inputs, member, regression.matrix[size:]) for member, regression in measured]
+    counts, shifts = average_means(residuals, base.means.shape)
+    covariance += compute_covariance(residuals, shifts, 1, parameters)
+    root = multiply_matrices(base.whitening.root, matrix)
+    whitening = Whitening.from_covariance(
+        multiply_by_transpose(root, covariance), parameters.covariance_damping
+    )
+    shifts *= (counts / (counts + 1)).astype(np.float32)[:, None]
+    neighborhoods.add_average(shifts, shifts)
+    means = whitening.whiten_features(multiply_matrices(base.means, root, add_to=shifts))
+    contraction = dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
+    center = multiply_matrices(base.center[None], matrix)[0] + offset
+    return base._replace(whitening=whitening, center=center, means=means, errors=contraction * base.errors)
+
+
+def _map_residuals(inputs: AlignedInputs, member: InputStatistics, matrix: Array) -> InputStatistics:
+    """Return the residuals of a member's feature map times ``matrix``, in the form of its class statistics."""
+    index, size, keys = member.input_index, len(matrix), FEATURE_MAP_KEYS
+    # The view applies the step to the residuals, but the regression has measured its effect already.
+    scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32) / inputs.step
+
+    def read_means(selection: slice | Array) -> Array:
+        rows = member.statistics.stored_rows[selection]
+        codes = inputs.context.read_tensor(index, keys.residual_codes, rows)
+        return multiply_matrices(decode_residuals(codes, scales[rows], size), matrix)
+
+    covariance = Factor(np.zeros((0, size), np.float32), np.zeros(size))
+    return member._replace(
+        statistics=member.statistics._replace(read_means=read_means, covariance=covariance)
+    )

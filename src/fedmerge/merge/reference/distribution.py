@@ -1,0 +1,68 @@
+"""Gives synthetic inputs the pooled mean and covariance of the first layer's input, from its Kronecker factors.
+
+So they have the scale of the members' data, whatever its preprocessing.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedmerge.formats.backbone import Shape
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.reference import MAX_FEATURE_COUNT
+from fedmerge.formats.reference_samples import create_synthetic_batch
+from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import get_kronecker_keys
+from fedmerge.merge.classifier.gaussians import Whitening
+from fedmerge.merge.graph import Arrays, MergePlan, TaskContext, TensorReference
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import sum_rows
+
+_COVARIANCE_DAMPING = 0.001
+
+
+def list_distribution_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
+    keys = get_kronecker_keys(layer.name)[:3]
+    return [TensorReference(i, key) for i, item in enumerate(plan.inputs) for key in keys if key in item.keys]
+
+
+def pool_distribution(
+    context: TaskContext, layer: LayerSpec, channel_count: int, indices: Sequence[int]
+) -> Arrays:
+    """Return the float32 ``mean`` (C,) and ``root`` (C, C) of the channels that ``layer`` reads.
+
+    With many channels, ``root`` (C,) has only their deviations. Of a convolution, the kernel's centre counts,
+    because it reads the least padding.
+    """
+
+    def read_channels(index: int, key: str) -> Array:
+        array = context.read_tensor(index, key)
+        patches = array.reshape(*array.shape[:-1], channel_count, -1)
+        return np.ascontiguousarray(patches[..., patches.shape[-1] // 2])
+
+    keys, share = get_kronecker_keys(layer.name), 1 / len(indices)
+    means = np.array([read_channels(index, keys.input_mean) for index in indices])
+    mean = (share * sum_rows(means)).astype(np.float32)
+    is_dense = channel_count <= MAX_FEATURE_COUNT
+    covariance = np.zeros((channel_count,) * (1 + is_dense), np.float32)
+    for index, offset in zip(indices, means - mean, strict=True):
+        basis = math.sqrt(share) * np.vstack([read_channels(index, keys.input_basis), offset])
+        diagonal = share * read_channels(index, keys.input_diagonal)
+        if is_dense:
+            multiply_by_transpose(basis, add_to=covariance)[np.diag_indices(channel_count)] += diagonal
+        else:
+            covariance += sum_rows(np.square(basis)) + diagonal
+    root = (
+        Whitening.from_covariance(covariance, _COVARIANCE_DAMPING).root if is_dense else np.sqrt(covariance)
+    )
+    return {"mean": mean, "root": root}
+
+
+def create_layer_batch(layer: LayerSpec, shape: Shape, distribution: Arrays, batch_index: int) -> Array:
+    """Return a synthetic input of ``layer`` with ``shape``, whose channels have ``distribution``."""
+    axis = -1 if layer.kind == "linear" else 1
+    values, root = np.moveaxis(create_synthetic_batch(shape, batch_index), axis, -1), distribution["root"]
+    rows = values.reshape(-1, len(root))
+    rows = (multiply_matrices(rows, root) if root.ndim == 2 else rows * root) + distribution["mean"]
+    return np.moveaxis(rows.reshape(values.shape), -1, axis)

@@ -1,0 +1,150 @@
+"""The tasks that run backbones on the reference inputs. Each takes some of the batches, or several models."""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import cached_property, partial
+from itertools import pairwise
+from typing import TypeVar
+
+import numpy as np
+
+from fedmerge.formats.backbone import Shape
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_backbone
+from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.graph import REFERENCE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.parallel import map_in_parallel
+from fedmerge.merge.reference.distribution import (
+    create_layer_batch,
+    list_distribution_reads,
+    pool_distribution,
+)
+from fedmerge.merge.reference.interpreter import Interpreter
+
+_DISTRIBUTION_KEY = "reference/distribution"
+_SECONDS_PER_COST = 3e-11
+_TASK_SECONDS = 1.0
+_MAX_PART_COUNT = 128
+_LIVE_VALUE_COUNT = 8
+
+Item = TypeVar("Item")
+TensorSources = Mapping[str, int | Sequence[str]]
+"""A model: for each tensor's name, an input index, or task keys whose first nonempty result has it."""
+
+
+def split_evenly(items: Sequence[Item], max_part_count: int) -> list[Sequence[Item]]:
+    count = min(max(max_part_count, 1), len(items))
+    bounds = (len(items) * part // max(count, 1) for part in range(count + 1))
+    return [items[start:stop] for start, stop in pairwise(bounds)]
+
+
+class ForwardPasses:
+    """Builds the tasks of a plan whose spec has a backbone, and later reads their features by a model's name."""
+
+    def __init__(self, plan: MergePlan, outlier_key: str) -> None:
+        assert plan.spec.backbone is not None
+        self._plan, self._backbone, self._outlier_key = plan, plan.spec.backbone, outlier_key
+        self._batches = range(count_batches(plan.spec))
+        self.sample_count = len(self._batches) * self._backbone.batch_size
+        self._pass_seconds = _SECONDS_PER_COST * plan.spec.backbone_cost * self.sample_count
+        self.task_keys: dict[str, list[str]] = {}
+        # Members that compute their own features do not know the pooled distribution.
+        is_fixed = plan.reference_inputs or (plan.has_base and has_large_backbone(plan.spec))
+        self._distribution_reads: list[TensorReference] = []
+        if (first_layer := self._backbone.first_layer) and not is_fixed:
+            self._layer = plan.spec.layers_by_name[first_layer.name]
+            self._distribution_reads = list_distribution_reads(plan, self._layer)
+        self._source = first_layer.operand if first_layer and self._distribution_reads else 0
+
+    @cached_property
+    def _shapes(self) -> list[Shape]:
+        return self._backbone.infer_shapes(self._plan.spec.backbone_shapes)
+
+    def build_shared_tasks(self) -> list[Task]:
+        task = Task(
+            _DISTRIBUTION_KEY, self._pool_distribution, (*self._distribution_reads,), (self._outlier_key,)
+        )
+        return [task] if task.reads else []
+
+    def build_tasks(self, models: Mapping[str, TensorSources], condition_key: str | None) -> list[Task]:
+        """``models`` is keyed by names that no other call uses."""
+        groups = split_evenly(list(models), round(len(models) * self._pass_seconds / _TASK_SECONDS * 4))
+        part_count = min(
+            round(self._pass_seconds / _TASK_SECONDS), _MAX_PART_COUNT // min(len(groups) or 1, 8)
+        )
+        weight_count = sum(math.prod(self._plan.spec.backbone_shapes[n]) for n in self._backbone.tensor_names)
+        memory_bytes = 4 * (2 * weight_count + _LIVE_VALUE_COUNT * max(map(math.prod, self._shapes)))
+        shared_keys = filter(None, [condition_key, _DISTRIBUTION_KEY if self._distribution_reads else None])
+        shared_reads = [TensorReference(REFERENCE_INDEX, INPUTS_KEY)] if self._plan.reference_inputs else []
+        dependencies, tasks = tuple(shared_keys), []
+        for names in groups:
+            sources = [item for name in names for item in models[name].items()]
+            reads = [TensorReference(i, WEIGHT_PREFIX + name) for name, i in sources if isinstance(i, int)]
+            result_keys = dict.fromkeys(
+                key for _, keys in sources if not isinstance(keys, int) for key in keys
+            )
+            for batches in split_evenly(self._batches, part_count):
+                task = Task(
+                    f"reference/features/{names[0]}/{batches[0]}",
+                    partial(self._run_models, {name: models[name] for name in names}, batches, condition_key),
+                    (*reads, *shared_reads),
+                    (*dependencies, *result_keys),
+                    self._pass_seconds * len(names) * len(batches) / len(self._batches),
+                    condition_key,
+                    memory_bytes + 4 * len(batches) * math.prod(self._shapes[self._source]),
+                )
+                tasks.append(task)
+                for name in names:
+                    self.task_keys.setdefault(name, []).append(task.key)
+        return tasks
+
+    def read_features(self, context: TaskContext, name: str) -> Array:
+        """Return the float32 features (N, D), in a task that depends on ``task_keys[name]``."""
+        return np.concatenate([context.get_result(key)[name] for key in self.task_keys[name]])
+
+    def _pool_distribution(self, context: TaskContext) -> Arrays:
+        indices = sorted({read.input_index for read in self._distribution_reads})
+        factors = context.get_result(self._outlier_key)["weight_factors"][indices]
+        # One input with the wrong scale would dominate the variance, so only the least discounted ones count.
+        indices = [
+            index for index, factor in zip(indices, factors, strict=True) if 2 * factor >= factors.max()
+        ]
+        channel_count = self._plan.spec.tensors_by_name[str(self._layer.weight)].shape[1]
+        return pool_distribution(context, self._layer, channel_count, indices)
+
+    def _run_models(
+        self,
+        models: Mapping[str, TensorSources],
+        batches: Sequence[int],
+        condition_key: str | None,
+        context: TaskContext,
+    ) -> Arrays:
+        if condition_key and not context.get_result(condition_key):
+            return {}
+        inputs = [self._create_batch(context, index) for index in batches]
+        features = {}
+        for name, sources in models.items():
+            interpreter = Interpreter(self._backbone, partial(_read_tensor, context, sources), self._source)
+            # The operations of a small backbone are too short to release the GIL for long.
+            element_count = self._plan.spec.backbone_cost if has_large_backbone(self._plan.spec) else 0
+            features[name] = np.concatenate(
+                map_in_parallel(interpreter.compute_features, inputs, element_count)
+            )
+        return features
+
+    def _create_batch(self, context: TaskContext, index: int) -> Array:
+        if file := self._plan.reference_inputs:
+            read_samples = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY)
+            return create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, index)
+        if not self._distribution_reads:
+            return create_synthetic_batch(self._backbone.input_shape, index)
+        distribution = context.get_result(_DISTRIBUTION_KEY)
+        return create_layer_batch(self._layer, self._shapes[self._source], distribution, index)
+
+
+def _read_tensor(context: TaskContext, sources: TensorSources, name: str) -> Array:
+    source, key = sources[name], WEIGHT_PREFIX + name
+    if isinstance(source, int):
+        return context.read_tensor(source, key)
+    return next(filter(None, map(context.get_result, source)))[key]

@@ -1,0 +1,90 @@
+"""Ridge regressions between the features that two models give to the same reference inputs."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.residual_codes import decode_residuals
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS
+from fedmerge.merge.kernels.cholesky import divide_by_damped
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+
+_MAX_TESTED_CLASS_COUNT = 1024
+
+TEST_KEYS = (CLASS_STATISTIC_KEYS.counts, CLASS_STATISTIC_KEYS.means, *FEATURE_MAP_KEYS)
+"""The tensors of an input that this module reads."""
+
+
+class Regression(NamedTuple):
+    """targets ≈ sources · matrix + offset, with the residuals' ``covariance`` (D, D). All are float32."""
+
+    matrix: Array
+    offset: Array
+    covariance: Array
+
+
+def fit_regression(sources: Array, targets: Array, ridge: float) -> Regression:
+    """``sources`` is float32 (N, S) and ``targets`` (N, D). ``ridge`` is relative to the mean variance."""
+    source_mean, target_mean = (
+        (sum_rows(rows) / len(rows)).astype(np.float32) for rows in (sources, targets)
+    )
+    sources, residuals = sources - source_mean, targets - target_mean
+    moment = multiply_by_transpose(sources)
+    damping = ridge * sum_floats(moment.diagonal()) / len(moment) or 1.0
+    matrix = np.ascontiguousarray(
+        divide_by_damped(multiply_matrices(residuals.T, sources), moment, damping).T
+    )
+    multiply_matrices(sources, -matrix, add_to=residuals)
+    offset = target_mean - multiply_matrices(source_mean[None], matrix)[0]
+    return Regression(matrix, offset, multiply_by_transpose(residuals) / np.float32(len(residuals)))
+
+
+def _read_feature_map(read_tensor: Callable[..., Array]) -> tuple[Array, Array]:
+    """Return float32 T (D, D) and t (D,), with which an input's features are about the base's · T + t."""
+    slopes, input_basis, output_basis, offset = (
+        read_tensor(key).astype(np.float32) for key in FEATURE_MAP_KEYS[1:5]
+    )
+    matrix = multiply_matrices(input_basis.T, output_basis)
+    matrix[read_tensor(FEATURE_MAP_KEYS.base_units), np.arange(len(offset))] += slopes
+    return matrix, offset
+
+
+def substitute_feature_map(read_tensor: Callable[..., Array], regression: Regression) -> Regression:
+    """Turn a regression on the features [b, h] into one on [b, e], where h = b T + t + e is the feature map.
+
+    The covariance then includes the contribution of e.
+    """
+    (matrix, offset), (base_rows, own_rows) = _read_feature_map(read_tensor), np.split(regression.matrix, 2)
+    root = np.sqrt(read_tensor(FEATURE_MAP_KEYS.residual_diagonal))[:, None] * own_rows
+    return Regression(
+        np.concatenate([base_rows + multiply_matrices(matrix, own_rows), own_rows]),
+        regression.offset + multiply_matrices(offset[None], own_rows)[0],
+        regression.covariance + multiply_by_transpose(root),
+    )
+
+
+def measure_explained_variance(read_tensor: Callable[..., Array], features: Array, ridge: float) -> float:
+    """Return how well the reference predicts an input's own class means from those in the base's features.
+
+    ``features`` (N, 2 D) are the base's and then the input's. The result is 1 for no error, and 0 for that of
+    the better of two trivial predictions: the mean of all classes, and no change. It is NaN if one is exact.
+    """
+    keys, rows = FEATURE_MAP_KEYS, slice(0, _MAX_TESTED_CLASS_COUNT)
+    counts, base_means, scales = (
+        read_tensor(key, rows).astype(np.float32) for key in (*TEST_KEYS[:2], keys.residual_scales)
+    )
+    matrix, offset = _read_feature_map(read_tensor)
+    size, means = len(offset), multiply_matrices(base_means, matrix) + offset
+    means += decode_residuals(read_tensor(keys.residual_codes, rows), scales, size)
+
+    def measure_error(predicted: Array) -> float:
+        return dot_all(counts.astype(np.float64), dot_rows(means - predicted, means - predicted))
+
+    regression = fit_regression(features[:, :size], features[:, size:], ridge)
+    error = measure_error(multiply_matrices(base_means, regression.matrix) + regression.offset)
+    center = multiply_matrices(counts[None] / np.float32(sum_floats(counts)), means)
+    return 1 - error / (min(measure_error(center), measure_error(base_means)) or math.nan)
