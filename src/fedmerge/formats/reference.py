@@ -24,7 +24,7 @@ MAX_FEATURE_COUNT = 2048
 """With more, the samples do not determine a regression on the features."""
 FEATURES_KEY_PATTERN = re.compile(r"reference_features/(synthetic|[0-9a-f]{64})")
 
-_MAX_SMALL_BACKBONE_COST = 50_000_000
+_MAX_SMALL_BACKBONE_COST = 10_000_000
 _MIN_SAMPLE_COUNT = 1024
 _SAMPLES_PER_FEATURE = 64
 

@@ -92,7 +92,7 @@ def _list_model_reads(indices: Sequence[int], component: Component) -> tuple[Ten
 def _build_reference_tasks(
     plan: MergePlan, rules: MergeRules, outlier_key: str, candidate_keys: Mapping[str, Sequence[str]]
 ) -> list[Task]:
-    """``candidate_keys`` has the unaligned and any aligned candidate of each merged tensor of the backbone."""
+    """``candidate_keys`` has the unaligned and any aligned candidate of each merged hidden tensor."""
     measurement = Measurement(plan, outlier_key, rules.reference_parameters)
     unaligned = {name: keys[:1] for name, keys in candidate_keys.items()}
     tasks = [*measurement.tasks, *measurement.build_candidate_tasks("unaligned", unaligned)]

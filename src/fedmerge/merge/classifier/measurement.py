@@ -89,7 +89,7 @@ def map_base_classes(
 
 
 def _map_residuals(inputs: AlignedInputs, member: InputStatistics, matrix: Array) -> InputStatistics:
-    """Return the residuals of a member's feature map times ``matrix``, in the form of its class statistics."""
+    """Return the residuals of a member's feature map times ``matrix``, as its class statistics."""
     index, size, keys = member.input_index, len(matrix), FEATURE_MAP_KEYS
     # The view applies the step to the residuals, but the regression has measured its effect already.
     scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32) / inputs.step

@@ -1,6 +1,6 @@
-"""Gives synthetic inputs the pooled mean and covariance of the first layer's input, from its Kronecker factors.
+"""Gives synthetic inputs the pooled mean and covariance of the first layer's input.
 
-So they have the scale of the members' data, whatever its preprocessing.
+The Kronecker factors hold both. The inputs get the scale of the members' data, whatever its preprocessing.
 """
 
 import math
@@ -13,9 +13,9 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import MAX_FEATURE_COUNT
 from fedmerge.formats.reference_samples import create_synthetic_batch
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.formats.update_schema import get_kronecker_keys
+from fedmerge.formats.update_schema import WEIGHT_PREFIX, get_kronecker_keys
 from fedmerge.merge.classifier.gaussians import Whitening
-from fedmerge.merge.graph import Arrays, MergePlan, TaskContext, TensorReference
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext, TensorReference
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import sum_rows
 
@@ -24,7 +24,18 @@ _COVARIANCE_DAMPING = 0.001
 
 def list_distribution_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
     keys = get_kronecker_keys(layer.name)[:3]
-    return [TensorReference(i, key) for i, item in enumerate(plan.inputs) for key in keys if key in item.keys]
+    indices = [index for index, item in enumerate(plan.inputs) if keys[0] in item.keys and not item.age]
+    compared = [*indices, BASE_INDEX] if indices and plan.has_base else []
+    weights = (TensorReference(i, WEIGHT_PREFIX + name) for i in compared for name in layer.tensor_names)
+    return [*(TensorReference(index, key) for index in indices for key in keys), *weights]
+
+
+def has_changed_layer(context: TaskContext, plan: MergePlan, layer: LayerSpec, index: int) -> bool:
+    """A reduced update omits the factors of an unchanged layer, so those of a whole one must not count."""
+    return not plan.has_base or any(
+        context.read_tensor(index, key).tobytes() != context.read_tensor(BASE_INDEX, key).tobytes()
+        for key in (WEIGHT_PREFIX + name for name in layer.tensor_names)
+    )
 
 
 def pool_distribution(

@@ -8,6 +8,6 @@ class ReferenceParameters:
     ridge: float = 0.02
     """Relative to the mean variance of a regression's sources."""
     residual_variance_weight: float = 0.5
-    probe_count: int = 4
+    probe_count: int = 7
     """The number of inputs whose own class means test the reference."""
     min_explained_variance: float = 0.1

@@ -13,17 +13,26 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_backbone
 from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.graph import REFERENCE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    REFERENCE_INDEX,
+    Arrays,
+    MergePlan,
+    Task,
+    TaskContext,
+    TensorReference,
+)
 from fedmerge.merge.parallel import map_in_parallel
 from fedmerge.merge.reference.distribution import (
     create_layer_batch,
+    has_changed_layer,
     list_distribution_reads,
     pool_distribution,
 )
 from fedmerge.merge.reference.interpreter import Interpreter
 
 _DISTRIBUTION_KEY = "reference/distribution"
-_SECONDS_PER_COST = 3e-11
+_SECONDS_PER_COST = 5e-11
 _TASK_SECONDS = 1.0
 _MAX_PART_COUNT = 128
 _LIVE_VALUE_COUNT = 8
@@ -40,7 +49,7 @@ def split_evenly(items: Sequence[Item], max_part_count: int) -> list[Sequence[It
 
 
 class ForwardPasses:
-    """Builds the tasks of a plan whose spec has a backbone, and later reads their features by a model's name."""
+    """Builds the tasks of a plan whose spec has a backbone, and reads their features by a model's name."""
 
     def __init__(self, plan: MergePlan, outlier_key: str) -> None:
         assert plan.spec.backbone is not None
@@ -55,7 +64,7 @@ class ForwardPasses:
         if (first_layer := self._backbone.first_layer) and not is_fixed:
             self._layer = plan.spec.layers_by_name[first_layer.name]
             self._distribution_reads = list_distribution_reads(plan, self._layer)
-        self._source = first_layer.operand if first_layer and self._distribution_reads else 0
+        self._source = first_layer.operand if first_layer and not is_fixed else 0
 
     @cached_property
     def _shapes(self) -> list[Shape]:
@@ -104,7 +113,10 @@ class ForwardPasses:
         return np.concatenate([context.get_result(key)[name] for key in self.task_keys[name]])
 
     def _pool_distribution(self, context: TaskContext) -> Arrays:
-        indices = sorted({read.input_index for read in self._distribution_reads})
+        indices = sorted({read.input_index for read in self._distribution_reads} - {BASE_INDEX})
+        indices = [index for index in indices if has_changed_layer(context, self._plan, self._layer, index)]
+        if not indices:
+            return {}
         factors = context.get_result(self._outlier_key)["weight_factors"][indices]
         # One input with the wrong scale would dominate the variance, so only the least discounted ones count.
         indices = [
@@ -137,10 +149,9 @@ class ForwardPasses:
         if file := self._plan.reference_inputs:
             read_samples = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY)
             return create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, index)
-        if not self._distribution_reads:
-            return create_synthetic_batch(self._backbone.input_shape, index)
-        distribution = context.get_result(_DISTRIBUTION_KEY)
-        return create_layer_batch(self._layer, self._shapes[self._source], distribution, index)
+        if self._distribution_reads and (distribution := context.get_result(_DISTRIBUTION_KEY)):
+            return create_layer_batch(self._layer, self._shapes[self._source], distribution, index)
+        return create_synthetic_batch(self._shapes[self._source], index)
 
 
 def _read_tensor(context: TaskContext, sources: TensorSources, name: str) -> Array:

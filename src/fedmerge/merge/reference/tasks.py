@@ -166,7 +166,7 @@ class Measurement:
         """An input gets no regression if a model overflows on the reference inputs."""
         if condition_key and not context.get_result(condition_key):
             return {}
-        targets, arrays = self._passes.read_features(context, name), {}
+        targets, arrays = self._passes.read_features(context, name), Arrays()
         for index in indices:
             regression = fit_regression(self._read_features(context, index), targets, self._parameters.ridge)
             weight = self._parameters.residual_variance_weight
