@@ -16,7 +16,7 @@ trap 'rm -r "$work_directory"' EXIT
 response_path=$work_directory/response
 
 read_setting() { sed -n "s/^[^a-z#]*$1 *= *\"\([^\"]*\)\".*/\1/p" <<<"$config"; }
-read_field() { grep -o "\"$1\":\"\?[0-9a-z_]*" "$response_path" | sed -n '1s/.*[":]//p'; }
+read_field() { grep -o "\"$1\":\"\?[0-9a-z_-]*" "$response_path" | sed -n '1s/.*[":]//p'; }
 
 federation=$(read_setting federation)
 endpoints=$(grep -o 'https://[^"/]*' <<<"$config")
@@ -48,7 +48,10 @@ send_request() {
 }
 
 [ -r "$update_path" ] || { echo "Cannot read $update_path." >&2 && exit 1; }
-send_request updates --request POST --upload-file "$update_path" --globoff
+# All attempts share one id, so that a delayed one cannot undo a rejection of the update.
+send_request request-id
+send_request updates --request POST --upload-file "$update_path" --globoff \
+    --header "Fedmerge-Request-Id: $(read_field request_id)"
 upload_id=$(read_field upload_id)
 echo "Upload $upload_id counts in round $(read_field round)."
 

@@ -7,7 +7,7 @@ ROOT = Path(__file__).parents[1]
 CODE_ARGUMENT_INDICES = {
     "Error": 0,
     "__init__": 0,
-    "_describe_action": 0,
+    "describe_action": 0,
     "_exit_with_error": 0,
     "_create_error_response": 1,
     "parse_document": 1,

@@ -46,6 +46,12 @@ class ConflictError(FedmergeError):
     http_status = 409
 
 
+class PreconditionRequiredError(ConflictError):
+    """The request needs a request id, which the SDK always sends."""
+
+    http_status = 428
+
+
 class LimitExceededError(FedmergeError):
     """An input is above a documented size limit."""
 
@@ -86,6 +92,7 @@ REFUSAL_TYPES: dict[int, type[FedmergeError]] = {
         PermissionDeniedError,
         NotFoundError,
         ConflictError,
+        PreconditionRequiredError,
         LimitExceededError,
         UploadRejectedError,
     )

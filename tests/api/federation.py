@@ -11,6 +11,7 @@ from fedmerge import Client, Update
 from fedmerge.client import OperatorClient
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import create_mlp_spec
+from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from tests.support.waiting import wait_until
 
@@ -65,9 +66,19 @@ class Federation:
         headers=None,
         token=None,
         parameters=None,
+        has_id=None,
         **path,
     ):
+        """By default, only a request that always needs a request id gets one."""
         route = ROUTES[route_name]
+        if (route.requires_request_id if has_id is None else has_id) and REQUEST_ID_HEADER not in (
+            headers or {}
+        ):
+            id_owner = caller if route.access == "member" else None
+            response = self.send(f"get_{route.access}_request_id", id_owner, node=node)
+            if response.status != 200:
+                return response
+            headers = {REQUEST_ID_HEADER: response.json()["request_id"], **(headers or {})}
         token = token or (self.members[caller] if caller else self.operator).credentials.token
         return self.pool.request(
             route.method,

@@ -310,18 +310,10 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
         code = "upload_replaced" if route_name == "reject_input" else "request_superseded"
         assert get_error(response) == (409, code)
 
-
-@pytest.mark.xfail(reason="Without an id, a delayed attempt is identical to a new request.", strict=True)
-def test_delayed_attempt_without_an_id_changes_nothing(create_federation):
-    federation, recorder = create_federation(), AttemptRecorder(True, True)
-    with recorder.record_attempt():
-        federation.operator.remove_member("c")
-    federation.operator.add_member("c", federation.directory)
-    del recorder.attempt["headers"][REQUEST_ID_HEADER]
-
-    recorder.deliver_attempt(federation)
-
-    assert "c" in federation.operator.get_federation().members
+    if route_name != "start_replay":  # A replay changes no decision.
+        del recorder.attempt["headers"][REQUEST_ID_HEADER]
+        assert get_error(recorder.deliver_attempt(federation)) == (428, "request_id_required")
+        assert read_state(cluster, federation) == state
 
 
 def test_refused_request_stays_refused(create_federation):
@@ -366,10 +358,15 @@ def test_repeated_upload_keeps_the_reason_of_a_later_rejection(create_federation
 def test_rejection_spares_an_upload_that_the_caller_cannot_have_meant(create_federation):
     federation = create_federation()
     early_headers = fetch_id_headers(federation)
-    for headers, seed in ((early_headers, 0), (None, 1)):
+    for headers, seed, expected in (
+        (early_headers, 0, (409, "upload_replaced")),
+        (None, 1, (428, "request_id_required")),
+    ):
         federation.upload("a", seed)
-        response = federation.send("reject_input", body={"member": "a"}, headers=headers, round=1)
-        assert get_error(response) == (409, "upload_replaced")
+        response = federation.send(
+            "reject_input", body={"member": "a"}, headers=headers, has_id=False, round=1
+        )
+        assert get_error(response) == expected
         assert federation.operator.reject_input("a").accepted_members == ()
 
 

@@ -5,16 +5,22 @@ import math
 import socket
 import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
 from urllib3.util import parse_url
 
 from fedmerge import Client, FedmergeError
+from fedmerge.client.connection import Endpoint, create_tls_context
 from fedmerge.client.proxy import find_proxy
+from fedmerge.cluster.certificates import CertificateAuthority
 from tests.support.commands import run_json_command
 from tests.support.links import write_config_with_endpoints
 from tests.support.proxy import start_proxy
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -115,3 +121,41 @@ def test_an_unsupported_proxy_is_refused_without_showing_it(monkeypatch, value):
     with pytest.raises(FedmergeError, match="HTTPS_PROXY") as error:
         find_proxy(parse_url("https://a.example"))
     assert (error.value.code, "secret" in error.value.message) == ("invalid_proxy", False)
+
+
+def test_wait_logs_a_refusal_backs_off_and_outlasts_it(firewalled_member, monkeypatch, caplog):
+    config_path, routes = firewalled_member
+    monkeypatch.setattr("fedmerge.client.failover._MAX_BACKOFF_SECONDS", 0.01)  # Leaves the call's backoff.
+    with start_proxy(routes, "Basic other") as proxy, ThreadPoolExecutor() as pool:
+        monkeypatch.setenv("HTTPS_PROXY", proxy.netloc)
+        client = Client(config_path, retry_timeout_seconds=0.2)
+        waiting = pool.submit(client.wait_for_open_round, 2 * DEFAULT_TIMEOUT_SECONDS)
+        try:
+            wait_until(lambda: "407 Proxy" in caplog.text)
+            attempt_count = len(proxy.targets)
+        finally:
+            proxy.authorization = None
+        assert waiting.result().round == 1
+    assert attempt_count < 70  # A fixed interval gives 200 until the first warning.
+
+
+def test_body_limit_of_a_reverse_proxy_is_named(tmp_path):
+    class RefusingHandler(BaseHTTPRequestHandler):
+        def do_PUT(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(413)
+
+    files = CertificateAuthority.create().issue_certificate("proxy", "127.0.0.1", tmp_path)
+    with HTTPServer(("127.0.0.1", 0), RefusingHandler) as server, ThreadPoolExecutor() as pool:
+        server.socket = files.create_api_context().wrap_socket(server.socket, server_side=True)
+        pool.submit(server.handle_request)
+        endpoint = Endpoint(
+            f"https://127.0.0.1:{server.server_port}", create_tls_context(files.ca_file.read_text())
+        )
+        with (
+            closing(endpoint),
+            pytest.raises(FedmergeError, match=r"proxy .* limits the size") as error,
+            endpoint.open_response("PUT", "/", {}, b"chunk", DEFAULT_TIMEOUT_SECONDS, lambda _: None),
+        ):
+            pass
+    assert error.value.code == "proxy_body_limit"

@@ -13,6 +13,7 @@ from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
 from fedmerge.protocol.messages import MISSED_ROUND_HEADER
+from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from tests.history.record import Event
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -64,6 +65,8 @@ class HttpClient:
         event = Event(self._actor, route_name, time.monotonic(), 0, arguments, 0, NO_ANSWER)
         headers = {"Authorization": f"Bearer {self._token}", "Content-Length": str(len(body or b""))}
         with suppress(OSError, http.client.HTTPException):
+            if route.subjects:
+                headers |= self._fetch_id_header(connection)
             connection.request(route.method, path, _split_body(body, stall) if stall else body, headers)
             response = connection.getresponse()
             content = response.read()
@@ -74,6 +77,16 @@ class HttpClient:
         event.end = time.monotonic()
         self._history.events.append(event)
         return event
+
+    def _fetch_id_header(self, connection):
+        """After a refusal of the token, the request itself gets that refusal."""
+        path = ROUTES["get_member_request_id"].format_path(federation=self._history.settings["name"])
+        connection.request("GET", path, headers={"Authorization": f"Bearer {self._token}"})
+        response = connection.getresponse()
+        content = response.read()
+        if response.status == 429 or response.status >= 500:
+            raise ConnectionError(f"The request for an id got the status {response.status}.")
+        return {REQUEST_ID_HEADER: json.loads(content)["request_id"]} if response.status == 200 else {}
 
 
 def _split_body(body, stall):

@@ -18,6 +18,7 @@ from pydantic import ValidationError
 from fedmerge import errors
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.protocol.messages import ErrorResponse
+from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 Body = bytes | Iterable[bytes | memoryview] | None
@@ -30,16 +31,19 @@ _MAX_ERROR_BYTES = 2**16
 _MAX_RETRY_AFTER_SECONDS = 30
 _TRANSIENT_STATUSES = (408, 429, 502, 503, 504, 507)
 # After a link drops, a node can answer new connections while an old one is dead. TCP then fails the old
-# one within 20 s. Options that the platform lacks are omitted.
+# one after this time, unless it carries an upload.
+_USER_TIMEOUT_SECONDS = 20
+# Options that the platform lacks are omitted.
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
     "TCP_KEEPIDLE": 5,
     "TCP_KEEPINTVL": 3,
     "TCP_KEEPCNT": 5,
-    "TCP_USER_TIMEOUT": 20_000,
+    "TCP_USER_TIMEOUT": 1000 * _USER_TIMEOUT_SECONDS,
 }
 
 _stall_check: ContextVar[StallCheck] = ContextVar("stall_check")
+_is_upload: ContextVar[bool] = ContextVar("is_upload", default=False)
 
 
 class ConnectionFailedError(errors.UnavailableError):
@@ -48,6 +52,8 @@ class ConnectionFailedError(errors.UnavailableError):
 
 class _MonitoredSocket(ssl.SSLSocket):
     """OpenSSL permits repeating a read, a write or a handshake after a timeout, with the same arguments."""
+
+    _user_timeout_seconds = _USER_TIMEOUT_SECONDS
 
     def _run_monitored(self, operation: Callable[..., Result], *arguments: Any) -> Result:
         if self.gettimeout() != POLL_SECONDS:
@@ -84,6 +90,10 @@ class _MonitoredSocket(ssl.SSLSocket):
         return byte_count
 
     def send(self, data: Any, flags: int = 0) -> int:
+        seconds = UPLOAD_STALL_TIMEOUT_SECONDS if _is_upload.get() else _USER_TIMEOUT_SECONDS
+        if seconds != self._user_timeout_seconds and hasattr(socket, "TCP_USER_TIMEOUT"):
+            self.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)
+            self._user_timeout_seconds = seconds
         return self._run_monitored(super().send, data, flags)
 
 
@@ -154,6 +164,7 @@ class Endpoint:
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         """Send one request and yield a successful response whose body is still unread."""
         context_token = _stall_check.set(check_stall)
+        upload_token = _is_upload.set(not isinstance(body, bytes | None))
         try:
             response = self._pool.urlopen(
                 method,
@@ -176,6 +187,7 @@ class Endpoint:
         except urllib3.exceptions.HTTPError as error:
             raise self._translate_error(error) from None
         finally:
+            _is_upload.reset(upload_token)
             _stall_check.reset(context_token)
 
     def close(self) -> None:
@@ -187,6 +199,12 @@ class Endpoint:
             code, message = detail.code, detail.message
         except ValidationError:
             code, message = "unexpected_response", f"{self.url} answered with HTTP status {response.status}."
+            if response.status == errors.LimitExceededError.http_status:
+                code = "proxy_body_limit"
+                message += (
+                    " A proxy in front of the nodes limits the size of request bodies. The operator must "
+                    "raise that limit above the 16 MiB of a chunk, and above the size of an initial model."
+                )
         if response.status in _TRANSIENT_STATUSES:
             retry_after = response.headers.get("Retry-After", "")
             seconds = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS) if retry_after.isdecimal() else 1

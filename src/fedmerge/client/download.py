@@ -50,7 +50,6 @@ class RangeWriter:
         self._open_response = partial(
             transport.open_response, route_name, path_parameters, timer, preferred_urls=preferred_urls
         )
-        self._timer = timer
         self._descriptor = descriptor
         self._start = self._offset = start
         self._end = math.inf if size is None else start + size
@@ -70,7 +69,6 @@ class RangeWriter:
                     self._offset += written_count
                     remaining = remaining[written_count:]
                 report_amount(self._offset - self._start)
-                self._timer.record_progress()
             self._offset = self._start
             verify()
 

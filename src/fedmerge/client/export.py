@@ -1,8 +1,10 @@
 """The operator's download of the updates that a version merged."""
 
 import os
+import threading
 from collections.abc import Callable, Mapping
 from functools import partial
+from itertools import count
 from pathlib import Path
 
 from fedmerge.client.download import MAX_STREAM_COUNT, RangeWriter
@@ -22,7 +24,12 @@ def download_updates(
     on_progress: ProgressCallback | None,
 ) -> None:
     """Write each input to its path, unless it is already there. Progress counts files."""
-    timer = create_transfer_timer(transport)
+    timer, progress_lock, file_counts = create_transfer_timer(transport), threading.Lock(), count()
+
+    def report_file_count() -> None:
+        with progress_lock:
+            if on_progress is not None:
+                on_progress(next(file_counts), len(inputs_by_path))
 
     def download_update(path: Path, report_amount: Callable[[int], None]) -> None:
         item, partial_path = inputs_by_path[path], get_partial_path(path)
@@ -39,12 +46,13 @@ def download_updates(
                 os.ftruncate(descriptor, 0)
                 parameters = {"federation": federation, "upload_id": item.upload_id}
                 writer = RangeWriter(transport, timer, "download_update", parameters, descriptor)
-                timer.retry(lambda: writer.write_range(lambda _: timer.check_cancelled(), verify_update))
+                timer.retry(lambda: writer.write_range(report_amount, verify_update))
                 commit_file(descriptor, partial_path, path)
-        report_amount(1)
+        report_file_count()
 
     attempts = [partial(download_update, path) for path in inputs_by_path]
-    transfer_parts(attempts, timer, on_progress, 0, len(attempts), MAX_STREAM_COUNT)
+    report_file_count()
+    transfer_parts(attempts, timer, None, 0, 0, MAX_STREAM_COUNT)
 
 
 def _has_update(path: Path, digest: str) -> bool:

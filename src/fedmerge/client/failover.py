@@ -24,6 +24,13 @@ _MAX_TIMEOUT_SCALE = 15.0
 _TIMEOUT_SCALE_HALF_LIFE_SECONDS = 15.0
 _MIN_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 2.0
+# While no node is usable, a call pauses for a share of the time that it has waited. A proxy can count each
+# attempt as a failed login.
+_OUTAGE_BACKOFF_SHARE = 0.1
+_MAX_OUTAGE_BACKOFF_SECONDS = 60.0
+_MIN_LINK_OUTAGE_SECONDS = 5.0
+# A probe that began in an outage can stay unanswered until its timeout. The next one needs time too.
+_LINK_RECOVERY_SECONDS = 2 * _PROBE_TIMEOUT_SECONDS
 
 
 @dataclass
@@ -37,6 +44,7 @@ class _EndpointState:
     is_probing: bool = False
     next_probe_time: float = -math.inf
     unanswered_since: float = math.inf
+    link_outage_time: float = -math.inf  # When a stalled request last found that no node answers.
     peak_scale: float = 1.0
     peak_time: float = -math.inf
 
@@ -71,14 +79,20 @@ class EndpointSelector:
         During the wait ``on_unavailable`` receives the most informative error, and may raise to end it.
         """
         ranks = {url.rstrip("/"): rank for rank, url in enumerate(preferred_urls)}
+        start_time = time.monotonic()
+        probe_times: dict[Endpoint, float] = {}
         with self._condition:
             while True:
-                candidates = []
+                candidates, now = [], time.monotonic()
+                backoff_seconds = min(_OUTAGE_BACKOFF_SHARE * (now - start_time), _MAX_OUTAGE_BACKOFF_SECONDS)
                 for endpoint, state in self._states.items():
-                    if time.monotonic() < state.retry_time:
+                    if now < state.retry_time:
                         continue
-                    if state.failure_count or not state.is_reachable:
+                    if (state.failure_count or not state.is_reachable) and now >= probe_times.get(
+                        endpoint, now
+                    ):
                         self._start_probe(endpoint, "get_readiness")
+                        probe_times[endpoint] = now + backoff_seconds
                     if state.is_reachable:
                         candidates.append(endpoint)
                 if candidates:
@@ -122,20 +136,27 @@ class EndpointSelector:
 
         If no node answers, the member's own link is slow or down, and aborting would only discard progress.
         """
-        scale = self._states[endpoint].get_timeout_scale()
-        if stalled_seconds < _PROBE_INTERVAL_SECONDS * scale:
+        state = self._states[endpoint]
+        scale = state.get_timeout_scale()
+        interval_seconds = _PROBE_INTERVAL_SECONDS * scale
+        if stalled_seconds < interval_seconds:
             return
         with self._condition:
             self._start_probe(endpoint, "get_health")
-            since = self._states[endpoint].unanswered_since
-            unanswered_seconds = time.monotonic() - max(since, endpoint.last_response_time)
-            if unanswered_seconds < _PROBE_INTERVAL_SECONDS * scale:
+            since, now = max(state.unanswered_since, endpoint.last_response_time), time.monotonic()
+            if now - since < interval_seconds:
                 return
             others = [other for other in self._states if other is not endpoint]
-            if not any(other.last_response_time > since for other in others):
+            # An earlier response can have been the last one before the link went down.
+            if not any(other.last_response_time > since + interval_seconds for other in others):
+                if now - since >= _MIN_LINK_OUTAGE_SECONDS:
+                    state.link_outage_time = now
                 for other in others:
                     self._start_probe(other, "get_health")
-            elif unanswered_seconds >= _UNRESPONSIVE_SECONDS * scale:
+            elif (
+                now - since >= _UNRESPONSIVE_SECONDS * scale
+                and now - state.link_outage_time >= _LINK_RECOVERY_SECONDS
+            ):
                 raise ConnectionAbortedError("the node does not answer health probes")
 
     def close(self) -> None:

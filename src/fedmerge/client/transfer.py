@@ -10,17 +10,16 @@ from itertools import zip_longest
 from typing import Protocol, TypeVar
 
 from fedmerge.client.connection import POLL_SECONDS, ConnectionFailedError
+from fedmerge.client.stream_count import StreamCountController
 from fedmerge.client.transport import RetryTimer, Transport
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the completed and the total amount. Transfer threads call it one at a time."""
 
 PartAttempt = Callable[[Callable[[int], None]], None]
-"""Makes one attempt to transfer a part, and reports how much of that part is done so far."""
+"""Makes one attempt to transfer a part, and reports how many of its bytes are done so far."""
 
 SLICE_BYTES = 2**20
-_INITIAL_STREAM_COUNT = 2
-_TARGET_PART_SECONDS = 10.0
 _TRANSFER_TIMEOUT_FACTOR = 10
 
 
@@ -50,25 +49,19 @@ def interleave_by_node(parts: Iterable[Placed]) -> list[Placed]:
 
 
 class _StreamLimiter:
-    """Adds streams while parts finish quickly, and falls back to one stream after an interruption.
-
-    Streams share the link, and an interruption discards every unfinished chunk. At 10 Mbit/s, 8 chunks of
-    16 MiB take 107 s, so on a link that drops every minute none of them would ever finish.
-    """
+    """Admits as many concurrent attempts as the controller allows."""
 
     def __init__(self, timer: RetryTimer, max_stream_count: int) -> None:
         self._timer = timer
         self._condition = threading.Condition()
         self._active_count = 0
-        self._limit = _INITIAL_STREAM_COUNT
-        self._ceiling = max_stream_count
-        self._interruption_time = -float("inf")
+        self._controller = StreamCountController(max_stream_count, time.monotonic())
 
     def acquire_stream(self) -> float:
         """Wait for a free stream and return the start time."""
         with self._condition:
             self._timer.check_cancelled()
-            while self._active_count >= self._limit:
+            while self._active_count >= self._controller.limit:
                 self._condition.wait(POLL_SECONDS)
                 self._timer.check_cancelled()
             self._active_count += 1
@@ -79,19 +72,17 @@ class _StreamLimiter:
             self._active_count -= 1
             self._condition.notify_all()
 
-    def record_completion(self, start_time: float) -> None:
-        duration = time.monotonic() - start_time
+    def record_bytes(self, byte_count: int) -> None:
         with self._condition:
-            if duration < _TARGET_PART_SECONDS:
-                self._limit = min(2 * self._limit, self._ceiling)
-            elif duration > 2 * _TARGET_PART_SECONDS:
-                self._limit = max(self._limit - 1, 1)
+            self._controller.record_bytes(byte_count, self._active_count, time.monotonic())
+
+    def record_completion(self, start_time: float) -> None:
+        with self._condition:
+            self._controller.record_completion(start_time, time.monotonic())
 
     def record_interruption(self, start_time: float) -> None:
         with self._condition:
-            if start_time > self._interruption_time:  # Streams that fail together count once.
-                self._interruption_time = time.monotonic()
-                self._limit, self._ceiling = 1, max(self._ceiling // 2, 1)
+            self._controller.record_interruption(start_time, time.monotonic())
 
 
 def transfer_parts(
@@ -104,7 +95,7 @@ def transfer_parts(
 ) -> None:
     """Retry each attempt until it succeeds. The first permanent error cancels the others and is raised."""
     limiter = _StreamLimiter(timer, max_stream_count)
-    amounts = [0] * len(attempts)
+    amounts, max_amounts = [0] * len(attempts), [0] * len(attempts)
     progress_lock = threading.Lock()
 
     def run_attempt(index: int) -> None:
@@ -115,6 +106,10 @@ def transfer_parts(
             timer.check_cancelled()
             has_started = True
             with progress_lock:
+                if amount > max_amounts[index]:  # An upload's attempt starts at byte 0.
+                    max_amounts[index] = amount
+                    timer.record_progress()
+                limiter.record_bytes(max(amount - amounts[index], 0))
                 completed_amount += amount - amounts[index]
                 amounts[index] = amount
                 if on_progress is not None:

@@ -16,19 +16,22 @@ from urllib3 import BaseHTTPResponse
 
 from fedmerge.client.connection import Body, Endpoint, Result, create_tls_context
 from fedmerge.client.failover import EndpointSelector
-from fedmerge.errors import ConflictError, FedmergeError, NotFoundError, UnavailableError
+from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
 from fedmerge.protocol.messages import DISCOUNT_HEADER, MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
 from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, SUPERSEDED_CODE, NewRequestId
 from fedmerge.protocol.routes import ROUTES, Route
+from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 
 Document = TypeVar("Document", bound=Schema)
 Query = Mapping[str, float | str]
 
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
 LONG_POLL_SECONDS = MAX_WAIT_SECONDS / 2
-_STALL_TIMEOUT_SECONDS = 120.0  # For a node that answers health probes but not the request.
+_STALL_TIMEOUT_SECONDS = UPLOAD_STALL_TIMEOUT_SECONDS  # For a node that answers probes but not the request.
+_FIRST_WARNING_SECONDS = 10.0
+_MAX_WARNING_INTERVAL_SECONDS = 3600.0
 _MIN_UNANSWERED_SECONDS = 3.0  # Exceeds the probe interval, so a short retry timeout ends no long poll.
 _MAX_SERVER_ERROR_COUNT = 3
 _THROTTLING_CODES = ("rate_limited", "too_many_requests")  # The node did not execute the request.
@@ -51,9 +54,10 @@ class RetryTimer:
         self.is_cancelled = False
         self.has_unknown_outcome = False  # Whether a failed attempt may have taken effect.
         self._first_failure_time: float | None = None
+        self._next_warning_seconds = _FIRST_WARNING_SECONDS
 
     def record_progress(self) -> None:
-        self._first_failure_time = None
+        self._first_failure_time, self._next_warning_seconds = None, _FIRST_WARNING_SECONDS
 
     def check_cancelled(self) -> None:
         if self.is_cancelled:
@@ -68,9 +72,15 @@ class RetryTimer:
         self.check_cancelled()
         start_time = self.start()
         timeout_seconds = max(self.timeout_seconds, round(self.earliest_expiry_time - start_time, 1))
-        if time.monotonic() - start_time >= timeout_seconds:
+        if (seconds := time.monotonic() - start_time) >= timeout_seconds:
             message = f"No node completed the request within {timeout_seconds:g} s. {error}"
             raise RetryTimeoutError(error.code, message)
+        # With a shorter timeout, the error itself soon names the cause.
+        if seconds >= self._next_warning_seconds and timeout_seconds > DEFAULT_RETRY_TIMEOUT_SECONDS:
+            self._next_warning_seconds = seconds + min(seconds, _MAX_WARNING_INTERVAL_SECONDS)
+            logger.warning(
+                "No node has served the request for %.0f s; retrying. %s [%s]", seconds, error, error.code
+            )
 
     def retry(self, attempt: Callable[[], Result]) -> Result:
         """Repeat ``attempt`` after transient failures, and a few times after an internal server error."""
@@ -197,10 +207,7 @@ class Transport:
     ) -> dict[str, str]:
         is_member_route = self._is_member and "{federation}" in route.path
         route_name = "get_member_request_id" if is_member_route else "get_operator_request_id"
-        try:
-            content = self.send_request(route_name, None, query=None, timer=timer, **path_parameters)
-        except NotFoundError:  # During a rolling upgrade, a node of an earlier release lacks the route.
-            return {}
+        content = self.send_request(route_name, None, query=None, timer=timer, **path_parameters)
         return {REQUEST_ID_HEADER: parse_response(content, NewRequestId).request_id}
 
     @contextmanager

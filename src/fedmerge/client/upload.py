@@ -69,16 +69,11 @@ def _send_file(
     byte_count = sum(map(len, parts))
     timer = RetryTimer(transport.retry_timeout_seconds)
     responses = []
-    max_sent_bytes = 0
 
     def send_body(id_headers: Mapping[str, str], report_amount: Callable[[int], None]) -> None:
         def report_progress(sent_bytes: int) -> None:
-            nonlocal max_sent_bytes
             report_amount(sent_bytes)
-            if sent_bytes > max_sent_bytes:  # Each attempt starts at byte 0.
-                max_sent_bytes = sent_bytes
-                timer.timeout_seconds = create_transfer_timer(transport).timeout_seconds
-                timer.record_progress()
+            timer.timeout_seconds = create_transfer_timer(transport).timeout_seconds
 
         headers = {**_create_binary_headers(byte_count), **id_headers}
         body = _iterate_slices(parts, report_progress)
@@ -99,17 +94,15 @@ def _send_file(
 
 def upload_small_update(
     transport: Transport, federation: str, update: Update, on_progress: ProgressCallback | None
-) -> tuple[Receipt, SignedStatement | None]:
-    """Use one request and one connection. A node of an earlier release returns no signed statement."""
+) -> tuple[Receipt, SignedStatement]:
+    """Use one request and one connection."""
     body = memoryview(b"".join(serialize_tensors(update.arrays, build_update_metadata(update))))
     content, headers = _send_file(
         transport, "upload_file", {"federation": federation}, [body], on_progress, {"digest": update.digest}
     )
     _warn_if_published(headers.get(INCLUDING_VERSION_HEADER))
-    signed = headers.get(SIGNED_RECEIPT_HEADER)
-    return parse_response(content, Receipt), parse_response(
-        signed.encode(), SignedStatement
-    ) if signed else None
+    signed = parse_response(headers.get(SIGNED_RECEIPT_HEADER, "").encode(), SignedStatement)
+    return parse_response(content, Receipt), signed
 
 
 def upload_update(

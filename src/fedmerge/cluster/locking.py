@@ -1,12 +1,12 @@
 """Exclusive use of a directory by one process."""
 
-import fcntl
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from fedmerge.errors import ConflictError
+from fedmerge.formats.file_locks import lock_file
 
 
 @contextmanager
@@ -15,7 +15,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            lock_file(descriptor, directory, blocking=False)
         except BlockingIOError:
             raise ConflictError("directory_in_use", f"Another process is using {directory}.") from None
         yield

@@ -67,7 +67,14 @@ def _describe_operation(route: Route) -> dict[str, Any]:
         {"name": name, "in": "query", "schema": schema} for name, schema in query["properties"].items()
     ]
     if route.subjects:
-        parameters.append({"name": REQUEST_ID_HEADER, "in": "header", "schema": {"type": "string"}})
+        parameters.append(
+            {
+                "name": REQUEST_ID_HEADER,
+                "in": "header",
+                "required": route.requires_request_id,
+                "schema": {"type": "string"},
+            }
+        )
     operation = {
         "operationId": route.name,
         "summary": route.summary,

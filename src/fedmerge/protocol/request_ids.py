@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple, Self
 
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import InvalidInputError, PreconditionRequiredError
 from fedmerge.formats.schema import Schema
 
 REQUEST_ID_HEADER = "Fedmerge-Request-Id"
@@ -11,6 +11,14 @@ _REQUEST_ID_PATTERN = "([0-9a-f]{1,32})-([0-9a-f]{1,32})-([0-9]{1,19})-([0-9a-f]
 
 SUPERSEDED_CODE = "request_superseded"
 EXPIRED_CODE = "request_expired"
+
+
+def create_missing_id_error(reason: str, id_path: str) -> PreconditionRequiredError:
+    return PreconditionRequiredError(
+        "request_id_required",
+        f"{reason} Get a request_id with GET {id_path}, and send it in the header {REQUEST_ID_HEADER}. "
+        "If the SDK sent this request, upgrade it.",
+    )
 
 
 class NewRequestId(Schema):

@@ -48,6 +48,12 @@ class Route:
     is_commutative: bool = False
     is_renewable: bool = False
 
+    @property
+    def requires_request_id(self) -> bool:
+        """Whether every request needs one. A member's needs one only if it would undo an earlier effect."""
+        is_harmless = self.is_renewable or all("{nonce}" in subject for subject in self.subjects)
+        return self.access == "operator" and not is_harmless
+
     def format_path(self, **parameters: str | int) -> str:
         return self.path.format_map({name: quote(str(value), safe="") for name, value in parameters.items()})
 

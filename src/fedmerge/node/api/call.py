@@ -26,8 +26,8 @@ from fedmerge.metadata.transactions import Result
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.context import NodeContext
 from fedmerge.node.watcher import Condition
-from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId
-from fedmerge.protocol.routes import Route
+from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId, create_missing_id_error
+from fedmerge.protocol.routes import ROUTES, Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Federation
@@ -130,6 +130,11 @@ class Call:
     def has_client_request_id(self) -> bool:
         return REQUEST_ID_HEADER in self.request.headers
 
+    def require_client_request_id(self, reason: str) -> None:
+        if not self.has_client_request_id:
+            route = ROUTES["get_operator_request_id" if self.is_operator else "get_member_request_id"]
+            raise create_missing_id_error(reason, route.format_path(**self.request.match_info))
+
     async def create_request_id(self) -> RequestId:
         return await request_log.create_request_id(self.node.repository.store, self._get_log_key())
 
@@ -141,6 +146,10 @@ class Call:
                 message = "The request id is older than a recovery of the cluster. Check the present state."
                 raise ConflictError(EXPIRED_CODE, message)
         else:
+            if self._route.requires_request_id:
+                self.require_client_request_id(
+                    f"A delayed copy of {self._route.name} could undo a later command."
+                )
             self.request_id = await self.create_request_id()
 
     async def run_transaction(

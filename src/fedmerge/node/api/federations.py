@@ -166,7 +166,6 @@ async def reject_input(call: Call) -> RoundStatus:
             request.member,
             request.reason,
             max_upload_revision=call.request_id.revision,
-            may_be_repetition=not call.has_client_request_id,
         )
 
     await call.run_federation_command(reject_upload)

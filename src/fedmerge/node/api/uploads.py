@@ -45,6 +45,7 @@ from fedmerge.protocol.messages import (
     WaitQuery,
 )
 from fedmerge.rounds import lifecycle, uploads
+from fedmerge.rounds.delayed_uploads import describe_delay_conflict
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.merge_requests import select_algorithm_version
 from fedmerge.rounds.records import Upload
@@ -228,9 +229,14 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
     results: dict[str, tuple[UploadStatus, bool]] = {}
 
     async def write_upload(transaction: Transaction, name: str) -> str:
+        conflict = None
+        if not call.has_client_request_id:
+            conflict = await describe_delay_conflict(transaction, name, call.get_member(), descriptor.digest)
         status, is_new = await uploads.start_upload(
             transaction, name, call.get_member(), descriptor, spec.digest
         )
+        if is_new and conflict:
+            call.require_client_request_id(conflict)
         results[status.upload_id] = status.raise_if_rejected(), is_new
         return status.upload_id
 

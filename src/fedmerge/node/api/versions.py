@@ -103,7 +103,11 @@ async def report_evaluation(call: Call) -> None:
         key = FederationKeys(call.federation.name).get_evaluation_key(
             get_version_number(call), call.federation.get_member_id(call.get_member())
         )
-        if await transaction.read_record(key) != evaluation:
+        if (stored := await transaction.read_record(key)) != evaluation:
+            if stored is not None:
+                call.require_client_request_id(
+                    "The report would replace another, which may be the later one."
+                )
             transaction.put_record(key, evaluation)
 
     await call.run_command(write_evaluation)

@@ -41,12 +41,8 @@ async def reject_input(
     comment: str,
     *,
     max_upload_revision: float = math.inf,
-    may_be_repetition: bool = False,
 ) -> None:
-    """Spare an upload that was accepted after ``max_upload_revision``, which the caller cannot have meant.
-
-    With ``may_be_repetition``, also spare one that follows a rejection with the same ``comment``.
-    """
+    """Spare an upload that was accepted after ``max_upload_revision``, which the caller cannot have meant."""
     federation = await transaction.read_federation(name)
     participation = await uploads.read_participation(transaction, name, number, member)
     reason = describe_action("rejected_by_operator", "The operator rejected the upload.", comment)
@@ -62,12 +58,6 @@ async def reject_input(
     if upload_entry is not None and upload_entry.revision > max_upload_revision:
         message = f"The upload of member {member!r} was accepted after the request began, so it was kept."
         raise ConflictError("upload_replaced", message)
-    if may_be_repetition and participation.has_rejection(reason):
-        raise ConflictError(
-            "upload_replaced",
-            f"Member {member!r} has uploaded again since a rejection with this reason. To reject that upload "
-            "too, give another reason or send a request id.",
-        )
     if await uploads.revoke_upload(transaction, federation, participation.accepted.upload_id, reason):
         transaction.add_audit_entry("input_rejected", name, round=number, member=member, reason=comment)
 

@@ -1,0 +1,66 @@
+"""Chooses the number of parallel streams of a transfer. See journal/design/client-transfers.md.
+
+With loss and delay, each stream adds throughput. On a saturated link, more streams only hold more of the
+nodes' buffers, and lose more unfinished chunks to an interruption. Only a measurement tells the two apart.
+"""
+
+import math
+
+_INITIAL_STREAM_COUNT = 2
+_QUICK_PART_SECONDS = 10.0
+_MIN_WINDOW_SECONDS = 2.0
+_MIN_WINDOW_BYTES_PER_STREAM = 2 * 2**20
+_MIN_GAIN = 1.25
+
+
+class StreamCountController:
+    """``limit`` is the number of streams that may run. ``now`` is a monotonic time in seconds."""
+
+    def __init__(self, max_stream_count: int, now: float) -> None:
+        self.limit = min(_INITIAL_STREAM_COUNT, max_stream_count)
+        self._max_limit = self._max_unmeasured_limit = max_stream_count
+        self._goodputs: dict[int, float] = {}  # Bytes per second, by stream count.
+        self._window_start_time, self._window_bytes = now, 0
+        self._interruption_time = -math.inf
+        self._is_recovering = False  # No part has completed since the last interruption.
+
+    def record_bytes(self, byte_count: int, active_count: int, now: float) -> None:
+        """Double the limit while that raises the goodput, and halve it otherwise."""
+        if active_count > self.limit:  # A lower limit takes effect only as parts complete.
+            self._set_limit(self.limit, now)
+            return
+        self._window_bytes += byte_count
+        seconds = now - self._window_start_time
+        if seconds < _MIN_WINDOW_SECONDS or self._window_bytes < _MIN_WINDOW_BYTES_PER_STREAM * self.limit:
+            return
+        goodput = self._goodputs[self.limit] = self._window_bytes / seconds
+        if self._is_recovering:
+            limit = self.limit
+        elif goodput >= _MIN_GAIN * self._goodputs.get(self.limit // 2, 0.0):
+            limit = 2 * self.limit
+        else:
+            limit = self.limit // 2
+        self._set_limit(limit, now)
+
+    def record_completion(self, start_time: float, now: float) -> None:
+        """A quick part shows that more streams risk little, before a measurement could."""
+        self._is_recovering = False
+        if now - start_time < _QUICK_PART_SECONDS and self.limit < self._max_unmeasured_limit:
+            self._set_limit(2 * self.limit, now)
+
+    def record_interruption(self, start_time: float, now: float) -> None:
+        """Keep only the streams that were measured to add goodput, and one if no part completed with them."""
+        if start_time <= self._interruption_time:  # Streams that fail together count once.
+            return
+        useful_counts = [
+            count
+            for count, goodput in self._goodputs.items()
+            if goodput >= _MIN_GAIN * self._goodputs.get(count // 2, math.inf)
+        ]
+        self._set_limit(1 if self._is_recovering else max(useful_counts, default=1), now)
+        self._interruption_time, self._is_recovering = now, True
+        self._max_unmeasured_limit //= 2
+
+    def _set_limit(self, limit: int, now: float) -> None:
+        self.limit = min(limit, self._max_limit)
+        self._window_start_time, self._window_bytes = now, 0
