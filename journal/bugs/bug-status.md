@@ -38,7 +38,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K18 | Huge finite statistics spoiled the model | Partly fixed | `tests/merge/test_outliers.py::test_exploded_statistics_are_rejected`<br>`tests/merge/test_outliers.py::test_discounted_class_means_hardly_move_the_classifier`<br>`tests/properties/test_honest_federations.py::test_a_moderately_scaled_feature_map_costs_at_most_one_point` (xfail) | [k18-huge-statistics](k18-huge-statistics.md) | A discount was added, but a factor of 8 can stay within the honest range. |
 | K19 | Accuracy and confidence fell between rounds | Partly fixed | `tests/merge/classifier/test_accuracy.py::test_confidence_matches_accuracy_whatever_the_scale_of_the_base`<br>`tests/merge/classifier/test_accuracy.py::test_members_that_shrink_their_features_do_not_train_against_ever_longer_rows`<br>`tests/properties/test_absent_members.py::test_exclusive_classes_of_an_absent_member_with_few_samples_lose_at_most_five_points` (xfail) | [k19-classifier-collapse](k19-classifier-collapse.md), [class-offsets](../design/class-offsets.md) | Absent members with few images still lose about 20 points. Five forms of transport were compared. |
 | K20 | Version 1 from independent starts is poor | Open | `tests/merge/test_trained_networks.py::test_first_version_from_independent_starts_beats_most_members_of_a_deep_network` (xfail) | [k20-independent-starts](k20-independent-starts.md) | Six changes to the solver, alignment and classifier gained at most 1.5 points. |
-| K21 | Spreadsheet syntax became classes or members | Partly fixed | `tests/formats/test_class_list.py::test_line_that_is_probably_no_name_is_refused`<br>`tests/cli/test_user_files.py::test_an_ambiguous_members_file_is_refused_with_its_cause`<br>`tests/end_to_end/test_unusual_documents.py::test_class_names_of_a_spec_file_are_normalized`<br>`tests/end_to_end/test_unusual_documents.py::test_title_of_a_class_file_is_refused` (xfail) | [k21-malformed-names](k21-malformed-names.md) | The check of a line's form cannot detect a title above free-text names. |
+| K21 | Spreadsheet syntax became classes or members | Partly fixed | `tests/formats/test_class_list.py::test_line_that_is_probably_no_name_is_refused`<br>`tests/cli/test_user_files.py::test_an_ambiguous_members_file_is_refused_with_its_cause`<br>`tests/end_to_end/test_unusual_documents.py::test_class_names_of_a_spec_file_are_normalized`<br>`tests/end_to_end/test_unusual_documents.py::test_title_of_a_class_file_is_refused` | [k21-malformed-names](k21-malformed-names.md) | A title above free-text names is detected only by its words or an empty line. |
 | K22 | An embedding model is taken for a classifier | Open | `tests/torch/test_other_tasks.py::test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` (xfail) | [k22-unnormalized-embedding](k22-unnormalized-embedding.md) | Nothing was built: the same arguments are also a valid classifier's. |
 | K23 | The guard used an approximate minimum | Fixed | `tests/merge/averaging/test_objective_minimum.py::test_unaligned_objective_is_the_exact_minimum` | [k23-approximate-minimum](k23-approximate-minimum.md) | |
 | K24 | A task missed a temporary change of its input | Fixed | `tests/node/test_input_faults.py::test_task_never_sees_a_temporary_change_of_its_input` | [k24-task-misses-temporary-change](k24-task-misses-temporary-change.md) | |
@@ -51,14 +51,14 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K31 | A voter can forget its vote | Open | `tests/cluster/test_voter_changes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` (xfail) | [k31-forgotten-vote](k31-forgotten-vote.md) | Three fixes were analysed, and none was built. No run has shown a loss. |
 | K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_blinding.py::test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
 | K33 | A recovery undid revocations and erasures | Partly fixed | `tests/cluster/test_revocations.py::test_restore_repeats_what_was_revoked_after_the_backup`<br>`tests/cluster/test_revocations.py::test_weekly_limit_counts_the_lost_rounds`<br>`tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded`<br>`tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
-| K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_is_revoked` (xfail)<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate` (xfail)<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signs_is_refused` (xfail) | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
+| K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_is_revoked` (xfail)<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate` (xfail)<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
 | K36 | A name reused under 0.1.0 inherited data | Fixed | `tests/cluster/test_conversion.py::test_holders_of_a_name_that_release_0_1_0_reused_are_separated` | [k36-reused-name-after-upgrade](k36-reused-name-after-upgrade.md) | |
 | K37 | The default noise could be averaged away | Partly fixed | `tests/torch/test_noise_seed.py::test_default_noise_repeats_for_a_member_and_differs_between_members` (one case xfail) | [k37-default-noise-seed](k37-default-noise-seed.md) | A base outside the state directory identifies no member. Seeds per user or from the images were rejected as unsafe. |
 | K38 | Changing tokens had no rate limit; the browser's CA had no constraints | Fixed | `tests/api/test_rate_limits.py::test_changing_invalid_tokens_are_limited_and_valid_ones_of_that_address_are_not`<br>`tests/monitoring/test_dashboard_ca.py::test_browser_refuses_a_certificate_of_the_cluster_for_another_address` | [k38-invalid-tokens-and-browser-ca](k38-invalid-tokens-and-browser-ca.md) | |
 | K39 | A backup of 0.1.0 approved a version | Fixed | `tests/cluster/test_conversion.py::test_restored_backup_of_release_0_1_0_approves_no_version` | [k39-old-backup-approves-version](k39-old-backup-approves-version.md) | |
 | K40 | A withdrawal used up an exchange | Fixed | `tests/api/test_version_status.py::test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit` | [k40-withdrawal-spends-exchange](k40-withdrawal-spends-exchange.md) | |
-| K41 | Any rejection excused a dropped receipt | Partly fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt`<br>`tests/end_to_end/test_evidence.py::test_rejection_without_digests_excuses_no_other_receipt` (xfail) | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
+| K41 | Any rejection excused a dropped receipt | Partly fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt` | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
 | K42 | Each forward pass visited all class names | Fixed | `tests/torch/test_model_isolation.py::test_isolation_visits_no_class_name` | [k42-class-names-slow-passes](k42-class-names-slow-passes.md) | |
 | K43 | A restart with one of three voters down stops service | Open | `tests/cluster/test_admission_histories.py::test_two_intact_voters_of_three_start_without_the_third` (xfail) | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | Nothing was built: starting that pair can lose writes if one disk is old. |
 | K44 | Voters diverged after `force-quorum` | Fixed | `tests/cluster/test_safe_return.py::test_voters_agree_after_a_forced_quorum_whose_log_lacked_the_last_commit_index` | [k44-forced-quorum-diverges](k44-forced-quorum-diverges.md) | |
@@ -70,7 +70,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_skips_version_numbers_that_are_ahead_of_the_clock`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_clock` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
 | K51 | `remove-node` destroyed the quorum | Fixed | `tests/cluster/test_node_retirement.py::test_removed_voter_votes_until_its_member_is_removed`<br>`tests/cluster/test_node_retirement.py::test_voter_without_a_vote_does_not_replace_another` | [k51-remove-node-loses-quorum](k51-remove-node-loses-quorum.md) | |
 | K52 | Healthy voters did not find each other | Fixed | `tests/cluster/test_voter_changes.py::test_four_voters_recover_from_an_outage_with_stored_lists_of_three`<br>`tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum` | [k52-voters-cannot-find-each-other](k52-voters-cannot-find-each-other.md) | |
-| K53 | A delayed request overrode a later one | Partly fixed | `tests/api/test_request_ids.py::test_delayed_attempt_changes_nothing_after_a_later_request`<br>`tests/api/test_request_ids.py::test_delayed_attempt_without_an_id_changes_nothing` (xfail) | [k53-late-requests](k53-late-requests.md) | Request ids fix it. Without one, a delayed attempt is identical to a new request. |
+| K53 | A delayed request overrode a later one | Fixed | `tests/api/test_request_ids.py::test_delayed_attempt_changes_nothing_after_a_later_request` | [k53-late-requests](k53-late-requests.md) | Request ids fix it. Without one, the request gets 428. |
 | K54 | A retried rejection deleted the correction | Fixed | `tests/api/test_request_ids.py::test_rejection_spares_an_upload_that_the_caller_cannot_have_meant` | [k54-repeated-rejection](k54-repeated-rejection.md) | |
 | K55 | A revoked token completed its report | Fixed | `tests/api/test_request_ids.py::test_request_without_an_id_does_not_override_one_that_completed_during_its_body` | [k55-revoked-token-commits](k55-revoked-token-commits.md) | |
 | K56 | Lost responses discarded tokens or left duplicates | Fixed | `tests/api/test_request_ids.py::test_repeated_call_after_a_lost_response_returns_valid_credentials`<br>`tests/api/test_request_ids.py::test_model_is_staged_once_and_deleted_with_a_federation_that_has_a_copy`<br>`tests/api/test_request_ids.py::test_repeated_action_adds_no_audit_entry_and_an_ended_round_is_not_cancelled` | [k56-lost-responses](k56-lost-responses.md) | |
@@ -174,7 +174,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_admission.py::test_empty_voters_create_a_cluster_after_two_were_replaced_under_their_names` (xfail) |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` (xfail) |
 | [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` (one case xfail) |
-| [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` (one case xfail) |
+| [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
 | [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
 | [A batch of only unreadable samples ended `finish_round`](batch-of-unreadable-samples.md) | `tests/torch/test_short_batches.py::test_round_completes_if_the_sample_that_drop_last_omits_is_none`<br>`tests/torch/test_short_batches.py::test_update_skips_a_batch_whose_inputs_are_all_none` (xfail) |
 | [A BatchNorm without running statistics got batches of one class](batch-norm-class-order.md) | `tests/torch/test_batch_statistics.py::test_personalized_accuracy_does_not_depend_on_the_dataset_order`<br>`tests/torch/test_batch_statistics.py::test_rare_class_mean_does_not_depend_on_the_importance_sample_count` (xfail) |

@@ -10,6 +10,6 @@
 
 **Cost.** A rejection that an earlier release recorded has none, and still counts for all of the member's receipts of
 its round. Without that rule, honest rejections of that release would be reported as violations.
-`test_rejection_without_digests_excuses_no_other_receipt` is marked `xfail`.
+The signed data lacks the digests, so the manual states this as a limit.
 
 **Test.** `test_only_a_rejection_of_the_same_upload_excuses_a_receipt` in `tests/end_to_end/test_evidence.py`.

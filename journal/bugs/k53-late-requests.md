@@ -21,13 +21,20 @@ token worked again, a withdrawn version was approved, a deleted federation retur
 `metadata/request_log.py` keeps one log for the operator and one per member. The transaction of each command appends its
 digest, its subjects and its outcome, also for a refusal or a command without an effect. The entries after the id's
 position show whether an attempt has committed, and whether a request on the same subject has overtaken it. The route
-table names the subjects. A request without an id gets one when the node reads it. `put_chunk` and `commit_upload` need
+table names the subjects. `put_chunk` and `commit_upload` need
 none: they name an upload, whose state only advances.
 
 **Cost.** One more request per writing call, uploads included. A refusal now costs a commit. One node runs a caller's
 commands one at a time. Of two concurrent, different commands on one subject, one can fail with `request_superseded`.
-A log keeps 512 entries for the operator and 64 for a member. A client that sends no id is not protected against an
-attempt that the node had not read before its pause.
+A log keeps 512 entries for the operator and 64 for a member.
+
+**Requests without an id.** At first they got one when the node read them, which did not cover a delay before that.
+
+| Option | Result |
+| --- | --- |
+| Refuse them all with 428 | Breaks the documented upload with one `curl` call, although a first upload or report undoes nothing. |
+| Treat them as older than the whole log | Every operator's request conflicts with the federation's creation, and every upload with the previous round's. |
+| Always refuse the operator's, and a member's only if it would replace or revive something | Chosen. |
 
 **Test.** `tests/api/test_request_ids.py`, which delays an attempt of each writing route in the table.
 

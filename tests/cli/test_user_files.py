@@ -59,6 +59,9 @@ def test_a_members_file_gives_the_same_members_in_any_layout(create_command, tex
     [
         (b"chain_id\nnorth\nsouth\nwest", "'chain_id', which may be a header"),
         (b"Kette\nnorth\nsouth\nwest", "'Kette', which may be a header"),
+        (b"banner\nnorth\nsouth\nwest", "'banner', which may be a header"),
+        (b"Supermarket\nNorth\nSouth\nWest", "'Supermarket', which may be a header"),
+        (b"enseigne\nchain-1\nchain-2\nchain-3", "'enseigne', which may be a header"),
         (b"export\nname\nnorth\nsouth\nwest", "in the first row"),
         (b"1,north\n2,south\n3,west", "table without a known header"),
         (b"north,oslo\nsouth,\nwest,", "table without a known header"),

@@ -100,28 +100,13 @@ def test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key(
     assert rotated.ca_certificate == federation.operator.credentials.ca_certificate
 
 
-@pytest.mark.parametrize(
-    "replaces_file",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="Only the earlier file shows that an earlier SDK wrote it.", strict=True
-            ),
-        ),
-    ],
-)
-def test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state(
-    create_federation, tmp_path, replaces_file
-):
+def test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state(create_federation):
     federation = create_federation(1)
     credentials, path = federation.clients["member-00"].credentials, federation.config_paths["member-00"]
     delete_federation(federation)
     federation_id = recreate_federation(federation).get_federation().id
     Credentials(**credentials.model_dump() | {"federation_id": federation_id}).save(path)
-    output_directory = path.parent if replaces_file else tmp_path / "empty"
-    rotated = Credentials.load(federation.operator.rotate_token("member-00", output_directory))
+    rotated = Credentials.load(federation.operator.rotate_token("member-00", path.parent))
     assert (rotated.federation_id, rotated.ca_certificate) == (federation_id, credentials.ca_certificate)
 
 

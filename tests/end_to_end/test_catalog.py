@@ -1,5 +1,7 @@
 """A federation's catalog on a running cluster: refusals, growth, and history across it."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -152,8 +154,13 @@ def test_commands_list_and_add_classes(create_federation, tmp_path):
     federation = create_federation(spec=SPEC)
     options, path = get_options(federation), tmp_path / "new.txt"
     path.write_bytes("\r\n".join(["\ufeff" + NEW_NAMES[1], *NEW_NAMES[2:], "", CATALOG[0], ""]).encode())
+    assert_command_fails("invalid_class_file", "Line 2", "catalog", "add", "--file", path, *options)
+    path.write_bytes("\r\n".join(["\ufeff" + NEW_NAMES[1], "", CATALOG[0], ""]).encode())
+    (json_path := tmp_path / "new.json").write_text(json.dumps(NEW_NAMES[2:]))
     for expected_count in (4, 0):
-        change = run_json_command("catalog", "add", NEW_NAMES[0], "--file", path, *options)
+        change = run_json_command(
+            "catalog", "add", NEW_NAMES[0], "--file", path, "--file", json_path, *options
+        )
         assert (change["class_count"], change["added_count"]) == (8, expected_count)
     member_options = ("--config", federation.config_paths["member-00"])
     assert run_json_command("catalog", "show", *member_options)["class_names"] == [*CATALOG, *NEW_NAMES]
@@ -164,6 +171,8 @@ def test_commands_list_and_add_classes(create_federation, tmp_path):
     assert [e.details["first_names"] for e in entries if e.action == "classes_added"] == [[*NEW_NAMES]]
 
     assert_command_fails("duplicate_class", "'tea'", "catalog", "add", "tea", "tea", *options)
+    for names in ([CATALOG[1][1:]], ["036000291452", "0036000291452"]):
+        assert_command_fails("duplicate_class", "leading zeros", "catalog", "add", *names, *options)
     assert_command_fails("invalid_class_names", "''", "catalog", "add", "tea", "", *options)
     assert_command_fails("invalid_arguments", "--file", "catalog", "add", *options)
     assert_command_fails("catalog_exists", "catalog add", "catalog", "name", *CATALOG[::-1], *options)

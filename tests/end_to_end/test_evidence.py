@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from fedmerge import Client, IntegrityError, UploadRejectedError, verify_evidence
+from fedmerge import Client, IntegrityError, InvalidInputError, UploadRejectedError, verify_evidence
 from fedmerge.client.evidence import write_evidence
 from fedmerge.cluster import certificates
 from fedmerge.formats.evidence import compare_statements
@@ -247,19 +247,20 @@ def test_only_a_rejection_of_the_same_upload_excuses_a_receipt(shared_cluster, t
     assert list_dropped_digests(earlier, inputs=()) == set()
 
 
-@pytest.mark.xfail(
-    reason="An earlier release's rejection names no update.", raises=AssertionError, strict=True
-)
-def test_rejection_without_digests_excuses_no_other_receipt(create_federation, tmp_path):
-    federation = create_federation(1)
-    client = federation.clients["member-00"]
-    with pytest.raises(UploadRejectedError, match="base_version"):
-        client.upload(federation.create_update(0, base_version=9))
+def test_huge_file_in_an_evidence_directory_is_not_read(create_federation, tmp_path, caplog):
+    federation = create_federation()
     federation.run_round()
-    statement, receipt = read_subjects([export_evidence(client, tmp_path)], client.credentials.ca_certificate)
-    manifest = statement.manifest.model_copy(update={"inputs": ()})
-    earlier = statement.model_copy(update={"manifest": manifest, "rejected_receipts": ()})
-    assert list_outcomes(compare_statements([earlier, receipt])) == [(1, "dropped")]
+    client = federation.clients["member-00"]
+    with (client.evidence_directory / "receipt-huge.json").open("wb") as file:
+        file.truncate(2**30)
+    certificates = [client.credentials.ca_certificate]
+
+    assert list_outcomes(verify_evidence([export_evidence(client, tmp_path)], certificates)) == [
+        (1, "included")
+    ]
+    assert f"receipt-huge.json has {2**30} bytes" in caplog.text
+    with pytest.raises(InvalidInputError, match=f"has {2**30} bytes"):
+        verify_evidence([client.evidence_directory], certificates)
 
 
 def test_later_refusals_do_not_evict_the_rejection_of_an_accepted_upload():
@@ -284,12 +285,7 @@ def test_hidden_files_of_macos_in_an_evidence_directory_are_ignored(create_feder
         ]
 
 
-@pytest.mark.xfail(
-    reason="A statement has no trusted time, so it can precede the retirement.",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_statement_that_a_retired_node_signs_is_refused(start_cluster, tmp_path):
+def test_statement_that_a_retired_node_signed_stays_valid(start_cluster, tmp_path):
     cluster = start_cluster(node_count=3)
     federation = start_federation(cluster, tmp_path, 3)
     federation.run_round()
@@ -299,5 +295,5 @@ def test_statement_that_a_retired_node_signs_is_refused(start_cluster, tmp_path)
     path, ca_certificate = export_evidence(client, tmp_path), client.credentials.ca_certificate
     statement = Signer(signer.read_bytes()).sign_statement(read_subjects([path], ca_certificate)[0])
     write_evidence(tmp_path / "late.json", [statement])
-    with pytest.raises(IntegrityError):
-        verify_evidence([path, tmp_path / "late.json"], [ca_certificate])
+    # Otherwise the operator could void any evidence by retiring its signer.
+    assert verify_evidence([tmp_path / "late.json"], [ca_certificate]).versions == (1,)

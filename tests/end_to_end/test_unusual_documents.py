@@ -88,7 +88,6 @@ def test_catalog_with_both_normalization_forms_of_a_name_keeps_two_classes():
     assert find_rows([composed], [decomposed, "salt", composed]) == [2]
 
 
-@pytest.mark.xfail(reason="A title has the same form as a free-text class name.", strict=True)
 def test_title_of_a_class_file_is_refused(tmp_path):
     (tmp_path / "classes.txt").write_text("New products this week\nOat milk\nRye bread\nGreen tea\n")
     with pytest.raises(InvalidInputError):

@@ -19,12 +19,52 @@ TEXT = "\n".join(NAMES)
         (".csv", "\n\n".join(f'"{name}"' for name in NAMES)),
         (".csv", "\n".join(f'="{name}"' for name in NAMES)),
         (".csv", ";\n".join(NAMES) + ";\n;\n"),
+        (".txt", f"GTIN\n{TEXT}"),
+        (".csv", f"New products;\n\nEAN-13;\n{TEXT}"),
+        (".csv", "".join(f'{name},"Milk, 1.5%"\n' for name in NAMES)),
+        (".csv", "sep=;\nName;Price;Barcode\n" + "".join(f"Milk;1,29;{name}\n" for name in NAMES)),
+        (".tsv", "".join(f'"Olive oil\n1 l"\t{name}\n' for name in NAMES)),
         (".json", str(NAMES).replace("'", '"')),
     ],
 )
 def test_saved_list_gives_the_clean_names(tmp_path, suffix, text):
     (path := tmp_path / f"classes{suffix}").write_bytes(text.encode())
     assert read_class_list(path, CATALOG) == NAMES
+
+
+def test_produce_codes_and_compressed_barcodes_are_names_among_barcodes(tmp_path):
+    names = ["4011", *NAMES, "94011", "04252614"]
+    (path := tmp_path / "classes.txt").write_text("\n".join(names))
+    assert read_class_list(path, CATALOG) == read_class_list(path) == names
+
+
+def test_column_of_a_table_follows_the_catalog_or_the_option(tmp_path):
+    (path := tmp_path / "classes.csv").write_text(f"gtin,name,Artikel\n{NAMES[0]},Oat milk,A-17\n")
+    assert read_class_list(path, CATALOG) == NAMES[:1]
+    assert read_class_list(path, ["Rye bread"]) == ["Oat milk"]
+    assert read_class_list(path, ["A-1"], "artikel") == read_class_list(path, ["A-1"], "3") == ["A-17"]
+    for catalog, column in (((), None), (["A-1"], None), (CATALOG, "ean"), (CATALOG, "0")):
+        with pytest.raises(InvalidInputError, match="--column"):
+            read_class_list(path, catalog, column)
+
+
+@pytest.mark.parametrize(
+    ("text", "catalog", "message"),
+    [
+        (f"{NAMES[0]},{NAMES[1]}", CATALOG, "several columns"),
+        (f"{NAMES[0]},Milk\n,Bread", CATALOG, "Line 2 .* no value in column 1"),
+        (f"Artikel,Text\n{NAMES[0]},Milk", CATALOG, "Line 1 .* not a GTIN"),
+        ("name,price\nMilk, 1.5%,2", ["tea"], "Line 2 .* more columns"),
+        ("4011\n4062\nloose\n4065", [], "Line 3 .* not a number"),
+        ("Sortiment\n\nOat milk\nRye bread", ["tea"], "Line 1 .* title"),
+        ("Sortiment\nname\nOat milk", ["tea"], "Line 2 .* heading"),
+        ("Oat milk\nRye bread\nTotal: 2", ["tea"], "Line 3 .* summary"),
+    ],
+)
+def test_ambiguous_table_is_refused(tmp_path, text, catalog, message):
+    (path := tmp_path / "classes.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match=message):
+        read_class_list(path, catalog)
 
 
 def test_any_text_is_a_name(tmp_path):
@@ -36,11 +76,17 @@ def test_any_text_is_a_name(tmp_path):
 @pytest.mark.parametrize(
     ("content", "code", "text"),
     [
-        (f"GTIN\n{NAMES[0]}", "invalid_class_file", "Line 1 .* heading"),
+        (f"{TEXT}\nGTIN\n4011", "invalid_class_file", "Line 4 .* heading"),
+        (f"Artikelnummer\n{NAMES[0]}", "invalid_class_file", "Line 1 .* not a GTIN"),
+        ("Oat milk\nRye bread", "invalid_class_file", "Line 1 .* not a GTIN"),
+        (f"{TEXT}\n{NAMES[0][2:]}", "invalid_class_file", "Line 1 .* only in its leading zeros"),
+        ("5000112637923", "invalid_class_file", "check digit"),
+        ("4012350000000", "invalid_class_file", "rounded"),
+        ("5000210000000", "invalid_class_file", "rounded"),  # Its check digit is right by chance.
         (f"New products, week 12\n{TEXT}", "invalid_class_file", "Line 1 .* not a GTIN"),
         (f"{TEXT}\nTotal: 3", "invalid_class_file", "Line 4 .* not a GTIN"),
         (TEXT.replace("\n", "\ndiscontinued\n", 1), "invalid_class_file", "Line 2 .* not a GTIN"),
-        ("4011\n4062\nloose\n4065", "invalid_class_file", "Line 3 .* not a number"),
+        ("4011\n4062\nloose\n4065", "invalid_class_file", "Line 3 .* or a produce code"),
         *(
             (f"milk\n{cell}\nsalt", "invalid_class_file", "Line 2 .* spreadsheet")
             for cell in ("#N/A", "#DIV/0!", "#NAME?", "#WERT!", "#####", "Err:502", "=A1", "sep=;", "NaN")

@@ -4,8 +4,11 @@ import pytest
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
+from fedmerge import create_mlp_spec
 from tests.api.federation import Federation, create_tensors, create_update
 from tests.support.browser import open_browser
+from tests.support.catalogs import create_named_update
+from tests.support.federations import start_federation
 from tests.support.training import TrainedFederation
 from tests.support.waiting import wait_until
 
@@ -123,16 +126,17 @@ def test_discounted_updates_and_the_catalog(shared_cluster, browser, tmp_path):
     trained.run_round(range(6))
     trained.upload(4, step_size=0.08)
     trained.run_round([0, 1, 2, 3])
-    trained.operator.name_classes(["<b>milk</b>", "tea", "rice", "oats"])
-    trained.operator.add_classes(["salt"])
+    trained.operator.name_classes(["milk", "tea", "rice", "oats"])
+    trained.operator.add_classes(["<b>salt</b>"])
     trained.operator.retire_classes(["tea"])
     browser.open_federation(trained.operator)
     browser.wait_for_text("#last-merge td", "member-04")
     (discount,) = trained.operator.get_status().discounts
     assert browser.list_texts("#last-merge td")[::2] == ["member-04", discount.message]
+    assert browser.list_texts("#last-merge td")[1] == f"× {discount.weight_factor + 1e-12:.3g}"
     assert browser.list_texts("#catalog dt + dd") == ["5", "1", "1"]
     assert browser.list_texts("#catalog .names") == [
-        "Last added: <b>milk</b>, tea, rice, oats, salt",
+        "Not yet published: <b>salt</b>",
         "Retired: tea",
     ]
 
@@ -153,6 +157,60 @@ def test_rollback_over_two_versions_replaces_their_reasons(shared_cluster, brows
     browser.wait_for_text("#alerts", f"{federation.name}Versions 2, 3 are withdrawn.")
     details = browser.list_texts("#versions td[data-label=Details]")
     assert [text.endswith("A backdoor.") and "audit" not in text for text in details] == [True] * 4
+    assert details[-1].startswith("Restored as version 4.")
+
+
+def test_withdrawal_keeps_its_reason_after_a_rollback(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    for seed in (0, 10, 20):
+        federation.publish_round(seed)
+    federation.operator.withdraw_version(2, "Wrong labels.")
+    federation.operator.roll_back(1, "A backdoor.", round_number=4)
+    browser.open_federation(federation.operator)
+    _, undone, withdrawn, _ = browser.list_texts("#versions td[data-label=Details]")
+    assert undone.startswith("Undone by version 4.") and withdrawn.endswith("Wrong labels.")
+
+
+def test_change_of_an_accuracy_is_in_points(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    for seed, score in ((0, 0.4), (10, 0.8)):
+        report_score(federation, federation.publish_round(seed), score)
+    browser.open_federation(federation.operator)
+    browser.wait_for_text("#versions", "+40 points against v1")
+
+
+def test_missing_and_joining_members_are_named(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, [*"abc", "absent"], quorum=3)
+    federation.upload("abc")
+    federation.operator.change_round(deadline_seconds=0.001, round_number=1)
+    browser.open_federation(federation.operator)
+    for selector in ("#last-merge", "#versions"):
+        browser.wait_for_text(selector, "Missing: absent")
+    federation.operator.add_member("joiner", federation.directory)
+    browser.find_element("#member-filter").send_keys("join")
+    wait_until(lambda: browser.list_texts("#members") == ["Joins in the next round: joiner"])
+
+
+def test_one_long_name_leaves_the_member_list_usable(shared_cluster, browser, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, ["a" * 64, *(f"chain-{i:03}" for i in range(299))])
+    browser.open_federation(federation.operator)
+    visible_count = browser.driver.execute_script(
+        "const list = document.querySelector('#members .named'); return [...list.children].filter("
+        "(item) => item.getBoundingClientRect().bottom <= list.getBoundingClientRect().bottom).length"
+    )
+    assert visible_count >= 60
+
+
+def test_added_and_restored_classes_count_as_unpublished(shared_cluster, browser, tmp_path):
+    spec = create_mlp_spec((6, 8, 3), class_names=("milk", "tea", "rice"))
+    federation = start_federation(shared_cluster, tmp_path, spec=spec)
+    federation.operator.retire_classes(["tea"])
+    federation.run_round([create_named_update(spec, spec.class_names, seed) for seed in range(2)])
+    federation.operator.add_classes(["tea", *(f"new-{index}" for index in range(20))])
+    browser.open_federation(federation.operator)
+    assert browser.list_texts("#catalog dt + dd") == ["23", "21", "0"]
+    (names,) = browser.list_texts("#catalog .names")
+    assert names.startswith("Not yet published: tea, new-0") and names.endswith("new-10 and 9 more")
 
 
 def test_unreachable_quorum_and_the_cancellation_of_its_round(shared_cluster, browser, tmp_path):

@@ -23,15 +23,24 @@ app.add_typer(catalog_app, name="catalog")
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", help="Class names.")]
 FileOption = Annotated[
     list[Path] | None,
-    typer.Option(metavar="FILE", help="Class names: one per line, or a list in a .json file."),
+    typer.Option(metavar="FILE", help="Class names: one per line, a .csv table, or a list in a .json file."),
+]
+ColumnOption = Annotated[
+    str | None,
+    typer.Option(metavar="HEADING", help="The column of --file, by its heading or its number from 1."),
 ]
 
 
-def _read_names(operator: "OperatorClient", names: list[str] | None, paths: list[Path] | None) -> list[str]:
+def _read_names(
+    operator: "OperatorClient", names: list[str] | None, paths: list[Path] | None, column: str | None
+) -> list[str]:
     if not names and not paths:
         raise InvalidInputError("invalid_arguments", "Pass class names, --file or both.")
     catalog = (operator.get_catalog().class_names or ()) if paths else ()
-    return [*(names or ()), *(name for path in paths or () for name in read_class_list(path, catalog))]
+    return [
+        *(names or ()),
+        *(name for path in paths or () for name in read_class_list(path, catalog, column)),
+    ]
 
 
 @catalog_app.command("show")
@@ -60,12 +69,13 @@ def add_classes(
     config: ConfigOption,
     names: NamesArgument = None,
     file: FileOption = None,
+    column: ColumnOption = None,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add classes, or restore retired ones, from the next merge on. Active classes are skipped."""
     operator = create_operator_client(config, federation)
-    print_result(operator.add_classes(_read_names(operator, names, file)).model_dump(), as_json)
+    print_result(operator.add_classes(_read_names(operator, names, file, column)).model_dump(), as_json)
 
 
 @catalog_app.command("retire")
@@ -73,12 +83,13 @@ def retire_classes(
     config: ConfigOption,
     names: NamesArgument = None,
     file: FileOption = None,
+    column: ColumnOption = None,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Retire classes: from the next merge on, no version predicts them. `catalog add` restores one."""
     operator = create_operator_client(config, federation)
-    print_result(operator.retire_classes(_read_names(operator, names, file)).model_dump(), as_json)
+    print_result(operator.retire_classes(_read_names(operator, names, file, column)).model_dump(), as_json)
 
 
 @catalog_app.command("name")
@@ -86,9 +97,10 @@ def name_classes(
     config: ConfigOption,
     names: NamesArgument = None,
     file: FileOption = None,
+    column: ColumnOption = None,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Name each row of a classifier that has no class names. Later updates must name their classes."""
     operator = create_operator_client(config, federation)
-    print_result(operator.name_classes(_read_names(operator, names, file)).model_dump(), as_json)
+    print_result(operator.name_classes(_read_names(operator, names, file, column)).model_dump(), as_json)

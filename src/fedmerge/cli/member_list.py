@@ -10,8 +10,9 @@ from fedmerge.formats.files import read_text_file
 _NAME_HEADER = re.compile(r"(member[ _-]?)?names?|members?", re.IGNORECASE)
 # A header that is taken for a member makes every round wait for its deadline.
 _OTHER_HEADER = re.compile(
-    r"((member|chain|client|participant|partner|site|store|retailer|company|organi[sz]ation|user)s?[ _-]?)?"
-    r"(names?|ids?)?|column ?1",
+    r"((member|chain|client|participant|partner|site|store|retail(er)?|company|companie|organi[sz]ation|org"
+    r"|user|banner|(super|hyper)?market|grocer|grocery|brand|shop|outlet|merchant|customer|account|tenant"
+    r"|entity|vendor|alliance|federation|list|name|id|code|slug|identifier)s?[ _-]?)+|(column|sheet) ?1",
     re.IGNORECASE,
 )
 _ADVICE = "Put the header 'name' above the column of names, or pass them with --members."
@@ -96,6 +97,11 @@ def _resembles_table(rows: list[list[str]]) -> bool:
 
 
 def _resembles_header(rows: list[list[str]]) -> bool:
-    """Return whether the first row holds a usual column title, or is the only one with a capital letter."""
+    """Return whether the first row holds a usual column title, or differs in form from all others."""
     has_capitals = [any(cell != cell.lower() for cell in row) for row in rows]
-    return any(map(_OTHER_HEADER.fullmatch, rows[0])) or (has_capitals[0] and not any(has_capitals[1:]))
+    has_digits = [any(map(str.isdecimal, "".join(row))) for row in rows]
+    return (
+        any(map(_OTHER_HEADER.fullmatch, rows[0]))
+        or (has_capitals[0] and not any(has_capitals[1:]))
+        or (len(rows) > 3 and not has_digits[0] and all(has_digits[1:]))
+    )

@@ -32,6 +32,8 @@ if TYPE_CHECKING:
 Subject = TypeVar("Subject", ManifestStatement, ReceiptStatement)
 
 _WRITER_THREAD_COUNT = 32  # The file system commits concurrent fsyncs together.
+_MAX_STATEMENT_FILE_BYTES = 16 * 2**20
+_MAX_EXPORT_BYTES = 512 * 2**20  # Ten years of manifests with 2,000 members.
 
 
 class EvidenceStore:
@@ -115,7 +117,7 @@ class EvidenceStore:
                     Statement.parse_document(
                         item.statement, "invalid_evidence", str(path), is_stored=True
                     ).subject
-                    for item in _read_statements(path)
+                    for item in _read_statements(path, _MAX_STATEMENT_FILE_BYTES)
                 ]
             except (InvalidInputError, PermissionError) as error:
                 logger.warning("Skipping an unreadable receipt: %s", error)
@@ -136,7 +138,10 @@ class EvidenceStore:
     def _read_verified_statements(self, path: Path) -> tuple[SignedStatement, ...]:
         from fedmerge.formats.signatures import Verifier
 
-        statements, verifier = _read_statements(path), Verifier([self._ca_certificate])
+        statements, verifier = (
+            _read_statements(path, _MAX_STATEMENT_FILE_BYTES),
+            Verifier([self._ca_certificate]),
+        )
         for signed in statements:
             verifier.verify_statement(signed, str(path))
         return statements
@@ -205,7 +210,9 @@ def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement
     is_export = export.manifest_path.exists()
     files = [export.evidence_path] if is_export else list_evidence_files(path) if path.is_dir() else [path]
     subjects = [
-        verifier.verify_statement(signed, str(file)) for file in files for signed in _read_statements(file)
+        verifier.verify_statement(signed, str(file))
+        for file in files
+        for signed in _read_statements(file, _MAX_EXPORT_BYTES)
     ]
     if is_export:
         manifest = export.load_manifest()
@@ -226,8 +233,10 @@ def list_evidence_files(directory: Path) -> list[Path]:
     return sorted(directory.glob("[!.]*.json"))
 
 
-def _read_statements(path: Path) -> tuple[SignedStatement, ...]:
+def _read_statements(path: Path, max_bytes: int) -> tuple[SignedStatement, ...]:
     source = f"The evidence file {path}"
+    if (size := path.stat().st_size) > max_bytes:
+        raise InvalidInputError("invalid_evidence", f"{source} has {size} bytes; the limit is {max_bytes}.")
     text = read_text_file(path, "invalid_evidence", source)
     return Evidence.parse_document(text, "invalid_evidence", source, is_stored=True).statements
 

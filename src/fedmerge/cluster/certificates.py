@@ -11,6 +11,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.verification import PolicyBuilder, Store, VerificationError
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.files import write_file_durably
@@ -45,7 +46,7 @@ class CertificateAuthority:
             decipher_only=False,
         )
         builder = (
-            _start_certificate(_AUTHORITY_NAME, key, key, _AUTHORITY_LIFETIME)
+            _start_certificate(_create_name(_AUTHORITY_NAME), key, None, _AUTHORITY_LIFETIME)
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(usage, critical=True)
         )
@@ -54,10 +55,19 @@ class CertificateAuthority:
     @classmethod
     def load(cls, path: Path) -> Self:
         content = path.read_bytes()
-        key = serialization.load_pem_private_key(content, password=None)
+        try:
+            key = serialization.load_pem_private_key(content, password=None)
+            certificate = x509.load_pem_x509_certificate(content)
+        except (TypeError, ValueError):
+            message = f"{path} does not hold an unencrypted private key and a certificate in PEM."
+            raise InvalidInputError("invalid_authority", message) from None
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise InvalidInputError("invalid_authority", f"{path} does not hold an elliptic-curve key.")
-        return cls(x509.load_pem_x509_certificate(content), key)
+        if certificate.public_key() != key.public_key():
+            raise InvalidInputError(
+                "invalid_authority", f"The key in {path} is not that of its first certificate."
+            )
+        return cls(certificate, key)
 
     def save(self, path: Path) -> None:
         write_file_durably(path, _encode_key(self.key) + self.encode_certificate())
@@ -72,12 +82,12 @@ class CertificateAuthority:
             for name in map(_parse_address, sorted({*addresses, *_PLACEHOLDER_ADDRESSES}))
         ]
         builder = (
-            _start_certificate(_AUTHORITY_NAME, self.key, self.key, _AUTHORITY_LIFETIME)
+            _start_certificate(self.certificate.subject, self.key, self, _AUTHORITY_LIFETIME)
             .add_extension(x509.NameConstraints(subtrees, None), critical=True)
             .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         )
         for extension in self.certificate.extensions:
-            if extension.critical:
+            if isinstance(extension.value, x509.BasicConstraints | x509.KeyUsage):
                 builder = builder.add_extension(extension.value, critical=True)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
@@ -90,12 +100,13 @@ class CertificateAuthority:
             # Without a DNS name, OpenSSL checks the common name against the constraints for DNS names.
             names.append(x509.DNSName(_PLACEHOLDER_NAME))
         certificate = (
-            _start_certificate(name, key, self.key, _NODE_LIFETIME)
+            _start_certificate(_create_name(name), key, self, _NODE_LIFETIME)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
+        self._verify_certificate(certificate, address)
         files = locate_tls_files(directory)
         write_file_durably(files.ca_file, self.encode_certificate())
         write_file_durably(
@@ -103,25 +114,51 @@ class CertificateAuthority:
         )
         return files
 
+    def get_key_identifier(self) -> x509.SubjectKeyIdentifier:
+        """Another tool can have derived it from the key by another method."""
+        try:
+            return self.certificate.extensions.get_extension_for_class(x509.SubjectKeyIdentifier).value
+        except x509.ExtensionNotFound:
+            return x509.SubjectKeyIdentifier.from_public_key(self.key.public_key())
+
+    def _verify_certificate(self, certificate: x509.Certificate, address: str) -> None:
+        """A company's CA can be expired, an intermediate one, or limited to other names or purposes."""
+        problem = f"The CA {self.certificate.subject.rfc4514_string()!r} cannot certify {address}"
+        if self.certificate.issuer != self.certificate.subject:
+            raise InvalidInputError("invalid_authority", f"{problem}: it is not self-signed.")
+        try:
+            PolicyBuilder().store(Store([self.certificate])).build_client_verifier().verify(certificate, [])
+        except VerificationError as error:
+            raise InvalidInputError("invalid_authority", f"{problem}: {error}") from None
+
 
 def locate_tls_files(directory: Path) -> TlsFiles:
     return TlsFiles(ca_file=directory / "ca.crt", identity_file=directory / "node.pem")
 
 
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
 def _start_certificate(
-    name: str, key: ec.EllipticCurvePrivateKey, issuer_key: ec.EllipticCurvePrivateKey, lifetime: timedelta
+    name: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: CertificateAuthority | None, lifetime: timedelta
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
-    issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
+    """Without ``issuer``, the certificate is that of a new CA."""
+    now, identifier = datetime.now(UTC), x509.SubjectKeyIdentifier.from_public_key(key.public_key())
+    if issuer and issuer.key is key:
+        identifier = issuer.get_key_identifier()
+    issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(
+        issuer.get_key_identifier() if issuer else identifier
+    )
     return (
         x509.CertificateBuilder()
-        .subject_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)]))
-        .issuer_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, _AUTHORITY_NAME)]))
+        .subject_name(name)
+        .issuer_name(issuer.certificate.subject if issuer else name)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - _CLOCK_SKEW_ALLOWANCE)
         .not_valid_after(now + lifetime)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(identifier, critical=False)
         .add_extension(issuer_identifier, critical=False)
     )
 

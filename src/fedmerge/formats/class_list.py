@@ -1,23 +1,29 @@
 """Reads a file of class names. A name is permanent, so a line that differs in form from a name is refused."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
-from fedmerge.errors import InvalidInputError, LimitExceededError
+from fedmerge.errors import LimitExceededError
+from fedmerge.formats.barcodes import GTIN, PRODUCE_CODE, has_check_digit, index_gtins
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES, decode_class_names, validate_class_names
+from fedmerge.formats.class_table import HEADING, Cell, create_line_error, select_name_cells
 from fedmerge.formats.files import read_text_file
 
 MAX_CLASS_FILE_BYTES = 4 * MAX_CATALOG_BYTES
 """Quotes, indentation and escapes make a file larger than its names."""
 
-_QUOTED_CELL = re.compile(r'=?"((?:[^"]|"")*)"')
 _NUMBER = re.compile("[0-9]+")
-_GTIN = re.compile("[0-9]{8}|[0-9]{12,14}")
-_HEADING = re.compile(
-    r"(?i)((class|product|item|article)[ _]?)?(name|id|code|number)s?|(gtin|ean|upc)[-_ ]?[0-9]*s?"
-    r"|(sku|label|product|barcode)s?|class(es)?"
+_ROUNDED_NUMBER = re.compile("0*[1-9][0-9]{5}0{6,}")  # A spreadsheet shows six digits of a long number.
+_TITLE = re.compile(
+    r"""(?ix)
+    \b(catalog(ue)?|list|export(ed)?|classes|skus|week|report|sheet\ ?[0-9])\b
+    | \b(new|added|retired|discontinued)\ (product|item|article|arrival|line)s\b
+    | [0-9]{4}-[0-9]{2}-[0-9]{2} | [0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4} | :$
+    """
 )
+_SUMMARY = re.compile(r"(?i)((grand )?totals?|sum|count)\W*[0-9]*|\W*[0-9]+ (row|item|product|record)s\b.*")
 _SPREADSHEET_SYNTAX = re.compile(
     r"""(?ix)
     sep=.? | =.+ | \#+ | \#[^\W\d]+([/.]\w+)?[!?]? | Err:[0-9]+ | n/a | nan | null  # Directives and errors
@@ -26,13 +32,16 @@ _SPREADSHEET_SYNTAX = re.compile(
     """
 )
 _SEVERAL_CELLS = re.compile(r"\t|(^|[,;|])[ \"]*[0-9]{8,14}[ \"]*[,;|]|[;|,]\"?[0-9]{8,14}\"?$|^[,;]|[,;]$")
-_MARKUP = re.compile(r'#\s.*|```.*|"[^"]*')
+_MARKUP = re.compile(r'#\s.*|```.*|"[^"]*|.*\n.*', re.DOTALL)
 _UNUSUAL_SPACE = re.compile(r"[^\S \u3000]|\u200b")
 _MIN_FORM_SHARE = 0.75
 
 
-def read_class_list(path: Path, catalog: Sequence[str] = ()) -> list[str]:
-    """Return the names of a JSON list, or of a text file with one per line. ``catalog`` is trusted."""
+def read_class_list(path: Path, catalog: Sequence[str] = (), column: str | None = None) -> list[str]:
+    """Return the names of a JSON list, of a text file with one per line, or of ``column`` of a table.
+
+    ``catalog`` is trusted.
+    """
     if (size := path.stat().st_size) > MAX_CLASS_FILE_BYTES:
         raise LimitExceededError(
             "catalog_too_large", f"{path} has {size} bytes; the limit is {MAX_CLASS_FILE_BYTES}."
@@ -42,65 +51,90 @@ def read_class_list(path: Path, catalog: Sequence[str] = ()) -> list[str]:
         listed = decode_class_names(text, str(path))
         validate_class_names(listed, str(path))
         return [*map(str, listed)]
-    is_csv = path.suffix.lower() == ".csv"
-    lines = [line.strip().rstrip(",;" if is_csv else "").strip() for line in text.split("\n")]
-    names = [name for name in map(_unquote_cell, lines) if name]
-    checker = _LineChecker(names, catalog, is_csv)
-    for number, line in enumerate(lines, 1):
-        if (name := _unquote_cell(line)) and (problem := checker.find_problem(name, is_quoted=name != line)):
-            raise InvalidInputError(
-                "invalid_class_file",
-                f"Line {number} of {path}, {name!r:.80}, {problem}. Expected one class name per line. "
-                "If it is a name, pass it as an argument or in a .json list.",
-            )
+    cells, has_heading = select_name_cells(text, path, catalog, column)
+    names, known_names = [cell.text for cell in cells], set(catalog)
+    for find_problem in (
+        _find_syntax_problem,
+        partial(_find_other_length, index_gtins(names) | index_gtins(catalog)),
+        _create_form_check(names, catalog),
+        partial(_find_title_problem, cells, has_heading),
+    ):
+        for cell in cells:
+            if cell.text not in known_names and (problem := find_problem(cell)):
+                raise create_line_error(path, cell, problem)
     validate_class_names(names, str(path))
     return names
 
 
-def _unquote_cell(line: str) -> str:
-    match = _QUOTED_CELL.fullmatch(line)
-    return match[1].replace('""', '"').strip() if match else line
+def _find_syntax_problem(cell: Cell) -> str | None:
+    if _SPREADSHEET_SYNTAX.fullmatch(cell.text):
+        return "is a spreadsheet's directive, error value or reformatted number"
+    if not cell.is_delimited and _SEVERAL_CELLS.search(cell.text):
+        return "has several columns, of which --column selects one"
+    if _MARKUP.fullmatch(cell.text) or HEADING.fullmatch(cell.text):
+        return "looks like a heading, a comment or a cell with several lines"
+    if space := _UNUSUAL_SPACE.search(cell.text):
+        return f"has the character U+{ord(space[0]):04X}, which looks like a space or is invisible"
+    return None
+
+
+def _find_other_length(gtins: dict[str, str], cell: Cell) -> str | None:
+    if (other := gtins.get(cell.text.lstrip("0"), cell.text)) != cell.text:
+        return f"differs from {other!r} only in its leading zeros"
+    return None
+
+
+def _find_title_problem(cells: Sequence[Cell], has_heading: bool, cell: Cell) -> str | None:
+    if cell is cells[0] and not has_heading and not _NUMBER.fullmatch(cell.text):
+        line_numbers = [item.line_number for item in cells[1:]]
+        is_set_apart = (
+            len(line_numbers) > 1
+            and line_numbers[0] > cell.line_number + 1
+            and line_numbers[-1] - line_numbers[0] < len(line_numbers)
+        )
+        if is_set_apart or _TITLE.search(cell.text):
+            return "looks like a title"
+    return "looks like a summary row" if cell is cells[-1] and _SUMMARY.fullmatch(cell.text) else None
 
 
 def _is_barcode(number: str, max_length: int) -> bool:
     """A GTIN that lost its leading zeros keeps its valid check digit, and is shorter than other GTINs."""
-    if not 7 <= len(number) <= 14:
-        return False
-    return len(number) == 8 or max_length >= 12 or sum(map(int, number[::-2] + 3 * number[-2::-2])) % 10 == 0
+    return 7 <= len(number) <= 14 and (len(number) == 8 or max_length >= 12 or has_check_digit(number))
 
 
-def _infer_form(names: Sequence[str], catalog: Sequence[str]) -> tuple[str, re.Pattern[str]] | None:
-    """Return the description and the pattern of the narrowest form of most ``names``; None for free text."""
-    numbers = [*filter(_NUMBER.fullmatch, names)]
-    if len(numbers) < _MIN_FORM_SHARE * len(names):
-        return None
-    numbers += filter(_NUMBER.fullmatch, catalog)
-    max_length = max(map(len, numbers), default=0)
-    if sum(_is_barcode(number, max_length) for number in numbers) < _MIN_FORM_SHARE * len(numbers):
-        return "a number", _NUMBER
-    return "a GTIN of 8, 12, 13 or 14 digits with its leading zeros", _GTIN
+def _holds_for_most(predicate: Callable[[str], object], names: Sequence[str]) -> bool:
+    return bool(names) and sum(map(bool, map(predicate, names))) >= _MIN_FORM_SHARE * len(names)
 
 
-class _LineChecker:
-    def __init__(self, names: Sequence[str], catalog: Sequence[str], is_csv: bool) -> None:
-        self._known_names, self._is_csv = set(catalog), is_csv
-        self._known_gtins = {name.lstrip("0"): name for name in filter(_GTIN.fullmatch, catalog)}
-        self._first_name = names[0] if names else None
-        self._form = _infer_form(names, catalog)
+def _create_form_check(names: Sequence[str], catalog: Sequence[str]) -> Callable[[Cell], str | None]:
+    """Check for the narrowest form of most names. The catalog shows it also if ``names`` are few or wrong."""
+    # The first line may be an unknown heading, so it does not count.
+    is_numeric = any(_holds_for_most(_NUMBER.fullmatch, items) for items in (names, names[1:])) or (
+        bool(catalog) and all(map(_NUMBER.fullmatch, catalog))
+    )
+    numbers = [
+        name for name in (*names, *catalog) if _NUMBER.fullmatch(name) and not PRODUCE_CODE.fullmatch(name)
+    ]
+    has_barcodes = _holds_for_most(
+        partial(_is_barcode, max_length=max(map(len, numbers), default=0)), numbers
+    )
+    # Article numbers can have the length of a GTIN, but no check digit.
+    has_check_digits = _holds_for_most(
+        has_check_digit, [*(index_gtins(catalog) or index_gtins(names)).values()]
+    )
 
-    def find_problem(self, name: str, is_quoted: bool) -> str | None:
-        if name in self._known_names:
+    def find_problem(cell: Cell) -> str | None:
+        name = cell.text
+        if PRODUCE_CODE.fullmatch(name):
             return None
-        if known := self._known_gtins.get(name.lstrip("0")):
-            return f"differs from class {known!r} only in its leading zeros"
-        if _SPREADSHEET_SYNTAX.fullmatch(name):
-            return "is a spreadsheet's directive, error value or reformatted number"
-        if not is_quoted and (_SEVERAL_CELLS.search(name) or (self._is_csv and re.search("[,;]", name))):
-            return "has several columns"
-        if _MARKUP.fullmatch(name) or (name == self._first_name and _HEADING.fullmatch(name)):
-            return "looks like a heading, a comment or the start of a cell with several lines"
-        if space := _UNUSUAL_SPACE.search(name):
-            return f"has the character U+{ord(space[0]):04X}, which looks like a space or is invisible"
-        if self._form and not self._form[1].fullmatch(name):
-            return f"is not {self._form[0]}, which is the form of this list"
+        if is_numeric and has_barcodes and not GTIN.fullmatch(name):
+            return "is not a GTIN of 8, 12, 13 or 14 digits with its leading zeros, or a produce code"
+        if not _NUMBER.fullmatch(name):
+            return "is not a number, unlike the other classes" if is_numeric else None
+        if _ROUNDED_NUMBER.fullmatch(name):
+            return "looks like a barcode that a spreadsheet has rounded to six digits"
+        if has_check_digits and GTIN.fullmatch(name) and not has_check_digit(name):
+            return "has a wrong check digit, unlike the other barcodes"
         return None
+
+    return find_problem

@@ -96,9 +96,14 @@ class StoreTransaction(StoreReader):
             self.put_record(get_outbox_key(event, len(self.events)), event)
 
     def add_audit_entry(self, action: str, federation: str | None, **details: JsonValue) -> None:
+        self.put_audit_entry(uuid.uuid4().hex, action, federation, details)
+
+    def put_audit_entry(
+        self, entry_id: str, action: str, federation: str | None, details: dict[str, JsonValue]
+    ) -> None:
         time = datetime.fromtimestamp(self.now, UTC)
         entry = AuditEntry(time=time, action=action, federation=federation, details=details)
-        self.put_record(get_audit_key(uuid.uuid4().hex), entry)
+        self.put_record(get_audit_key(entry_id), entry)
         self.add_event(action, federation, **details)
 
 

@@ -102,9 +102,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
     federation = await node.repository.read_federation(name)
     versions = await read_versions(node, federation, None)
     merged_numbers = [version.version for version in versions if version.input_count]
-    carried = (
-        (await node.get_version(name, merged_numbers[-1])).manifest.carried_inputs if merged_numbers else ()
-    )
+    merge = (await node.get_version(name, merged_numbers[-1])).manifest if merged_numbers else None
     outcomes = await node.repository.list_records(FederationKeys(name).outcome_prefix, RoundOutcome)
     return FederationOverview(
         federation=status.describe_federation(federation),
@@ -113,7 +111,8 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         versions=versions,
         evaluations=await evaluations.summarize_for_operator(node.repository, name),
         earlier_rejections=await _read_earlier_rejections(node, federation),
-        carried_members=tuple(item.member for item in carried),
+        missing_members=merge.missing_members if merge else (),
+        carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),
         discounts=outcomes.get(str(federation.last_published_round), RoundOutcome()).discounts,
         cancelled_rounds=await _read_cancelled_rounds(node, name, outcomes),
         catalog=await _read_catalog_overview(node, federation),
@@ -151,13 +150,20 @@ async def _read_catalog_overview(node: NodeContext, federation: Federation) -> C
     spec = await node.get_spec(name, federation.spec_digest)
     if spec.classifier is None:
         return None
+    candidates = spec.class_names or ()
     if latest is not None:
         manifest = (await node.get_version(name, latest.number)).manifest
-        published_count = (await node.get_spec(name, manifest.spec_digest)).class_count
+        published = await node.get_spec(name, manifest.spec_digest)
+        published_count = published.class_count
+        candidates = (*published.retired_class_names, *candidates[published_count:])
+    retired_names = set(spec.retired_class_names)
+    unpublished_names = tuple(item for item in candidates if item not in retired_names)
     return CatalogOverview(
         class_count=spec.class_count,
         published_class_count=published_count,
         last_class_names=(spec.class_names or ())[-_LISTED_CLASS_COUNT:],
         retired_class_count=len(spec.retired_class_names),
         first_retired_class_names=spec.retired_class_names[:_LISTED_CLASS_COUNT],
+        unpublished_class_count=len(unpublished_names) if latest or spec.class_names else spec.class_count,
+        first_unpublished_class_names=unpublished_names[:_LISTED_CLASS_COUNT],
     )

@@ -162,12 +162,16 @@ class AuditLog(Schema):
 
 
 class NodeStatus(Schema):
-    """``state`` is ``active``, ``unreachable``, ``draining``, ``lost`` or ``removed``."""
+    """``state`` is ``active``, ``unreachable``, ``draining``, ``lost`` or ``removed``.
+
+    ``release`` is that of the node's last start, and null before 0.4.0.
+    """
 
     name: str
     url: str
     pid: int | None
     state: str
+    release: str | None = None
     free_bytes: int | None = None
     total_bytes: int | None = None
     certificate_expires_at: AwareDatetime | None = None
@@ -194,6 +198,7 @@ class Review(StoredRecord):
 
     ``change`` is the median relative change of the score from ``reference_version``, and ``total_change``
     that from the best approved version. ``time`` is the last decision's, in Unix seconds.
+    ``absolute_change`` is the median difference of the scores, if most of them are fractions.
 
     With ``is_withdrawal_suspended``, only the limit on consecutive withdrawals prevented one. With
     ``is_refit_rejected``, the classifier that this version refitted for its base is not deployed.
@@ -204,6 +209,7 @@ class Review(StoredRecord):
     report_count: int = 0
     reference_version: int | None = None
     change: float = 0.0
+    absolute_change: float | None = None
     total_change: float = 0.0
     standard_error: float = 0.0
     operator_status: VersionStatus | None = None
@@ -231,6 +237,7 @@ class VersionOverview(Schema):
     aligned: bool
     input_count: int
     missing_member_count: int
+    first_missing_members: tuple[Identifier, ...] = ()
     carried_input_count: int = 0
     refitted_version: int | None = None
     rollback_reason: str | None = None
@@ -257,20 +264,25 @@ class CancelledRound(Schema):
 
 
 class CatalogOverview(Schema):
-    """``published_class_count`` is the latest version's. Without a catalog, ``last_class_names`` is empty."""
+    """``published_class_count`` is the latest version's. Without a catalog, ``last_class_names`` is empty.
+
+    A class is unpublished if it is active, but absent from the latest version or retired in it.
+    """
 
     class_count: int
     published_class_count: int | None
     last_class_names: tuple[str, ...]
     retired_class_count: int = 0
     first_retired_class_names: tuple[str, ...] = ()
+    unpublished_class_count: int = 0
+    first_unpublished_class_names: tuple[str, ...] = ()
 
 
 class FederationOverview(Schema):
     """``earlier_rejections`` are those of the previous round and of the last merged one.
 
-    ``carried_members`` and ``discounts`` are those of the last merge, and ``cancelled_rounds`` the last five.
-    ``catalog`` is null for a spec without a classifier.
+    ``missing_members``, ``carried_members`` and ``discounts`` are those of the last merge, and
+    ``cancelled_rounds`` the last five. ``catalog`` is null for a spec without a classifier.
     """
 
     federation: FederationInfo
@@ -279,6 +291,7 @@ class FederationOverview(Schema):
     versions: tuple[VersionOverview, ...]
     evaluations: tuple[EvaluationSummary, ...]
     earlier_rejections: tuple[EarlierRejection, ...] = ()
+    missing_members: tuple[Identifier, ...] = ()
     carried_members: tuple[Identifier, ...] = ()
     discounts: tuple[Discount, ...] = ()
     cancelled_rounds: tuple[CancelledRound, ...] = ()

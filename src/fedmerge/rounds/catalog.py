@@ -7,7 +7,8 @@ a sealed round keeps the spec of its merge request.
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from fedmerge.errors import ConflictError
+from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.formats.barcodes import find_repeated_gtin
 from fedmerge.formats.catalog import match_class_names, parse_class_names
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange
@@ -61,6 +62,17 @@ def name_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
     return spec
 
 
+def _check_distinct_products(previous: ModelSpec, spec: ModelSpec) -> None:
+    """A retired class does not count, so that the operator can replace one form of a barcode by another."""
+    known_names = previous.class_names or ()
+    active_names = {*known_names}.difference(spec.retired_class_names)
+    if pair := find_repeated_gtin(_require_catalog(spec)[len(known_names) :], active_names):
+        raise InvalidInputError(
+            "duplicate_class",
+            f"{pair[0]!r} and {pair[1]!r} are one barcode: they differ only in their leading zeros.",
+        )
+
+
 async def adopt_catalog(transaction: Transaction, federation: Federation, later: Catalog) -> Federation:
     """Repeat lost changes, so that no published row gets another class. The caller writes the result."""
     if later.class_names is None or later.spec_digest == federation.spec_digest:
@@ -87,6 +99,7 @@ async def change_catalog(
 
     def create_spec() -> tuple[ModelSpec, str]:
         spec = change_spec(previous, match_class_names(parse_class_names(names), previous.class_names or ()))
+        _check_distinct_products(previous, spec)
         return spec, spec.digest
 
     spec, digest = await asyncio.to_thread(create_spec)

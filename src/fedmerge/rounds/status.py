@@ -15,6 +15,8 @@ from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.records import Federation, MergeActivity, Participation
 
+_LISTED_MEMBER_COUNT = 3
+
 
 def describe_federation(federation: Federation) -> FederationInfo:
     fields = {field: getattr(federation, field) for field in FederationInfo.model_fields}
@@ -26,6 +28,7 @@ def describe_version(manifest: Manifest, rollback_reason: str | None) -> Version
         **manifest.model_dump(include=set(VersionOverview.model_fields)),
         input_count=len(manifest.inputs),
         missing_member_count=len(manifest.missing_members),
+        first_missing_members=manifest.missing_members[:_LISTED_MEMBER_COUNT],
         carried_input_count=len(manifest.carried_inputs),
         refitted_version=manifest.base_version if manifest.refitted_classifier_digest else None,
         rollback_reason=rollback_reason,
@@ -49,10 +52,15 @@ def _find_decision(
     review = version.review
     if review and review.operator_reason is None and review.verdict == version.status:
         return _convert_time(review.time), None
-    for rollback in rollbacks if version.status == "withdrawn" else ():
-        is_later = review is None or rollback.published_at >= datetime.fromtimestamp(review.time, UTC)
-        if is_later and (rollback.restores_version or 0) < version.version < rollback.version:
+    review_time = _convert_time(review.time if review else None)
+    is_undone = version.status == "withdrawn" and not (review and review.operator_status == "withdrawn")
+    for rollback in rollbacks:
+        is_later = review_time is None or rollback.published_at >= review_time
+        if is_undone and is_later and (rollback.restores_version or 0) < version.version < rollback.version:
             return rollback.published_at, f"Undone by version {rollback.version}. {rollback.rollback_reason}"
+        # The operator's rollback approves the restored model in the same transaction.
+        if version.status == "approved" and rollback.published_at == review_time:
+            return review_time, f"Restored as version {rollback.version}. {rollback.rollback_reason}"
     if review and review.operator_reason is not None and review.operator_status in (None, version.status):
         return _convert_time(review.time), f"Status set by the operator. {review.operator_reason}".strip()
     return None, None

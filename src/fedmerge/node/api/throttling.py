@@ -1,6 +1,7 @@
 """Limits on one member's requests and one address's invalid tokens. See journal/design/request-limits.md."""
 
 import asyncio
+import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator
@@ -10,6 +11,8 @@ from functools import lru_cache
 
 from fedmerge.errors import AuthenticationError, RateLimitedError, UnavailableError
 from fedmerge.protocol.routes import Route
+
+logger = logging.getLogger(__name__)
 
 MAX_MEMBER_REQUEST_COUNT = 64
 
@@ -21,7 +24,7 @@ _REFUSAL_DELAY_SECONDS = 0.5
 @dataclass(frozen=True)
 class RateLimit:
     subject: str
-    requests_per_second: int
+    requests_per_second: float
     burst_count: int
 
 
@@ -30,6 +33,7 @@ DOCUMENT_LIMIT = RateLimit("requests", 20, 200)
 TRANSFER_LIMIT = RateLimit("chunk and file requests", 200, 2000)
 # One revoked token that polls at DOCUMENT_LIMIT does not exhaust the limit of its address.
 INVALID_TOKEN_LIMIT = RateLimit("requests with an invalid token", 20, 400)
+_LOG_LIMIT = RateLimit("log lines about an invalid token", 0.1, 5)
 
 
 class _TokenBucket:
@@ -49,6 +53,21 @@ class _TokenBucket:
             return False
         self._balance -= 1
         return True
+
+
+class _FailureLog:
+    """Logs the failed token checks of one address. A line counts those that the rate limit omitted too."""
+
+    def __init__(self, address: str | None) -> None:
+        self._address, self._failure_count = address, 0
+        self._bucket = _TokenBucket(_LOG_LIMIT)
+
+    def record_failure(self, error: AuthenticationError) -> None:
+        self._failure_count += 1
+        if self._bucket.try_charge():
+            details = {"address": self._address, "failure_count": self._failure_count}
+            fields = {"event": "authentication_failed", "details": details}
+            logger.warning("Authentication failed for %s: %s", self._address, error, extra={"fields": fields})
 
 
 class MemberThrottle:
@@ -84,6 +103,7 @@ class AuthenticationThrottle:
 
     def __init__(self) -> None:
         self._get_bucket = lru_cache(_MAX_BUCKET_COUNT)(lambda address: _TokenBucket(INVALID_TOKEN_LIMIT))
+        self._get_failure_log = lru_cache(_MAX_BUCKET_COUNT)(_FailureLog)
         self._valid_hashes: set[str] = set()
 
     @asynccontextmanager
@@ -96,6 +116,7 @@ class AuthenticationThrottle:
             yield
         except AuthenticationError as error:
             self._valid_hashes.discard(token_hash)
+            self._get_failure_log(address).record_failure(error)
             if bucket.try_charge() and not is_limited:
                 raise
             limit = INVALID_TOKEN_LIMIT

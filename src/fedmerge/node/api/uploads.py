@@ -44,7 +44,7 @@ from fedmerge.protocol.messages import (
     UploadStatus,
     WaitQuery,
 )
-from fedmerge.rounds import lifecycle, uploads
+from fedmerge.rounds import lifecycle, update_reads, uploads
 from fedmerge.rounds.delayed_uploads import describe_delay_conflict
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.merge_requests import select_algorithm_version
@@ -178,6 +178,8 @@ async def download_update(call: Call) -> web.StreamResponse:
         if status.version is not None:
             check_not_pruned(federation, status.version)
         raise
+    reader = "operator" if call.member is None else "member"
+    await call.run_transaction(update_reads.record_read, upload, reader, call.request.remote)
     return await send_file(call.request, update_file.size, upload.digest, update_file.iterate_range)
 
 

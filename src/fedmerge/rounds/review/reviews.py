@@ -24,6 +24,7 @@ from fedmerge.rounds.review.score_comparison import (
     MIN_REPORT_COUNT,
     TOLERATED_DECREASE,
     compare_scores,
+    compute_absolute_change,
     get_required_report_count,
     is_refit_harmful,
 )
@@ -95,6 +96,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
             report_count=len(comparisons),
             reference_version=federation.get_reference_number(),
             change=result.change,
+            absolute_change=compute_absolute_change(comparisons),
             total_change=result.total_change,
             standard_error=result.standard_error,
             is_withdrawal_suspended=is_suspended,

@@ -43,6 +43,10 @@ class Comparison:
         return (self.score - self.reference_score) / self._scale
 
     @property
+    def has_proportions(self) -> bool:
+        return 0 <= self.score <= 1 and 0 <= self.reference_score <= 1
+
+    @property
     def proven_change(self) -> float:
         return self.change if self.is_conclusive else max(self.change, 0.0)
 
@@ -50,7 +54,7 @@ class Comparison:
     def sampling_error(self) -> float:
         """The standard deviation of ``change`` for independent samples. Scores in [0, 1] are proportions."""
         scores, count = (self.score, self.reference_score), self.sample_count or _DEFAULT_SAMPLE_COUNT
-        if not all(0 <= score <= 1 for score in scores):
+        if not self.has_proportions:
             return math.sqrt(1 / count)
         proportions = [(score * count + 1) / (count + 2) for score in scores]  # 0 and 1 have a variance too.
         return math.sqrt(sum(value * (1 - value) for value in proportions) / count) / self._scale
@@ -96,6 +100,12 @@ def compare_scores(comparisons: Sequence[Comparison], reference_change: float = 
     elif -proven_change > SIGNIFICANT_DECREASE + _STANDARD_ERROR_FACTOR * standard_error:
         status = "withdrawn"
     return ComparisonResult(status, change, total_change, standard_error)
+
+
+def compute_absolute_change(comparisons: Sequence[Comparison]) -> float | None:
+    """Return the median difference of the scores that are proportions, or None unless most are."""
+    differences = [item.score - item.reference_score for item in comparisons if item.has_proportions]
+    return median(differences) if 2 * len(differences) > len(comparisons) else None
 
 
 def is_refit_harmful(comparisons: Sequence[Comparison]) -> bool:

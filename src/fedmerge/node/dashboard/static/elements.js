@@ -32,9 +32,9 @@ export function createStatistic(label, value, detail) {
   return createElement("div", {}, createElement("dt", {}, label), details);
 }
 
-export function createNameList(label, names, totalCount = names.length) {
-  const omittedCount = totalCount - Math.min(names.length, MAX_LISTED_NAME_COUNT);
-  const text = [names.slice(0, MAX_LISTED_NAME_COUNT).join(", "), omittedCount > 0 && ` and ${formatCount(omittedCount)} more`];
+export function createNameList(label, names, totalCount = names.length, maxCount = MAX_LISTED_NAME_COUNT) {
+  const omittedCount = totalCount - Math.min(names.length, maxCount);
+  const text = [names.slice(0, maxCount).join(", "), omittedCount > 0 && ` and ${formatCount(omittedCount)} more`];
   return names.length > 0 && createElement("p", { class: "names" }, createText("muted", `${label}: `), text);
 }
 

@@ -110,18 +110,22 @@ function listMembers(status) {
     .sort((first, second) => first.name.localeCompare(second.name, "en", { numeric: true }));
 }
 
+/** The columns fit nine in ten names. A much longer name takes a whole row instead of widening all of them. */
 function createMemberList(members, isNamed) {
+  const lengths = members.map(({ name }) => name.length).sort((first, second) => first - second);
+  const typicalLength = lengths[Math.floor(0.9 * (lengths.length - 1))];
+  const columnLength = lengths.findLast((length) => length <= Math.max(2 * typicalLength, 16));
   const items = members.map(({ name, state, wasMissing }) => {
     const title = `${name}: ${state}${wasMissing ? "; not in the last published round" : ""}`;
-    return createElement("li", { class: state, title }, isNamed && name);
+    return createElement("li", { class: name.length > columnLength ? `${state} wide` : state, title }, isNamed && name);
   });
   const attributes = isNamed ? { class: "named scroll", "aria-label": "Members", tabindex: 0 } : { class: "cells" };
   const list = createElement("ul", attributes, items);
-  list.style.setProperty("--name-length", Math.max(...members.map((member) => member.name.length)));
+  list.style.setProperty("--name-length", columnLength);
   return list;
 }
 
-export function renderMembers({ status, earlier_rejections: earlierRejections }, filterText) {
+export function renderMembers({ status, federation, earlier_rejections: earlierRejections }, filterText) {
   const matchesFilter = (name) => name.toLowerCase().includes(filterText.trim().toLowerCase());
   const members = listMembers(status);
   const earlierCounts = [...Map.groupBy(earlierRejections, (rejection) => rejection.round)].map(
@@ -138,10 +142,14 @@ export function renderMembers({ status, earlier_rejections: earlierRejections },
   const matches = members.filter((member) => matchesFilter(member.name));
   const absent = matches.filter((member) => member.state !== "accepted");
   const isNamed = matches.length <= MAX_NAMED_MEMBER_COUNT;
+  const roundNames = new Set(members.map((member) => member.name));
+  const joiningNames = federation.members.filter((name) => !roundNames.has(name) && matchesFilter(name));
   updateSection(
     "members",
-    matches.length ? createMemberList(matches, isNamed) : createElement("p", { class: "muted" }, "No member matches."),
+    matches.length > 0 && createMemberList(matches, isNamed),
+    matches.length + joiningNames.length === 0 && createElement("p", { class: "muted" }, "No member matches."),
     !isNamed && absent.length > 0 && [createElement("h3", {}, "Without an accepted upload"), createMemberList(absent, true)],
+    createNameList("Joins in the next round", joiningNames),
   );
   renderRejections(status, earlierRejections, matchesFilter);
 }

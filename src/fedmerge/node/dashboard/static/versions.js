@@ -1,7 +1,7 @@
 // The published versions: three plots and a table.
 
 import { createChart } from "./chart.js";
-import { createElement, createHeading, createTable, createText, updateSection } from "./elements.js";
+import { createElement, createHeading, createNameList, createTable, createText, updateSection } from "./elements.js";
 import { countDigits, formatCount, formatNumber, formatPercent, formatTime } from "./format.js";
 
 const MAX_ROLLBACK_NOTE_COUNT = 3;
@@ -122,9 +122,10 @@ function describeRefit({ refitted_version: number, status, review }) {
   return `v${number}${status === "withdrawn" || review?.is_refit_rejected ? ", not deployed" : ""}`;
 }
 
-function describeReview({ reference_version: reference, change, report_count: count }) {
+function describeReview({ reference_version: reference, change, absolute_change: difference, report_count: count }) {
   if (reference === null) return `First version with enough reports (${formatCount(count)}).`;
-  const median = `${change < 0 ? "−" : "+"}${formatPercent(Math.abs(change))}`;
+  const [value, unit] = difference == null ? [change, "% of the larger score"] : [difference, " points"];
+  const median = `${value < 0 ? "−" : "+"}${Number(Math.abs(100 * value).toFixed(1))}${unit}`;
   return `${median} against v${reference}, median of ${formatCount(count, "report")}.`;
 }
 
@@ -133,6 +134,10 @@ function describeVersion(row) {
   if (row.status_reason !== null) return row.status_reason;
   if (row.review?.verdict) return describeReview(row.review);
   return row.input_count === 0 && "Initial model.";
+}
+
+function listMissingMembers(row) {
+  return createNameList("Missing", row.first_missing_members, row.missing_member_count);
 }
 
 export function renderVersions(overview) {
@@ -152,7 +157,7 @@ export function renderVersions(overview) {
     ["Gaining", countGains, "number"],
     ["Alignment", describeAlignment],
     ["Refits", describeRefit],
-    ["Details", describeVersion, "wrap"],
+    ["Details", (row) => [describeVersion(row), listMissingMembers(row)], "wrap"],
   ].filter(Boolean);
   const prunedVersion = overview.pruned_through_version;
   updateSection(

@@ -1,0 +1,131 @@
+"""Finds the cells that hold class names in a text file: below its heading, and in one of its columns."""
+
+import csv
+import io
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.barcodes import GTIN, has_check_digit
+
+_BARCODE_HEADING = re.compile(
+    "(gtin|ean|upc|plu|barcode)s?([-_ /]?(gtin|ean|upc|plu|code|8|1[234])s?)*", re.I
+)
+_NAME_HEADING = re.compile("((class|product|item|article)[ _]?)?names?|(label|product)s?|class(es)?", re.I)
+HEADING = re.compile(
+    f"(?i){_BARCODE_HEADING.pattern}|{_NAME_HEADING.pattern}|skus?|descriptions?"
+    "|((class|product|item|article)[ _]?)?(id|code|number)s?"
+)
+_QUOTED_CELL = re.compile(r'=?"((?:[^"]|"")*)"')
+
+
+class Cell(NamedTuple):
+    """Unless ``is_delimited``, ``text`` is a whole line, which may hold several cells."""
+
+    line_number: int
+    text: str
+    is_delimited: bool
+
+
+def create_line_error(path: Path, cell: Cell, problem: str) -> InvalidInputError:
+    return InvalidInputError(
+        "invalid_class_file",
+        f"Line {cell.line_number} of {path}, {cell.text!r:.80}, {problem}. Expected one class name per line. "
+        "If it is a name, pass it as an argument or in a .json list.",
+    )
+
+
+def select_name_cells(text: str, path: Path, catalog: Sequence[str], column: str | None) -> tuple[list[Cell], bool]:
+    """Return the cells, and whether a heading precedes them.
+
+    ``column`` is a heading, or a number from 1. By default it is the only one of ``catalog``'s kind.
+    """
+    is_table = column is not None or path.suffix.lower() in (".csv", ".tsv")
+    rows = _parse_table(text, path) if is_table else _parse_lines(text)
+    headings, rows = _split_headings([row for row in rows if any(cell.text for cell in row)], catalog, column)
+    if not rows:
+        return [], False
+    indices = _list_candidate_columns(headings, rows, catalog, column)
+    if len(indices) != 1:
+        problem = f"has no single column {column!r}" if column else "has several columns"
+        first_row = ", ".join(headings or (cell.text for cell in max(rows, key=len)))
+        raise InvalidInputError(
+            "invalid_class_file",
+            f"{path} {problem}: {first_row!r:.200}. Select that of the class names with --column, by its "
+            "heading or by its number from 1.",
+        )
+    (index,), width = indices, len(headings or rows[0])
+    for row in rows:
+        if any(cell.text for cell in row[width:]):  # A delimiter in an unquoted cell shifts the later ones.
+            raise create_line_error(path, row[0], "has more columns than the first row")
+        if index >= len(row) or not row[index].text:
+            raise create_line_error(path, row[0], f"has no value in column {index + 1}")
+    return [row[index] for row in rows], bool(headings)
+
+
+def _parse_lines(text: str) -> list[list[Cell]]:
+    lines = enumerate(map(str.strip, text.split("\n")), 1)
+    return [[Cell(number, name := _unquote_cell(line), name != line)] for number, line in lines]
+
+
+def _parse_table(text: str, path: Path) -> list[list[Cell]]:
+    text = re.sub(r"(?i)\Asep=.", "", text)
+    lines = _QUOTED_CELL.sub("", text).split("\n")
+    delimiter = max("\t;,|", key=lambda character: sum(character in line for line in lines))
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+    try:
+        return [[Cell(reader.line_num, _unquote_cell(cell.strip()), True) for cell in row] for row in reader]
+    except csv.Error as error:
+        message = f"Line {reader.line_num} of {path} is not CSV: {error}."
+        raise InvalidInputError("invalid_class_file", message) from None
+
+
+def _unquote_cell(text: str) -> str:
+    match = _QUOTED_CELL.fullmatch(text)
+    return match[1].replace('""', '"').strip() if match else text
+
+
+def _split_headings(
+    rows: list[list[Cell]], catalog: Sequence[str], column: str | None
+) -> tuple[list[str], list[list[Cell]]]:
+    """Return the headings, if any, and the rows below them. Only above barcodes can text be no name."""
+    for index, row in enumerate(rows):
+        texts = [cell.text for cell in row]
+        if any(text.isdecimal() for text in texts):
+            break
+        pattern = _BARCODE_HEADING if index else HEADING
+        if any(
+            _is_selected(text, column) or (pattern.fullmatch(text) and text not in catalog) for text in texts
+        ):
+            return texts, rows[index + 1 :]
+    return [], rows
+
+
+def _is_selected(heading: str, column: str | None) -> bool:
+    return column is not None and heading.casefold() == column.strip().casefold()
+
+
+def _list_candidate_columns(
+    headings: list[str], rows: list[list[Cell]], catalog: Sequence[str], column: str | None
+) -> list[int]:
+    if column is not None:
+        if column.isdecimal():
+            return [int(column) - 1] if int(column) else []
+        return [index for index, heading in enumerate(headings) if _is_selected(heading, column)]
+    indices = {index for row in rows for index, cell in enumerate(row) if cell.text}
+    if len(indices := indices | {index for index, heading in enumerate(headings) if heading}) == 1:
+        return [*indices]
+    if 2 * sum(map(_is_gtin, catalog)) > len(catalog):
+        named = [index for index, heading in enumerate(headings) if _BARCODE_HEADING.fullmatch(heading)]
+        return named or [*{index for row in rows for index, cell in enumerate(row) if _is_gtin(cell.text)}]
+    if 2 * sum(not re.fullmatch(r"\S*[0-9]\S*", name) for name in catalog) > len(
+        catalog
+    ):  # Words, not codes.
+        return [index for index, heading in enumerate(headings) if _NAME_HEADING.fullmatch(heading)]
+    return []
+
+
+def _is_gtin(text: str) -> bool:
+    return bool(GTIN.fullmatch(text)) and has_check_digit(text)
