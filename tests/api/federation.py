@@ -88,7 +88,7 @@ class Federation:
         )
 
     def start_upload(self, member, update, node=0):
-        return self.send("start_upload", member, update.describe().model_dump_json(), node=node)
+        return self.send("start_upload", member, update.describe().model_dump_json(), node=node, has_id=True)
 
     def send_chunks(self, member, update, node=0):
         """Do everything but the commit, and return the upload id."""

@@ -394,7 +394,7 @@ def test_request_without_an_id_does_not_override_one_that_completed_during_its_b
     connection.send(body)
 
     assert get_error(connection.getresponse()) == (
-        (401, "invalid_token") if rotates_token else (503, "transaction_conflict")
+        (401, "invalid_token") if rotates_token else (428, "request_id_required")
     )
     assert member.list_evaluations() == evaluations
     connection.close()
@@ -407,7 +407,7 @@ def test_request_id_expires_when_the_log_has_dropped_its_position(create_federat
 
     def report_score(score, headers=None):
         return federation.send(
-            "report_evaluation", "a", {"published_score": score}, headers=headers, version=1
+            "report_evaluation", "a", {"published_score": score}, headers=headers, has_id=True, version=1
         )
 
     assert report_score(0.1, headers).status == 204

@@ -18,20 +18,21 @@ def simulate_upload(link_rate, stream_rate=math.inf, reset_interval_seconds=math
     now, reset_time, max_count = 0.0, reset_interval_seconds, 0
     while remaining_count and now < 20 * min_seconds:
         now += STEP_SECONDS
-        streams += [[now, 0] for _ in range(min(controller.limit, remaining_count) - len(streams))]
+        streams += [[now, 0, now] for _ in range(min(controller.limit, remaining_count) - len(streams))]
         max_count = max(max_count, len(streams))
         step_bytes = min(stream_rate, link_rate / len(streams)) * STEP_SECONDS
         for stream in [*streams]:
-            start_time, sent_bytes = stream
+            start_time, sent_bytes, slice_time = stream
             stream[1] += step_bytes
-            if slice_count := math.ceil(stream[1] / MIB) - math.ceil(sent_bytes / MIB):
-                controller.record_bytes(slice_count * MIB, len(streams), now)
+            if slice_count := stream[1] // MIB - sent_bytes // MIB:
+                controller.record_slice(slice_count * MIB, slice_time, now, len(streams))
+                stream[2] = now
             if stream[1] >= PART_BYTES:
                 streams.remove(stream)
                 remaining_count -= 1
                 controller.record_completion(start_time, now)
         if now >= reset_time:
-            for start_time, _ in streams:
+            for start_time, *_ in streams:
                 controller.record_interruption(start_time, now)
             streams, reset_time = [], now + reset_interval_seconds
     return now / min_seconds, max_count

@@ -9,7 +9,7 @@ import math
 _INITIAL_STREAM_COUNT = 2
 _QUICK_PART_SECONDS = 10.0
 _MIN_WINDOW_SECONDS = 2.0
-_MIN_WINDOW_BYTES_PER_STREAM = 2 * 2**20
+_MIN_WINDOW_BYTES_PER_STREAM = 2**20
 _MIN_GAIN = 1.25
 
 
@@ -20,17 +20,19 @@ class StreamCountController:
         self.limit = min(_INITIAL_STREAM_COUNT, max_stream_count)
         self._max_limit = self._max_unmeasured_limit = max_stream_count
         self._goodputs: dict[int, float] = {}  # Bytes per second, by stream count.
-        self._window_start_time, self._window_bytes = now, 0
+        self._window_start_time, self._window_bytes, self._stream_seconds = now, 0, 0.0
         self._interruption_time = -math.inf
         self._is_recovering = False  # No part has completed since the last interruption.
 
-    def record_bytes(self, byte_count: int, active_count: int, now: float) -> None:
-        """Double the limit while that raises the goodput, and halve it otherwise."""
+    def record_slice(self, byte_count: int, start_time: float, now: float, active_count: int) -> None:
+        """One of ``active_count`` streams has carried a slice. Double the limit while that adds goodput."""
         if active_count > self.limit:  # A lower limit takes effect only as parts complete.
             self._set_limit(self.limit, now)
+        if active_count != self.limit or start_time < self._window_start_time:
             return
         self._window_bytes += byte_count
-        seconds = now - self._window_start_time
+        self._stream_seconds += now - start_time
+        seconds = self._stream_seconds / self.limit
         if seconds < _MIN_WINDOW_SECONDS or self._window_bytes < _MIN_WINDOW_BYTES_PER_STREAM * self.limit:
             return
         goodput = self._goodputs[self.limit] = self._window_bytes / seconds
@@ -63,4 +65,4 @@ class StreamCountController:
 
     def _set_limit(self, limit: int, now: float) -> None:
         self.limit = min(limit, self._max_limit)
-        self._window_start_time, self._window_bytes = now, 0
+        self._window_start_time, self._window_bytes, self._stream_seconds = now, 0, 0.0

@@ -72,9 +72,9 @@ class _StreamLimiter:
             self._active_count -= 1
             self._condition.notify_all()
 
-    def record_bytes(self, byte_count: int) -> None:
+    def record_slice(self, byte_count: int, start_time: float) -> None:
         with self._condition:
-            self._controller.record_bytes(byte_count, self._active_count, time.monotonic())
+            self._controller.record_slice(byte_count, start_time, time.monotonic(), self._active_count)
 
     def record_completion(self, start_time: float) -> None:
         with self._condition:
@@ -99,17 +99,18 @@ def transfer_parts(
     progress_lock = threading.Lock()
 
     def run_attempt(index: int) -> None:
-        has_started = False
+        report_time: float | None = None
 
         def report_amount(amount: int) -> None:
-            nonlocal completed_amount, has_started
+            nonlocal completed_amount, report_time
             timer.check_cancelled()
-            has_started = True
             with progress_lock:
                 if amount > max_amounts[index]:  # An upload's attempt starts at byte 0.
                     max_amounts[index] = amount
                     timer.record_progress()
-                limiter.record_bytes(max(amount - amounts[index], 0))
+                if report_time is not None:
+                    limiter.record_slice(max(amount - amounts[index], 0), report_time)
+                report_time = time.monotonic()
                 completed_amount += amount - amounts[index]
                 amounts[index] = amount
                 if on_progress is not None:
@@ -121,7 +122,7 @@ def transfer_parts(
             limiter.record_completion(start_time)
             timer.record_progress()
         except ConnectionFailedError:
-            if has_started:
+            if report_time is not None:
                 limiter.record_interruption(start_time)
             raise
         finally:

@@ -126,8 +126,11 @@ class CertificateAuthority:
         problem = f"The CA {self.certificate.subject.rfc4514_string()!r} cannot certify {address}"
         if self.certificate.issuer != self.certificate.subject:
             raise InvalidInputError("invalid_authority", f"{problem}: it is not self-signed.")
+        time = min(datetime.now(UTC), certificate.not_valid_after_utc)
         try:
-            PolicyBuilder().store(Store([self.certificate])).build_client_verifier().verify(certificate, [])
+            PolicyBuilder().store(Store([self.certificate])).time(time).build_client_verifier().verify(
+                certificate, []
+            )
         except VerificationError as error:
             raise InvalidInputError("invalid_authority", f"{problem}: {error}") from None
 

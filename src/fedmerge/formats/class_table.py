@@ -37,7 +37,9 @@ def create_line_error(path: Path, cell: Cell, problem: str) -> InvalidInputError
     )
 
 
-def select_name_cells(text: str, path: Path, catalog: Sequence[str], column: str | None) -> tuple[list[Cell], bool]:
+def select_name_cells(
+    text: str, path: Path, catalog: Sequence[str], column: str | None
+) -> tuple[list[Cell], bool]:
     """Return the cells, and whether a heading precedes them.
 
     ``column`` is a heading, or a number from 1. By default it is the only one of ``catalog``'s kind.
