@@ -1,6 +1,8 @@
 """Uploads and downloads over links that are slow or drop."""
 
+import errno
 import hashlib
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -247,3 +249,13 @@ def test_unverified_bytes_never_reach_the_output_file(
 
     assert error.value.code == code
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOLCK, errno.ENOSYS])
+def test_file_system_without_flock_is_named(federation_with_model, monkeypatch, error_number):
+    def refuse_lock(*arguments):
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr("fcntl.flock", refuse_lock)
+    with pytest.raises(FedmergeError, match=r"does not support flock.*FEDMERGE_STATE_DIRECTORY"):
+        federation_with_model.clients["member-00"].download_model(0)

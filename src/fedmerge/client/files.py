@@ -7,6 +7,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from fedmerge.errors import FedmergeError
+from fedmerge.formats.file_locks import lock_descriptor
 
 STATE_DIRECTORY_VARIABLE = "FEDMERGE_STATE_DIRECTORY"
 
@@ -56,7 +57,7 @@ def lock_file(path: Path, wait: bool = True) -> Iterator[int]:
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
         _lock_descriptors.add(descriptor)
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+            lock_descriptor(descriptor, path, blocking=wait)
             is_current = False
             with suppress(FileNotFoundError):
                 is_current = os.path.samestat(os.fstat(descriptor), path.stat())
@@ -65,6 +66,8 @@ def lock_file(path: Path, wait: bool = True) -> Iterator[int]:
                 return
         finally:
             if os.getpid() == process_id:  # A forked child has closed the descriptor.
-                fcntl.flock(descriptor, fcntl.LOCK_UN)  # A fork can precede the descriptor's registration.
+                # A fork can precede the descriptor's registration. Without flock, this call fails too.
+                with suppress(OSError):
+                    fcntl.flock(descriptor, fcntl.LOCK_UN)
                 _lock_descriptors.remove(descriptor)
                 os.close(descriptor)

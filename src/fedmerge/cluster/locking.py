@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fedmerge.errors import ConflictError
-from fedmerge.formats.file_locks import lock_file
+from fedmerge.formats.file_locks import lock_descriptor
 
 
 @contextmanager
@@ -15,7 +15,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         try:
-            lock_file(descriptor, directory, blocking=False)
+            lock_descriptor(descriptor, directory, blocking=False)
         except BlockingIOError:
             raise ConflictError("directory_in_use", f"Another process is using {directory}.") from None
         yield

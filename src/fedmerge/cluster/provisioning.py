@@ -12,7 +12,7 @@ from pydantic import TypeAdapter, ValidationError
 from fedmerge.cluster.certificates import CertificateAuthority, locate_tls_files
 from fedmerge.cluster.etcd import permit
 from fedmerge.errors import ConflictError, InvalidInputError
-from fedmerge.formats.credentials import Credentials
+from fedmerge.formats.credentials import Credentials, compute_cluster_id
 from fedmerge.formats.files import create_directory, write_file_durably
 from fedmerge.formats.schema import Identifier, Schema
 from fedmerge.membership.records import ReplicaSetting
@@ -198,13 +198,14 @@ class ClusterDirectory:
 
     def renew_certificates(self) -> list[TlsFiles]:
         """Issue a new key and certificate in every bundle, and return their files."""
-        authority = CertificateAuthority.load(self._authority_path)
-        self._write_dashboard_ca()
+        authority = self._load_authority()
         configs = {path.parent: NodeConfig.load(path) for path in self.list_config_paths()}
-        return [
+        files = [
             self._issue_certificate(authority, config.name, config.address, directory)
             for directory, config in configs.items()
         ]
+        self._write_dashboard_ca()
+        return files
 
     def replace_authority(self) -> list[TlsFiles]:
         """Create a new CA, which invalidates every certificate issued so far, and renew every bundle."""
@@ -222,6 +223,19 @@ class ClusterDirectory:
             config.model_copy(update={"operator_token_hash": hash_token(token)}).save(path)
         credentials.model_copy(update={"token": token}).save(self.operator_config_path)
         return [self.operator_config_path, *self.list_config_paths()]
+
+    def _load_authority(self) -> CertificateAuthority:
+        authority = CertificateAuthority.load(self._authority_path)
+        if self.operator_config_path.exists():
+            trusted_id = compute_cluster_id(Credentials.load(self.operator_config_path).ca_certificate)
+            if compute_cluster_id(authority.encode_certificate().decode()) != trusted_id:
+                raise InvalidInputError(
+                    "invalid_authority",
+                    f"{self._authority_path} holds another CA than ca_certificate in "
+                    f"{self.operator_config_path}, so no client would trust its certificates. To change the "
+                    "CA, put its certificate there and into every member's file too.",
+                )
+        return authority
 
     def _get_serials_path(self, name: str) -> Path:
         return self.path / "issued_serials" / f"{name}.json"  # No host name has an underscore.
@@ -245,7 +259,7 @@ class ClusterDirectory:
 
     def _write_dashboard_ca(self) -> None:
         addresses = {NodeConfig.load(path).address for path in self.list_config_paths()}
-        authority = CertificateAuthority.load(self._authority_path)
+        authority = self._load_authority()
         write_file_durably(self.dashboard_ca_path, authority.encode_constrained_certificate(addresses))
 
     def _write_bundle(
@@ -256,7 +270,7 @@ class ClusterDirectory:
         replicas: ReplicaSetting | None = None,
     ) -> NodeConfig:
         config_path = self.get_config_path(location.name)
-        authority = CertificateAuthority.load(self._authority_path)
+        authority = self._load_authority()
         create_directory(config_path.parent, 0o700)
         files = self._issue_certificate(authority, location.name, location.address, config_path.parent)
         config = NodeConfig(

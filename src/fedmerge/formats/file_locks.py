@@ -7,7 +7,7 @@ from pathlib import Path
 _UNSUPPORTED_ERROR_NUMBERS = (errno.ENOLCK, errno.ENOSYS, errno.EOPNOTSUPP, errno.EINVAL)
 
 
-def lock_file(descriptor: int, path: Path, *, blocking: bool = True) -> None:
+def lock_descriptor(descriptor: int, path: Path, *, blocking: bool = True) -> None:
     """Lock ``path``, which is open as ``descriptor``. Unless ``blocking``, raise ``BlockingIOError``."""
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if blocking else fcntl.LOCK_NB))

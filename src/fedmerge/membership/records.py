@@ -64,6 +64,7 @@ class NodeRecord(StoredRecord):
     state: NodeState = NodeState.ACTIVE
     etcd_url: str | None = None
     algorithm_version: int | None = None
+    release: str | None = None
     memory_scope: str | None = None
     generation: int = 0
     certificate_serials: tuple[str, ...] = ()

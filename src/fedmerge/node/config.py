@@ -1,13 +1,14 @@
 """A node's configuration file. Relative paths in it are relative to the file, so a bundle can be moved."""
 
+import importlib.metadata
 import logging
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Annotated, Literal, Self, TypeVar
+from typing import Annotated, Any, Literal, Self, TypeVar
 
 import tomli_w
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, field_validator, model_validator
 from yarl import URL
 
 from fedmerge.errors import IntegrityError
@@ -99,15 +100,27 @@ class NodeConfig(Schema):
     zone: Identifier | None = None
     replicas: ReplicaCount | None = None
     address: str
-    bind_address: str
+    bind_address: str = "0.0.0.0"
     api_port: Port
     peer_port: Port
-    data_directory: Path
+    data_directory: Path = Path("data")
     thread_count: int = Field(default_factory=get_core_count, ge=1)
     operator_token_hash: Digest
     tls: TlsFiles
     metadata: SqliteConfig | EtcdConfig = Field(discriminator="backend")
     revocation_file: Path = Field(default=_REVOCATION_FILE, exclude_if=lambda path: path == _REVOCATION_FILE)
+
+    @model_validator(mode="before")
+    @classmethod
+    def _apply_default_host(cls, document: Any) -> Any:
+        return {"host": document.get("name", ""), **document} if isinstance(document, dict) else document
+
+    @field_validator("data_directory", "revocation_file", "host", "address", mode="before")
+    @classmethod
+    def _refuse_empty_text(cls, value: object) -> object:
+        if isinstance(value, str) and not value.strip():
+            raise ValueError("must not be empty")
+        return value
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -191,6 +204,7 @@ class NodeConfig(Schema):
             etcd_url=self.etcd_url,
             candidate_url=self.candidate_url,
             feature_version=FEATURE_VERSION,
+            release=importlib.metadata.version("fedmerge"),
             memory_scope=get_memory_scope(),
             certificate_serials=(self.tls.read_serial(),),
         )
@@ -216,11 +230,20 @@ class NodeConfig(Schema):
         return EtcdGateway(self.tls.create_client_context(), get_voter_urls, self.etcd_url)
 
 
+def _resolve_path(path: Path, directory: Path) -> Path:
+    """Earlier releases took ``~`` literally, and the data that they stored there must still be found."""
+    return (
+        path.expanduser()
+        if path.parts[:1] == ("~",) and not (directory / path).exists()
+        else directory / path
+    )
+
+
 def _resolve_paths(model: _Model, directory: Path) -> _Model:
     changes: dict[str, object] = {}
     for name, value in model:
         if isinstance(value, Path):
-            changes[name] = directory / value
+            changes[name] = _resolve_path(value, directory)
         elif isinstance(value, BaseModel):
             changes[name] = _resolve_paths(value, directory)
     return model.model_copy(update=changes)

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
+
 _MIB = 2**20
 
 
@@ -17,6 +19,7 @@ class StorageSettings:
 
     queue_timeout_seconds: float = 10.0
     stall_timeout_seconds: float = 30.0
+    upload_stall_timeout_seconds: float = UPLOAD_STALL_TIMEOUT_SECONDS
     min_write_hedge_seconds: float = 4.0
     optional_write_seconds: float = 4.0  # A publication waits this long for a version's third replicas.
     min_read_hedge_seconds: float = 0.5

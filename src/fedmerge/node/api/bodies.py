@@ -13,6 +13,7 @@ from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
 from fedmerge.formats.tensor_file import parse_header_size
 from fedmerge.node.listener import limit_send_stall
+from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 from fedmerge.storage.directories import require_free_space
 from fedmerge.storage.settings import StorageSettings
 
@@ -42,16 +43,18 @@ class ChunkBody:
         return piece
 
 
-async def iterate_body(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+async def iterate_body(
+    request: web.Request, max_bytes: int, stall_timeout_seconds: float = STALL_TIMEOUT_SECONDS
+) -> AsyncIterator[bytes]:
     """Yield the body. One that declares more than ``max_bytes`` is refused before it is read."""
     size = 0
     while max(size, request.content_length or 0) <= max_bytes:
         try:
-            async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(stall_timeout_seconds):
                 piece = await request.content.readany()
         except TimeoutError:
             raise UnavailableError(
-                "request_stalled", f"No byte arrived for {STALL_TIMEOUT_SECONDS:g} s."
+                "request_stalled", f"No byte arrived for {stall_timeout_seconds:g} s."
             ) from None
         except (ConnectionError, web.RequestPayloadError) as error:
             raise InvalidInputError("incomplete_body", f"The request body is incomplete: {error}") from None
@@ -80,7 +83,7 @@ async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: in
             with path.open("wb") as file:
                 pieces: list[bytes] = []
                 buffered_bytes = 0
-                async for piece in iterate_body(request, max_bytes):
+                async for piece in iterate_body(request, max_bytes, UPLOAD_STALL_TIMEOUT_SECONDS):
                     prefix += piece[: _HEADER_PREFIX_BYTES - len(prefix)]
                     if len(prefix) == _HEADER_PREFIX_BYTES:
                         parse_header_size(prefix, "The request body")
