@@ -21,6 +21,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Receipt
+from fedmerge.torch.augmentation import jitter_colors
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.label_alignment import align_validation_labels
 from fedmerge.torch.data.samplers import unwrap_loader
@@ -199,6 +200,13 @@ class Member:
         ``optimizer.state_dict()`` then also holds the round's progress.
         """
         self._training.attach_optimizer(optimizer)
+
+    def augment_inputs(self, inputs: Tensor) -> Tensor:
+        """Return a batch of training images (N, C, H, W) as other members' cameras might show it.
+
+        A batch of vectors (N, D) has no colours, and is returned unchanged.
+        """
+        return inputs if isinstance(inputs, Tensor) and inputs.ndim == 2 else jitter_colors(inputs)
 
     def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own label indices."""
