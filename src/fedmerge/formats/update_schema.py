@@ -27,6 +27,7 @@ CLASS_STATISTICS_PREFIX = "class_statistics/"
 ACCURACY_GAIN_KEY = "training/accuracy_gain"
 STEP_COUNT_KEY = "training/step_count"
 LEARNING_RATE_KEY = "training/mean_learning_rate"
+INPUT_SCALE_KEY = "training/input_scale"
 DRIFT_CORRECTED_KEY = "training/drift_corrected"
 SCALES_LOGITS_KEY = "training/scales_logits"
 OVERCONFIDENCE_KEY = "training/base_overconfidence"
@@ -98,7 +99,7 @@ def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
 def is_nonnegative_statistic(key: str) -> bool:
     """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
     return key.startswith(FISHER_PREFIX) or key.endswith(
-        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY, BIAS_SCALES_KEY)
+        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY, INPUT_SCALE_KEY, BIAS_SCALES_KEY)
     )
 
 
@@ -245,6 +246,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
             "wrong_importance",
             f"The update holds {actual_importance} importance; expected importance={importance!r}.",
         )
+    expected[INPUT_SCALE_KEY] = ExpectedTensor((), is_required=False)
     expected[STEP_COUNT_KEY] = expected[LEARNING_RATE_KEY] = ExpectedTensor((), is_required=False)
     expected[SCALES_LOGITS_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     expected[DRIFT_CORRECTED_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
