@@ -25,8 +25,8 @@ MAX_FEATURE_COUNT = 2048
 FEATURES_KEY_PATTERN = re.compile(r"reference_features/(synthetic|[0-9a-f]{64})")
 
 _MAX_SMALL_BACKBONE_COST = 10_000_000
-_MIN_SAMPLE_COUNT = 1024
-_SAMPLES_PER_FEATURE = 64
+_MIN_SAMPLE_COUNT = 512
+_SAMPLES_PER_FEATURE = 16
 
 ReferenceSource = Mapping[str, Array] | str | os.PathLike[str]
 
@@ -49,12 +49,12 @@ def has_large_backbone(spec: "ModelSpec") -> bool:
     return spec.backbone_cost > _MAX_SMALL_BACKBONE_COST
 
 
-def count_batches(spec: "ModelSpec") -> int:
+def count_batches(spec: "ModelSpec", has_base: bool = True) -> int:
     """Return the number of batches on which a merge runs the backbone of ``spec``."""
     assert spec.backbone is not None
     limit = MAX_SAMPLE_COUNT // 2 if has_large_backbone(spec) else MAX_SAMPLE_COUNT
     sample_count = min(max(_SAMPLES_PER_FEATURE * spec.feature_count, _MIN_SAMPLE_COUNT), limit)
-    return -(-sample_count // spec.backbone.batch_size)
+    return -(-(sample_count if has_base else limit) // spec.backbone.batch_size)
 
 
 def load_reference_inputs(spec: "ModelSpec", source: ReferenceSource) -> tuple[ReferenceInputs, Array]:

@@ -19,25 +19,33 @@ _SATURATED_SEPARATION = 5.77
 
 def measure_calibration(
     inputs: AlignedInputs, pairs: NeighborPairs, base_weight: Array, parameters: ClassifierParameters
-) -> Callable[[float], float]:
+) -> Callable[..., float]:
     """Return a function from a classifier's ``Margin.separation`` to its calibrated ``Margin.deviation``.
 
     It starts from the deviation at which the base's mean confidence equals its accuracy. With many more
     samples than weights, that grows half as fast as the separation. With fewer, both measurements are
     overfitted, and it is multiplied by ``scarce_confidence_factor``. An untrained base tells nothing, and
     gives ``initial_scale`` times the deviation of Gaussian log likelihoods, which equals their separation.
+
+    With the function's ``is_measured``, the separation comes from reference inputs. With many samples, it is
+    then not optimistic, so the deviation grows by ``measured_scale`` times its gain.
     """
     base = pairs.measure_margin(base_weight)
     deviation = _find_calibrated_scale(inputs) * base.deviation
     fraction = compute_sample_fraction(inputs.plan, base_weight.size)
 
-    def choose_deviation(separation: float) -> float:
+    def choose_deviation(separation: float, is_measured: bool = False) -> float:
         ratio = min(base.separation / separation, 1) if deviation and separation else 0.0
         minimum = (
             parameters.initial_scale * min(separation, _SATURATED_SEPARATION) * (1 - ratio) * (1 - ratio)
         )
         scarce_deviation = parameters.scarce_confidence_factor * max(deviation, minimum)
-        return fraction * max(2 * deviation / (1 + ratio), minimum) + (1 - fraction) * scarce_deviation
+        rich_deviation = max(2 * deviation / (1 + ratio), minimum)
+        if is_measured:
+            gain = min(separation, _SATURATED_SEPARATION) * (1 - ratio)
+            weight = fraction * fraction * fraction * fraction
+            rich_deviation += weight * (deviation + parameters.measured_scale * gain - rich_deviation)
+        return fraction * rich_deviation + (1 - fraction) * scarce_deviation
 
     return choose_deviation
 

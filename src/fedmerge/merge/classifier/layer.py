@@ -1,5 +1,6 @@
 """The classifier of the new version, and the refitted classifier of its base."""
 
+from functools import partial
 from itertools import groupby
 
 import numpy as np
@@ -140,7 +141,7 @@ def fit_first_classifier(
     weight = _compute_effective_rows(inputs, averaged_weight.astype(np.float32))
     classes = estimate_classes([members], weight, np.zeros(len(weight)), parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
-    calibration = measure_calibration(inputs, pairs, weight, parameters)
+    calibration = partial(measure_calibration(inputs, pairs, weight, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
@@ -179,6 +180,7 @@ def merge_classifier(
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
         if measured := read_measured_inputs(inputs, groups[0]):
             classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
+            calibration = partial(calibration, is_measured=True)
         else:
             classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)

@@ -20,6 +20,7 @@ class ClassifierParameters:
 
     scarce_confidence_factor: float = 0.6
     initial_scale: float = 0.6
+    measured_scale: float = 0.85
     max_row_norm: float = 0.25
 
     small_sample_size: int = 128

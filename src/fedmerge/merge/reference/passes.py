@@ -54,7 +54,7 @@ class ForwardPasses:
     def __init__(self, plan: MergePlan, outlier_key: str) -> None:
         assert plan.spec.backbone is not None
         self._plan, self._backbone, self._outlier_key = plan, plan.spec.backbone, outlier_key
-        self._batches = range(count_batches(plan.spec))
+        self._batches = range(count_batches(plan.spec, plan.has_base))
         self.sample_count = len(self._batches) * self._backbone.batch_size
         self._pass_seconds = _SECONDS_PER_COST * plan.spec.backbone_cost * self.sample_count
         self.task_keys: dict[str, list[str]] = {}

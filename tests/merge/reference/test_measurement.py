@@ -1,0 +1,41 @@
+"""The merge measures its backbone on reference inputs, where that helps."""
+
+import numpy as np
+import pytest
+
+from fedmerge import merge_updates
+from tests.merge.reference.support import score_model, train_member, train_round
+
+
+def merge_round(trained, has_backbone=True, **options):
+    spec = trained.spec if has_backbone else trained.spec.model_copy(update={"backbone": None})
+    return merge_updates(spec, trained.updates, base_model=trained.base, **{"thread_count": 1} | options)
+
+
+def test_first_version_from_independent_starts_beats_every_member():
+    trained = train_round(has_base=False)
+    best_accuracy = max(score_model(update.tensors).accuracy for update in trained.updates)
+    assert score_model(merge_round(trained).tensors).accuracy > best_accuracy
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+def test_measured_class_means_beat_predicted_ones(has_base):
+    results = (merge_round(train_round(has_base), has_backbone) for has_backbone in (False, True))
+    predicted, measured = (score_model(result.tensors).accuracy for result in results)
+    assert 1 - measured < 0.95 * (1 - predicted)
+
+
+def test_second_version_is_calibrated():
+    trained = train_round(has_base=False)
+    base = merge_round(trained).tensors
+    updates = [train_member(index, base, base_version=1) for index in range(4)]
+    result = merge_updates(trained.spec, updates, base_model=base, thread_count=1)
+    assert abs(score_model(result.tensors).overconfidence) < 0.05
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+def test_measurement_changes_only_the_classifier(has_base):
+    trained = train_round(has_base)
+    predicted, measured = (merge_round(trained, has_backbone).tensors for has_backbone in (False, True))
+    changed_names = {name for name in measured if not np.array_equal(measured[name], predicted[name])}
+    assert changed_names == {*trained.spec.class_tensor_names}
