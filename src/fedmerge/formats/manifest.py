@@ -57,6 +57,7 @@ class Manifest(StoredDocument):
     inputs: tuple[ManifestInput, ...] = ()
     carried_inputs: tuple[ManifestInput, ...] = Field(default=(), exclude_if=lambda inputs: not inputs)
     noise_variance: float = Field(default=0.0, ge=0, exclude_if=lambda value: not value)
+    input_scale: float | None = Field(default=None, gt=0, exclude_if=lambda value: value is None)
     missing_members: tuple[Identifier, ...] = ()
     rejected_uploads: tuple[ManifestRejection, ...] = ()
     objective: float | None = None

@@ -76,6 +76,7 @@ class MergeResult:
     refitted_classifier: RefittedClassifier | None = None
     omitted_names: frozenset[str] = frozenset()
     mean_objective: float | None = None
+    input_scale: float | None = None
     model_objectives: tuple[float, ...] = ()
 
     @property
@@ -117,6 +118,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         mean_step=MeanStep(steps, graph.metadata) if steps else None,
         refitted_classifier=RefittedClassifier(refitted, graph.metadata) if refitted else None,
         omitted_names=frozenset(compress(graph.output_keys, summary.get("is_omitted", ()))),
+        input_scale=float(summary["input_scale"]) if "input_scale" in summary else None,
         mean_objective=float(summary["mean_objective"]) if "mean_objective" in summary else None,
         model_objectives=tuple(map(float, summary.get("model_objectives", ()))),
     )
