@@ -48,10 +48,10 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K28 | Pauses and restarts counted as crashes | Fixed | `tests/node/test_coordinator_faults.py::test_pauses_of_the_coordinator_are_no_crashes`<br>`tests/node/test_coordinator_faults.py::test_rolling_restart_delays_no_merge_and_fails_no_replay` | [k28-restarts-count-as-crashes](k28-restarts-count-as-crashes.md) | |
 | K29 | A cancellation reached the next round | Fixed | `tests/cli/test_named_rounds.py::test_action_applies_only_to_the_current_round` | [k29-action-reaches-next-round](k29-action-reaches-next-round.md) | Five minutes after a round opens, a command without `--round` means that round. |
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
-| K31 | A voter can forget its vote | Open | `tests/cluster/test_voter_changes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` (xfail) | [k31-forgotten-vote](k31-forgotten-vote.md) | Three fixes were analysed, and none was built. No run has shown a loss. |
+| K31 | A voter can forget its vote | Fixed | `tests/cluster/test_lost_votes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` | [k31-forgotten-vote](k31-forgotten-vote.md) | [lost-votes](../design/lost-votes.md) |
 | K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_blinding.py::test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
 | K33 | A recovery undid revocations and erasures | Partly fixed | `tests/cluster/test_revocations.py::test_restore_repeats_what_was_revoked_after_the_backup`<br>`tests/cluster/test_revocations.py::test_weekly_limit_counts_the_lost_rounds`<br>`tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded`<br>`tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
-| K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_is_revoked` (xfail)<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate` (xfail)<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
+| K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
 | K36 | A name reused under 0.1.0 inherited data | Fixed | `tests/cluster/test_conversion.py::test_holders_of_a_name_that_release_0_1_0_reused_are_separated` | [k36-reused-name-after-upgrade](k36-reused-name-after-upgrade.md) | |
 | K37 | The default noise could be averaged away | Partly fixed | `tests/torch/test_noise_seed.py::test_default_noise_repeats_for_a_member_and_differs_between_members` (one case xfail) | [k37-default-noise-seed](k37-default-noise-seed.md) | A base outside the state directory identifies no member. Seeds per user or from the images were rejected as unsafe. |
@@ -60,12 +60,12 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K40 | A withdrawal used up an exchange | Fixed | `tests/api/test_version_status.py::test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit` | [k40-withdrawal-spends-exchange](k40-withdrawal-spends-exchange.md) | |
 | K41 | Any rejection excused a dropped receipt | Partly fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt` | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
 | K42 | Each forward pass visited all class names | Fixed | `tests/torch/test_model_isolation.py::test_isolation_visits_no_class_name` | [k42-class-names-slow-passes](k42-class-names-slow-passes.md) | |
-| K43 | A restart with one of three voters down stops service | Open | `tests/cluster/test_admission_histories.py::test_two_intact_voters_of_three_start_without_the_third` (xfail) | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | Nothing was built: starting that pair can lose writes if one disk is old. |
+| K43 | A restart with one of three voters down stops service | Partly fixed | `tests/cluster/test_admission_histories.py::test_two_intact_voters_start_without_the_third_only_after_its_demotion` | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | It remains until the dead voter is [demoted](../design/voter-replacement.md); no `xfail` test. |
 | K44 | Voters diverged after `force-quorum` | Fixed | `tests/cluster/test_safe_return.py::test_voters_agree_after_a_forced_quorum_whose_log_lacked_the_last_commit_index` | [k44-forced-quorum-diverges](k44-forced-quorum-diverges.md) | |
 | K45 | Any exit of etcd deleted its log | Fixed | `tests/cluster/test_voter_changes.py::test_voter_with_a_busy_port_keeps_its_log_and_its_membership` | [k45-etcd-exit-deletes-log](k45-etcd-exit-deletes-log.md) | |
 | K46 | A stale voter list let old logs form a quorum | Fixed | `tests/cluster/test_voter_changes.py::test_logs_from_before_a_growth_wait_for_the_added_voter`<br>`tests/cluster/test_voter_changes.py::test_old_disks_with_stored_lists_of_two_wait_for_the_third_voter` | [k46-stale-voter-list](k46-stale-voter-list.md) | The limit of K47 applies. |
-| K47 | Empty first voters created a second cluster | Partly fixed | `tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`<br>`tests/cluster/test_voter_changes.py::test_added_voter_keeps_its_log_if_the_founders_have_another_history`<br>`tests/cluster/test_admission_histories.py::test_founders_that_lost_every_file_wait_for_added_voters` (xfail) | [k47-second-cluster](k47-second-cluster.md) | No log is deleted. First voters that lost every file and get no announcement still serve an empty store. |
-| K48 | A flipped bit in etcd overwrote a version | Partly fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` (xfail) | [k48-damaged-record](k48-damaged-record.md) | The checksums cover neither etcd's own fields nor an earlier release's records. |
+| K47 | Empty first voters created a second cluster | Fixed | `tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`<br>`tests/cluster/test_voter_changes.py::test_added_voter_keeps_its_log_if_the_founders_have_another_history`<br>`tests/cluster/test_admission_histories.py::test_founders_that_lost_every_file_wait_for_added_voters` | [k47-second-cluster](k47-second-cluster.md) | [explicit-cluster-creation](../design/explicit-cluster-creation.md) |
+| K48 | A flipped bit in etcd overwrote a version | Partly fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` (xfail) | [k48-damaged-record](k48-damaged-record.md) | Voters [compare their databases](../design/voter-consistency.md). With SQLite, an earlier release's records have no check. |
 | K49 | A running node answered from lost metadata | Fixed | `tests/metadata/test_integrity.py::test_slot_with_an_older_outcome_confirms_no_commit`<br>`tests/cluster/test_running_node_recovery.py::test_non_voter_serves_only_the_recovered_metadata` | [k49-stale-node](k49-stale-node.md) | |
 | K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_skips_version_numbers_that_are_ahead_of_the_clock`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_clock` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
 | K51 | `remove-node` destroyed the quorum | Fixed | `tests/cluster/test_node_retirement.py::test_removed_voter_votes_until_its_member_is_removed`<br>`tests/cluster/test_node_retirement.py::test_voter_without_a_vote_does_not_replace_another` | [k51-remove-node-loses-quorum](k51-remove-node-loses-quorum.md) | |
@@ -131,12 +131,12 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned` (xfail)<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` (xfail) |
 | [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_correction_of_bfloat16_parameters_depends_only_on_the_saved_progress` (xfail) |
-| [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` (xfail) |
-| [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` (xfail) |
+| [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` |
+| [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` |
 | [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
-| [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` (xfail) |
+| [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
 | [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/cluster/test_unknown_revocation_records.py::test_record_of_an_abandoned_restore_revokes_no_token` (xfail) |
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
 | [Uploads wait for minutes on a node whose large peer packets are dropped (open)](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
@@ -160,7 +160,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [Reordered copies with left padding counted as shards](left-padded-copies-count-as-shards.md) | `tests/torch/test_member_shards.py::test_reordered_sequences_with_left_padding_count_once`<br>`tests/torch/test_member_shards.py::test_reordered_sequences_with_nonzero_padding_count_once` (xfail) |
-| [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | `tests/cluster/test_reused_node_names.py::test_node_of_an_earlier_release_adds_no_retired_name`<br>`tests/cluster/test_reused_node_names.py::test_revocation_record_adopts_a_name_that_an_earlier_release_added_again` (xfail) |
+| [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
 | [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) |
 | [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` (xfail) |
 | [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | `tests/node/test_coordinator_faults.py::test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge`<br>`tests/node/test_coordinator_faults.py::test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge` (xfail) |
@@ -171,8 +171,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` (xfail) |
 | [Copies in another order counted as shards](reordered-copies-get-no-noise.md) | `tests/torch/test_member_shards.py::test_rare_class_gets_noise_if_ranks_hold_reordered_copies`<br>`tests/torch/test_member_shards.py::test_reordered_augmented_copies_count_once` (xfail) |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
-| [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_admission.py::test_empty_voters_create_a_cluster_after_two_were_replaced_under_their_names` (xfail) |
-| [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` (xfail) |
+| [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
+| [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
 | [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` (one case xfail) |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
 | [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
@@ -205,7 +205,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An absent member blocked the first review](absent-member-blocks-first-review.md) | `tests/api/test_version_status.py::test_members_that_do_not_report_delay_the_first_review_only_until_the_seal` |
 | [Members that had not joined a round blocked a withdrawal](added-members-block-a-verdict.md) | `tests/api/test_version_status.py::test_members_that_were_in_no_merged_round_do_not_raise_the_required_count` |
 | [A starting voter exited with `Address already in use`](api-port-in-use-at-start.md) | `tests/api/test_port_release.py::test_port_is_free_although_a_copy_of_the_closed_listener_exists` |
-| [A restore with a minority of the voters exited with `unknown_voter`](assume-lost-without-a-revocation-record.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_without_a_revocation_record_accepts_unlisted_lost_voters` |
+| [A restore with a minority of the voters exited with `unknown_voter`](assume-lost-without-a-revocation-record.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_without_known_voters_accepts_unlisted_lost_voters` |
 | [A version stayed the best one without the classifier with which it won](best-version-without-its-refit.md) | `tests/cluster/test_restored_decisions.py::test_former_best_version_returns_without_the_classifier_that_replaced_it` |
 | [A loss cached an emulated `all_reduce`](cached-emulated-all-reduce.md) | `tests/torch/test_member_collectives.py::test_all_reduce_in_loss_function_is_refused_before_its_result_is_cached` |
 | [A checkpoint after a failed `finish_round` lacked the round's progress](checkpoint-after-failed-save.md) | `tests/torch/test_member_failed_save.py::test_checkpoint_after_a_failed_save_holds_the_progress` |
@@ -448,7 +448,7 @@ attempt to reproduce the lead.
 | `If-Range` is ignored | Fixed with K99: `tests/api/test_transfer_limits.py::test_range_applies_only_if_the_validator_matches`. |
 | An export's directory has mode 0755 | Fixed with K91: `tests/cli/test_local_files.py::test_every_file_is_synced_before_its_rename_and_its_directory_after`. |
 | `--json` prints nothing at exit status 2 or 130 | Fixed, without a journal file: `tests/cli/test_local_files.py::test_json_document_is_printed_for_a_usage_error_and_an_interrupt`. |
-| etcd writes lines that are not JSON to the node's log | Reproduced, and open: [etcd-plain-text-log-lines](etcd-plain-text-log-lines.md). |
+| etcd writes lines that are not JSON to the node's log | Reproduced, and fixed: [etcd-plain-text-log-lines](etcd-plain-text-log-lines.md). |
 | K44 may give two manifests one number | Not examined separately. K44 is fixed, and K48's fix refuses to overwrite a version. |
 | A full disk may prolong K46's stale list | Not examined separately. Quorums now come from the logs, not from that list. |
 | A learner that never joins blocks other voters | Fixed with K45: `tests/cluster/test_voter_changes.py::test_learner_whose_etcd_does_not_run_does_not_block_a_voter`. |
