@@ -1,4 +1,4 @@
-"""Classifiers that get no discriminant, so that a Kronecker merge averages their trained rows."""
+"""Heads that are no plain linear layer. A BatchNorm of the logits makes the merge average the rows."""
 
 import copy
 
@@ -62,27 +62,13 @@ def measure_accuracies(kind, round_count):
     return np.transpose(accuracies)
 
 
-CONVOLUTION_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/shrinkage-without-discriminant.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("kind", "min_accuracy"),
-    [("weight_norm", 0.9), ("convolution", 0.8), pytest.param("convolution", 0.92, marks=CONVOLUTION_MARK)],
-)
+@pytest.mark.parametrize(("kind", "min_accuracy"), [("weight_norm", 0.9), ("convolution", 0.92)])
 def test_first_version_is_accurate_without_batch_norm(kind, min_accuracy):
     accuracies, _ = measure_accuracies(kind, 1)
     assert accuracies[0] > min_accuracy
 
 
-ABSENCE_MARK = pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/averaged-classifier-rows.md")
-
-
-@pytest.mark.parametrize(
-    ("kind", "min_accuracy"),
-    [("batch_norm", 0.6), ("weight_norm", 0.6), pytest.param("weight_norm", 0.9, marks=ABSENCE_MARK)],
-)
+@pytest.mark.parametrize(("kind", "min_accuracy"), [("batch_norm", 0.6), ("weight_norm", 0.9)])
 def test_exclusive_classes_keep_most_of_their_accuracy_in_two_missed_rounds(kind, min_accuracy):
     _, exclusive_accuracies = measure_accuracies(kind, 3)
     assert exclusive_accuracies.min() > min_accuracy

@@ -220,4 +220,4 @@ def test_unknown_name_is_listed_without_a_spec(base_path):
 def test_catalog_must_name_every_logit():
     assert_refused("invalid_class_names", "6 rows", derive_spec, create_model(), CENTERS, class_names=SUBSET)
     model = nn.Sequential(create_model(), nn.Tanh())
-    assert_refused("no_classifier", "linear layer", derive_spec, model, CENTERS, class_names=CATALOG)
+    assert_refused("no_classifier", "two or more logits", derive_spec, model, CENTERS, class_names=CATALOG)

@@ -1,4 +1,4 @@
-"""A cosine head is no linear layer, so it is merged without class statistics."""
+"""A cosine head on a running cluster."""
 
 import numpy as np
 import torch

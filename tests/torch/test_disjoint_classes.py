@@ -1,4 +1,4 @@
-"""A member that shares no class with the others, in merges that average the classifier's trained rows."""
+"""A member that shares no class with the others."""
 
 import copy
 
@@ -12,10 +12,6 @@ import fedmerge.torch
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.torch.stream_training import train_batches
-
-EXCLUSION_MARK = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/bugs/disjoint-classes-not-learned.md"
-)
 
 
 def measure_accuracy(importance, own_classes, first_round):
@@ -53,13 +49,11 @@ def measure_accuracy(importance, own_classes, first_round):
     return (model(test_inputs).argmax(dim=1) == test_labels).float().mean().item()
 
 
-@EXCLUSION_MARK
 @pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
 def test_classes_of_a_member_with_only_new_classes_are_learned(importance):
     assert measure_accuracy(importance, [8, 9], first_round=3) > 0.4
 
 
-@EXCLUSION_MARK
 @pytest.mark.parametrize("output_count", [3, 1])
 def test_member_with_one_class_has_a_gradient(output_count):
     torch.manual_seed(0)

@@ -53,11 +53,6 @@ def measure_accuracy_loss(seed, retired_names):
     return accuracies[3] - accuracies[4]
 
 
-RESTORATION_MARK = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/restored-classes-lower-accuracy.md"
-)
-
-
-@pytest.mark.parametrize("retired_count", [0, pytest.param(2, marks=RESTORATION_MARK)])
+@pytest.mark.parametrize("retired_count", [0, 2])
 def test_restoring_retired_classes_keeps_the_accuracy_of_other_classes(retired_count):
     assert np.mean([measure_accuracy_loss(seed, CATALOG[:retired_count]) for seed in range(3)]) < 0.05

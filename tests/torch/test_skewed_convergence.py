@@ -1,4 +1,4 @@
-"""Five members with 6 of 20 classes each, in merges that average the classifier's trained rows."""
+"""Five members with 6 of 20 classes each."""
 
 import copy
 from functools import partial
@@ -22,9 +22,6 @@ OPTIMIZER_BUILDERS = {
     "sgd": partial(torch.optim.SGD, lr=0.05, momentum=0.9, weight_decay=5e-4),
     "adam": partial(torch.optim.Adam, lr=0.001, weight_decay=1e-4),
 }
-L2_DECAY_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/detached-logits-diverge.md", strict=False
-)
 
 
 @pytest.mark.parametrize(
@@ -33,7 +30,7 @@ L2_DECAY_MARK = pytest.mark.xfail(
         ("diagonal", "linear", "sgd"),
         ("diagonal", "linear", "adam"),
         ("kronecker", "convolution", "sgd"),
-        pytest.param("kronecker", "convolution", "adam", marks=L2_DECAY_MARK),
+        ("kronecker", "convolution", "adam"),
     ],
 )
 def test_training_does_not_diverge_in_nine_rounds(importance, kind, optimizer_name):
