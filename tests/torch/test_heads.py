@@ -193,7 +193,7 @@ def test_head_is_fitted_calibrated_and_personalized_while_the_catalog_changes(ki
         trainer.start_round(start, importance)
         optimizer = torch.optim.AdamW(trainer.model.train().parameters(), 0.003)
         trainer.attach_optimizer(optimizer)
-        for inputs, labels in trainer.loader:
+        for inputs, labels in trainer.loader * 3:
             optimizer.zero_grad()
             trainer.compute_loss(trainer.model.compute_training_logits(inputs, labels), labels).backward()
             optimizer.step()
@@ -217,10 +217,12 @@ def test_head_is_fitted_calibrated_and_personalized_while_the_catalog_changes(ki
         updates = list(map(train_member, trainers))
         result = fedmerge.merge_updates(round_spec, updates, base_model=arrays, thread_count=1)
         arrays, mean_step = result.tensors, result.mean_step
+    added = draw_samples([10, 11], 4000)
+    best_accuracy = (torch.cdist(added.inputs, centers).argmin(dim=1) == added.labels).float().mean()
     for version in (arrays, result.refitted_classifier.apply_to(start.model)):
         accuracy, calibration_error = classify_samples(version, range(1, 12))
         assert accuracy > 0.9 and calibration_error < 0.05
-        assert classify_samples(version, [10, 11])[0] > 0.85
+        assert classify_samples(version, [10, 11])[0] > best_accuracy - 0.1
         assert classify_samples(version, [0])[0] == 0
     trainer = trainers[1]
     mapping = trainer.load_model(start.spec, arrays)

@@ -28,6 +28,7 @@ from fedmerge.formats.update_schema import (
 )
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
 from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
+from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_label_hook
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.rebasing import rebase_model, recompute_statistics
 from fedmerge.torch.model.inference import expand_logits, extract_logits
@@ -88,6 +89,7 @@ class _Round:
     follows_unfrozen_round: bool
     class_counts: Array | None = None
     log_prior: Tensor | None = None
+    label_hook: LabelHook | None = None
 
 
 def _find_present_classes(logits: Tensor, targets: Tensor, row_counts: Array) -> Tensor:
@@ -151,6 +153,7 @@ class RoundTrainer:
 
     def _load_rows(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
         self._round = self.hooks.schedule = None
+        remove_label_hook(self.model)
         if source is None and spec.class_names is not None:  # The member's own initial rows have no class.
             source = {
                 name: array[: spec.class_count] if name in spec.class_tensor_names else array
@@ -197,6 +200,8 @@ class RoundTrainer:
         # initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
         freezes_rows = bool(number) and not can_fit_classifier(start.spec)
         self._round = _Round(start, mapping, corrections, schedule, freezes_rows, number == 1)
+        if mapping is not None and start.spec.head is not None:
+            self._round.label_hook = add_label_hook(self.model, mapping)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the step hooks, once for each optimizer. They serve every later round."""
@@ -244,6 +249,9 @@ class RoundTrainer:
         if (mean_step := current.start.mean_step) is not None and LOGIT_SCALE_KEY in mean_step:
             logits = logits * float(mean_step[LOGIT_SCALE_KEY])
         targets = mapping.map_labels(labels) if mapping else labels
+        if current.label_hook is not None:
+            current.label_hook.refuse_mapped_labels(labels, targets)
+            current.label_hook = None
         log_prior = current.log_prior
         # The prior leaves a class without samples a tiny gradient, which Adam would scale to full steps.
         if current.freezes_absent_rows and (counts := current.class_counts) is not None:
@@ -326,4 +334,5 @@ class RoundTrainer:
             corrections = name_rows(pending, update.class_names, start.spec.class_tensor_names)
             state = DriftState(corrections, schedule.rate_sums, update.digest, update.base_version)
         self.state, self._round, self.hooks.schedule = state, None, None
+        remove_label_hook(self.model)
         return update

@@ -14,6 +14,7 @@ from fedmerge.torch.model.operations import PRODUCTS, Call, DependencyMode
 from fedmerge.torch.model.snapshots import preserve_attributes
 
 _TOLERANCE = 0.02  # Several rounding errors of bfloat16.
+_PLACEHOLDER_ATTRIBUTE = "_fedmerge_placeholder"
 
 _needs_labels: WeakKeyDictionary[nn.Module, bool] = WeakKeyDictionary()
 
@@ -54,7 +55,13 @@ def find_label_parameter(model: nn.Module, args: tuple[Any, ...], kwargs: dict[s
 def create_placeholder_labels(arguments: Any) -> Tensor:
     """Return the label 0 for each sample in ``arguments``."""
     inputs = next(leaf for leaf in tree_leaves(arguments) if isinstance(leaf, Tensor))
-    return torch.zeros(len(inputs), dtype=torch.long, device=inputs.device)
+    labels = torch.zeros(len(inputs), dtype=torch.long, device=inputs.device)
+    setattr(labels, _PLACEHOLDER_ATTRIBUTE, True)
+    return labels
+
+
+def is_placeholder(labels: Tensor) -> bool:
+    return hasattr(labels, _PLACEHOLDER_ATTRIBUTE)
 
 
 def call_without_margin(label_parameter: str, model: nn.Module, /, *args: Any, **kwargs: Any) -> Tensor:
