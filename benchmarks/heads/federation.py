@@ -1,4 +1,4 @@
-"""Eight members and 1,000 look-alike products of ``quality.catalog``. Nobody trains 200 further products."""
+"""Six members and 400 look-alike products of ``quality.catalog``. Nobody trains 80 further products."""
 
 import copy
 
@@ -16,8 +16,8 @@ from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.inference import compute_logits
 from fedmerge.torch.model.state import copy_model_arrays
 
-CLASS_COUNT, GALLERY_CLASS_COUNT, MEMBER_COUNT = 1000, 200, 8
-STEP_COUNT, BATCH_SIZE, LEARNING_RATE = 200, 128, 0.01
+CLASS_COUNT, GALLERY_CLASS_COUNT, MEMBER_COUNT = 400, 80, 6
+STEP_COUNT, BATCH_SIZE, LEARNING_RATE = 120, 96, 0.01
 
 
 def train_model(model, batches, compute_loss, attach_optimizer=lambda optimizer: None):
@@ -33,7 +33,7 @@ def train_model(model, batches, compute_loss, attach_optimizer=lambda optimizer:
 class Federation:
     def __init__(self, head, importance, seed):
         data, backbone = (
-            catalog.create_data(seed, CLASS_COUNT + GALLERY_CLASS_COUNT, 8),
+            catalog.create_data(seed, CLASS_COUNT + GALLERY_CLASS_COUNT, MEMBER_COUNT),
             catalog.create_model(2),
         )
         torch.manual_seed(seed)

@@ -1,29 +1,76 @@
-"""Expresses a discriminant in a cosine head, whose rows all have the norm 1."""
+"""Expresses a discriminant in a cosine head, whose rows have the norm 1 and usually no bias.
+
+The head's scale bounds the logits. A discriminant spends most of a row's norm on distant classes, so the rows
+are turned toward the directions in which neighbours differ until they reach the calibrated confidence.
+journal/design/classifier-heads.md compares the alternatives.
+"""
 
 import math
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.head_rows import equalize_row_norms, normalize_rows
+from fedmerge.formats.head_rows import compute_row_norms, equalize_row_norms, normalize_rows
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
+from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_evenly
-from fedmerge.merge.kernels.cholesky import invert_damped_factor
+from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
-from fedmerge.merge.kernels.floats import sum_floats, sum_rows
+from fedmerge.merge.kernels.floats import dot_rows, sum_floats, sum_rows
 
+_BETWEEN_CLASS_WEIGHTS = (0.0, 0.5, 1.0, 2.0, 4.0)
+_DAMPING, _DAMPING_PER_WEIGHT = 0.25, 0.75
+"""Relative to the mean variance within classes."""
+_MIN_RELATIVE_NORM = 0.25
+"""A row below this fraction of the median norm, as of a class without any samples, stays short."""
+_MAX_NORM = 0.995
+"""The rest of each row lies on the unused axis. So does the mean row, that of a new or a retired class."""
 _POWER_STEP_COUNT = 64
 
 
 def fit_unit_rows(weight: Array, classes: GaussianClasses, parameters: ClassifierParameters) -> Array:
-    """Return float32 unit rows (C, D) whose logits differ between the classes as those of ``weight`` do."""
+    """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight``."""
     sample = sample_evenly(classes.measured_classes, parameters.large_sample_size)
-    means = multiply_matrices(classes.means[sample], classes.whitening.root) + classes.center
-    moment = multiply_by_transpose(np.concatenate([classes.whitening.root, means / math.sqrt(len(means))]))
+    offsets = multiply_matrices(classes.means, classes.whitening.root)
+    within = multiply_by_transpose(classes.whitening.root)
+    between = multiply_by_transpose(offsets[sample]) / np.float32(sample.size)
+    directions = normalize_rows(offsets + classes.center)
+    pairs = NeighborPairs(classes, parameters.small_sample_size)
+    deviation = pairs.measure_margin(weight).deviation
+    for between_weight in _BETWEEN_CLASS_WEIGHTS:
+        damping = (
+            (_DAMPING + _DAMPING_PER_WEIGHT * between_weight) * sum_floats(within.diagonal()) / len(within)
+        )
+        matrix = divide_by_damped(within, within + np.float32(between_weight) * between, damping)
+        rows = _equalize_cosines(multiply_matrices(weight, matrix), directions, sample)
+        scale = deviation / (pairs.measure_margin(rows).deviation or 1.0)
+        if scale <= 1:
+            break
+    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
+    rows *= np.float32(min(scale, _MAX_NORM / compute_row_norms(rows).max()))
+    moment = multiply_by_transpose(classes.center[None], add_to=within + between)
+    return equalize_row_norms(rows, _find_unused_axis(moment))
+
+
+def _equalize_cosines(rows: Array, directions: Array, sample: Array) -> Array:
+    """Return unit ``rows`` with the same cosine to each class's mean direction, which replaces a bias."""
+    norms = compute_row_norms(rows) * rows.any(axis=1, keepdims=True)
+    lengths = np.minimum(norms / (_MIN_RELATIVE_NORM * float(np.median(norms[sample])) or 1.0), 1)
+    rows = normalize_rows(rows)
+    cosines = dot_rows(rows, directions)
+    cosine = min(max(sum_floats(cosines[sample]) / sample.size, 0), 1)
+    rows = normalize_rows(
+        rows - cosines.astype(np.float32)[:, None] * directions, math.sqrt(1 - cosine * cosine)
+    )
+    return normalize_rows(rows + np.float32(cosine) * directions, lengths)
+
+
+def _find_unused_axis(moment: Array) -> Array:
+    """Return the unit vector (D,) along which features with the second ``moment`` are nearest to 0."""
     root = invert_damped_factor(moment, MIN_RELATIVE_VARIANCE * sum_floats(moment.diagonal()))
     inverse = multiply_by_transpose(root)
-    axis = normalize_rows(inverse[[inverse.diagonal().argmax()]])
+    axis = normalize_rows(inverse[[int(inverse.diagonal().argmax())]])
     for _ in range(_POWER_STEP_COUNT):
         axis = normalize_rows(multiply_matrices(axis, inverse))
-    return equalize_row_norms(weight - (sum_rows(weight) / len(weight)).astype(np.float32), axis[0])
+    return axis.ravel()
