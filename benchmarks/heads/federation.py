@@ -66,7 +66,9 @@ class Federation:
         trainer.state = self.states.get(index, trainer.state)
         trainer.start_round(self.start, self.importance)
         train_model(self.model, batches, trainer.compute_loss, trainer.attach_optimizer)
-        update = trainer.finish_round(importance=self.importance, noise_seed=index)
+        update = trainer.finish_round(
+            importance=self.importance, noise_seed=index, sample_count=len(self.samples[index])
+        )
         self.states[index] = trainer.state
         return update
 

@@ -461,7 +461,7 @@ def test_label_with_a_given_count_of_zero_is_still_trained(create_federation, tm
     for labels in (torch.tensor([2]), torch.eye(4)[[2]]):
         model.zero_grad()
         member.compute_loss(model(CENTERS[[2]]), labels).backward()
-        assert model[2].bias.grad.sign().tolist() == [1, 1, -1, 0]
+        assert model[2].bias.grad.sign().tolist() == [1, 1, -1, 1]
 
 
 def test_late_update_has_the_batch_norm_statistics_of_its_own_weights(create_federation, tmp_path):

@@ -131,7 +131,7 @@ def test_retired_class_is_not_learned_again():
 
 
 def test_model_without_a_classifier_is_refused():
-    with pytest.raises(fedmerge.InvalidInputError, match="personalize needs a linear layer"):
+    with pytest.raises(fedmerge.InvalidInputError, match="personalize needs a classifier"):
         personalize(nn.Sequential(nn.Linear(2, 3), nn.LayerNorm(3)), create_ring_samples(0))
 
 

@@ -51,9 +51,19 @@ def _list_head_operations(trace: Trace) -> list[Operation]:
     return []
 
 
+def _determines_logits(values: set[Value], trace: Trace) -> bool:
+    """A fit on two samples cannot detect another path to the logits, such as that of a routed expert."""
+    for operation in trace.operations:
+        if values.issuperset(operation.inputs):
+            values.update(operation.outputs)
+    return trace.logits in values
+
+
 def _propose_heads(layout: ModelSpec, trace: Trace) -> Iterator[HeadSpec]:
     class_count, sources = math.prod(trace.logits.shape[1:]), _find_constant_values(trace)
-    operations = _list_head_operations(trace) if class_count > 1 else []
+    operations = _list_head_operations(trace)
+    if class_count < 2 or not operations or not _determines_logits({*sources, *operations[-1].inputs}, trace):
+        return
 
     def list_shapes(selected: list[Operation]) -> dict[str, tuple[int, ...]]:
         names = {
