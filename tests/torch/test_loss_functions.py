@@ -125,7 +125,7 @@ def test_default_score_is_the_negated_mean_loss():
     assert measure_score(model, batches, compute_squared_error, None)[:2] == (pytest.approx(expected), 40)
 
 
-@pytest.mark.parametrize("name", TASKS)
+@pytest.mark.parametrize("name", [name for name in TASKS if name != "arcface"])  # It is a classifier.
 def test_refusal_without_loss_function_names_it(name):
     with pytest.raises(InvalidInputError, match="loss_function"):
         create_update(TASKS[name].create_model(), TASKS[name].create_member_loaders(0)[0])

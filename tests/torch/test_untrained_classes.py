@@ -47,11 +47,6 @@ def measure_accuracy_loss(seed, importance):
     return accuracies[2] - accuracies[9]
 
 
-@pytest.mark.parametrize("importance", ["kronecker", "diagonal"])
-def test_untrained_classes_keep_most_of_their_accuracy_with_three_members(importance):
-    assert np.mean([measure_accuracy_loss(seed, importance) for seed in range(4)]) < 0.25
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/diagonal-untrained-classes.md")
-def test_untrained_classes_lose_less_than_ten_points_with_three_members():
-    assert np.mean([measure_accuracy_loss(seed, "diagonal") for seed in range(4)]) < 0.1
+@pytest.mark.parametrize(("importance", "max_loss"), [("kronecker", 0.25), ("diagonal", 0.1)])
+def test_untrained_classes_keep_most_of_their_accuracy_with_three_members(importance, max_loss):
+    assert np.mean([measure_accuracy_loss(seed, importance) for seed in range(4)]) < max_loss

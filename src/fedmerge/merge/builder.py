@@ -19,6 +19,7 @@ from fedmerge.merge.alignment.tasks import MOVED_KEY
 from fedmerge.merge.averaging.components import Component, list_component_reads, list_components
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX, list_classifier_parts
+from fedmerge.merge.classifier.coverage import build_coverage_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
@@ -47,6 +48,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         shares = normalize_weights(compute_size_weights(plan))
         alignment = build_alignment(plan, shares, rules.alignment_parameters)
     tasks = [*alignment.tasks, *build_outlier_tasks(plan, alignment, rules.outlier_parameters)]
+    tasks += build_coverage_tasks(plan, tasks[-1], rules.classifier_parameters)
     outlier_key, objective_keys, output_tasks = tasks[-1].key, [], []
     output_keys: dict[str, str] = {}
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]

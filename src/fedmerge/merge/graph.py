@@ -77,6 +77,7 @@ class MergePlan:
     noise_variance: float = 0.0
     scored_indices: tuple[int, ...] = ()
     reference_inputs: ReferenceInputs | None = None
+    base_version: int = 0
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

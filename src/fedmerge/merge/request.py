@@ -64,5 +64,6 @@ def create_plan(
         request.algorithm_version,
         masks,
         request.noise_variance,
+        base_version=request.base.version if request.base else 0,
     )
     return plan, order

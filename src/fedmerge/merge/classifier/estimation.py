@@ -30,6 +30,7 @@ _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
 _MIN_RELATIVE_SQUARED_NORM = 0.2
 _MAX_NEW_CLASS_CORRELATION = 0.5
+_FULL_BIAS_COVERAGE = 0.5
 _MIN_SHARED_CLASS_COUNT = 8
 """Fewer shared classes determine neither the map from older features nor its error. A late mean then
 describes only a class that the base's rows do not encode, or a shared one."""
@@ -63,7 +64,7 @@ def estimate_classes(
     for group in groups[1:]:
         late = whiten_means(average_means(group, base_weight.shape))
         if group[0].age and np.count_nonzero(pooled.counts * late.counts) < _MIN_SHARED_CLASS_COUNT:
-            late.counts[(pooled.counts == 0) & _find_encoded_classes(rows)] = 0
+            late.counts[(pooled.counts == 0) & find_encoded_classes(rows)] = 0
         _add_late_means(pooled, late, parameters)
     errors = _shrink_means(pooled, parameters)
     fitted_counts = _exclude_new_classes(rows, pooled, parameters)
@@ -124,7 +125,7 @@ def _center_rows(rows: Array) -> Array:
     return centered
 
 
-def _find_encoded_classes(rows: Array) -> Array:
+def find_encoded_classes(rows: Array) -> Array:
     """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
     centered = _center_rows(rows)
     squared_norms = dot_rows(centered, centered)
@@ -136,7 +137,7 @@ def _exclude_new_classes(rows: Array, pooled: ClassMeans, parameters: Classifier
 
     A few distant classes put all other ``rows`` near the mean row. Those still correlate with their means.
     """
-    is_encoded = _find_encoded_classes(rows)
+    is_encoded = find_encoded_classes(rows)
     classes = sample_evenly(np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size)
     if classes.size > 1:
         correlation = _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
@@ -157,7 +158,7 @@ def _rescale_rows(rows: Array, biases: Array, pooled: ClassMeans, parameters: Cl
     """
     means, is_measured = _center_rows(rows), pooled.counts > 0
     measured = pooled.means[is_measured]
-    is_encoded = _find_encoded_classes(rows)
+    is_encoded = find_encoded_classes(rows)
     row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
     means *= np.float32(math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance))
     classes = sample_evenly(np.flatnonzero(is_encoded & ~is_measured), parameters.large_sample_size)
@@ -196,7 +197,9 @@ def _correct_prior(
     prior_error = dot_all(weights.astype(np.float64), squared_differences[sample])
     prior_errors = np.maximum(squared_differences - errors, prior_error) + _EPSILON
     fractions = is_measured * prior_errors / (prior_errors + errors * max(1 - prior_error / variance, 0))
-    errors[~is_measured] = prior_error
+    # The bias of an uncertain class costs its measured neighbours the more, the fewer of them there are.
+    coverage = np.count_nonzero(is_measured) / is_measured.size
+    errors[~is_measured] = prior_error * math.sqrt(min(coverage / _FULL_BIAS_COVERAGE, 1))
     # A regression shortens the means. The resulting rise of their biases would identify an absent
     # member's classes, so they regain the part of the variance that the priors of measured classes lack.
     prior_variance = dot_all(weights.astype(np.float64), dot_rows(means, means)[sample])
