@@ -63,18 +63,7 @@ def test_sampling_shuffles_only_without_running_statistics(track_running_stats):
     assert (indices == sorted(indices)) == track_running_stats
 
 
-@pytest.mark.parametrize(
-    "track_running_stats",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="Stratified batches contain only rare classes.", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("track_running_stats", [True, False])
 def test_rare_class_mean_does_not_depend_on_the_importance_sample_count(track_running_stats):
     samples = [sample for index, sample in enumerate(create_samples(2048)) if sample[1] != 3 or index < 240]
     model, loader = create_model(track_running_stats), data.DataLoader(samples, 32, shuffle=True)

@@ -139,7 +139,6 @@ def test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_fir
             call()
 
 
-@pytest.mark.xfail(reason="Only the first batch is compared.", raises=pytest.fail.Exception, strict=True)
 def test_argument_of_the_loop_that_changes_only_later_batches_is_refused(create_federation, tmp_path):
     member, model, optimizer = start_member(create_federation, tmp_path, BATCHES)
     with pytest.raises(fedmerge.InvalidInputError, match=r"Only the training loop .*\['offsets'\]"):

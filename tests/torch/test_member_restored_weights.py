@@ -9,11 +9,10 @@ from fedmerge.formats.update_schema import STEP_COUNT_KEY
 from fedmerge.torch.member.drift import DriftState
 from tests.torch.stream_training import CatalogFederation, Stream, TrainingProcess
 
-expects_all_steps = pytest.mark.xfail(reason="No checkpoint holds earlier steps' checksums.", strict=True)
 
-
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=expects_all_steps)])
-def test_steps_after_the_restored_weights_do_not_count(create_federation, tmp_path, is_restarted):
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("step_count", [2, 4])
+def test_steps_after_the_restored_weights_do_not_count(create_federation, tmp_path, is_restarted, step_count):
     paths, batches = CatalogFederation(create_federation, tmp_path).paths, list(Stream([[0, 1, 2, 3]] * 5))
     process = TrainingProcess(paths[0], batches).train_batches(batches[:2])
     best_weights = copy.deepcopy(process.model.state_dict())
@@ -22,8 +21,9 @@ def test_steps_after_the_restored_weights_do_not_count(create_federation, tmp_pa
         optimizer_state, process = process.optimizer.state_dict(), TrainingProcess(paths[0], batches)
         process.optimizer.load_state_dict(optimizer_state)
     process.model.load_state_dict(best_weights)
-    reference = TrainingProcess(paths[1], batches).train_batches(batches[:2])
-    assert [item.finish_round().arrays[STEP_COUNT_KEY] for item in (process, reference)] == [2, 2]
+    process.train_batches(batches[2:step_count])
+    reference = TrainingProcess(paths[1], batches).train_batches(batches[:step_count])
+    assert [item.finish_round().arrays[STEP_COUNT_KEY] for item in (process, reference)] == [step_count] * 2
     actual, expected = (
         DriftState.load(item.member.client.get_state_path("drift.safetensors"))
         for item in (process, reference)

@@ -1,7 +1,9 @@
 """``Member`` with the libraries of a training stack, and the mistakes that it refuses before training."""
 
 import copy
+import re
 import unicodedata
+from pathlib import Path
 
 import opacus
 import peft
@@ -48,6 +50,28 @@ def create_lora_model(class_count):
     return peft.get_peft_model(transformers.ViTForImageClassification(config), adapters)
 
 
+def create_documented_loss(member):
+    manual = (Path(__file__).parents[2] / "docs/member/pytorch-training.md").read_text()
+    return eval(re.search("`compute_loss_func=(.+?)`", manual)[1], {"member": member})
+
+
+@pytest.mark.parametrize("is_soft", [False, True])
+def test_trainer_gets_the_mean_loss_with_gradient_accumulation(create_federation, tmp_path, is_soft):
+    model, labels = create_lora_model(4), torch.arange(32) % 4
+    dataset = data.StackDataset(pixel_values=IMAGES, labels=torch.eye(4)[labels] if is_soft else labels)
+    path = CatalogFederation(create_federation, tmp_path, model, IMAGES[:2]).paths[0]
+    member = Member(path, model, data.DataLoader(dataset, 8), class_names=CLASS_NAMES)
+    member.start_round()
+    expected = member.compute_loss(model(pixel_values=IMAGES), labels).item()
+    arguments = transformers.TrainingArguments(
+        tmp_path / "trainer", use_cpu=True, max_steps=1, gradient_accumulation_steps=4, disable_tqdm=True
+    )
+    trainer = transformers.Trainer(
+        model, arguments, train_dataset=dataset, compute_loss_func=create_documented_loss(member)
+    )
+    assert trainer.train().training_loss == pytest.approx(expected, rel=1e-3)
+
+
 def test_trainer_with_bf16_and_lora_resumes_and_saves_the_catalog(create_federation, tmp_path):
     def run_trainer(checkpoint):
         model = create_lora_model(2)
@@ -63,9 +87,7 @@ def test_trainer_with_bf16_and_lora_resumes_and_saves_the_catalog(create_federat
             arguments,
             train_dataset=DATASET,
             optimizers=(optimizer, None),
-            compute_loss_func=lambda output, labels, num_items_in_batch: (
-                member.compute_loss(output, labels) * len(labels) / num_items_in_batch
-            ),
+            compute_loss_func=create_documented_loss(member),
         ).train(checkpoint)
         return member, model
 
@@ -192,7 +214,6 @@ def test_validation_set_with_other_class_directories_is_renumbered(create_federa
     [
         pytest.param("ids", [0, 1, 3], [0, 3], [0, 3], [0, 3], id="labels-of-fewer-classes"),
         pytest.param("ids", [0, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], [0, 1, 2, 3], id="labels-of-more-classes"),
-        pytest.param("ids", [0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], id="permuted-labels"),
         pytest.param("indices", [1, 2, 3, 4], [1, 2, 4], [0, 1, 2], [0, 1, 3], id="indices-of-integer-names"),
         pytest.param(
             "indices", [0, 2, 3, 4], [0, 1, 2, 3, 4], [0, 2, 3, 4], [0, 1, 2, 3], id="sparse-training-ids"
@@ -209,11 +230,7 @@ def test_validation_set_with_other_class_directories_is_renumbered(create_federa
         pytest.param(
             "class_to_idx", [3, 0, 2, 1], [0, 1, 2, 3], [0, 1, 2, 3], [1, 3, 2, 0], id="permuted-training-ids"
         ),
-        pytest.param(
-            *("indices", [0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [3, 0, 2, 1]),
-            id="permuted-ids-without-class-to-idx",
-            marks=pytest.mark.xfail(reason="Labels that are elements of classes stay unchanged."),
-        ),
+        pytest.param("ambiguous", [0, 1, 2, 3], [3, 0, 2, 1], [0, 1, 2, 3], [3, 0, 2, 1], id="both-readings"),
     ],
 )
 def test_integer_classes_are_renumbered_unless_they_are_the_labels(
@@ -233,7 +250,12 @@ def test_integer_classes_are_renumbered_unless_they_are_the_labels(
         for dataset in training_set, validation_set:
             dataset.class_to_idx = {name: index for index, name in enumerate(dataset.classes)}
     loader, validation_loader = (data.DataLoader(dataset, 32) for dataset in (training_set, validation_set))
-    Member(client, model, loader, validation_loader=validation_loader).start_round()
+    member = Member(client, model, loader, validation_loader=validation_loader)
+    if numbering == "ambiguous":
+        with pytest.raises(fedmerge.InvalidInputError, match="class_to_idx"):
+            member.start_round()
+        return
+    member.start_round()
     report = client.list_evaluations()[0].own
     assert (report.published_score, report.sample_count) == (1, len(validation_set))
 

@@ -90,6 +90,10 @@ def test_scoring_without_running_statistics_appends_a_single_sample_to_the_previ
     assert len(predict_samples(model, loader, None)[1]) == 65
 
 
-@pytest.mark.xfail(reason="The only held-out sample has no previous batch.", raises=ValueError, strict=True)
 def test_personalization_without_running_statistics_accepts_one_held_out_sample():
     assert_personalization_improves_accuracy(create_model(), data.DataLoader(create_samples(7), 32))
+
+
+def test_scoring_without_running_statistics_refuses_a_single_sample():
+    with pytest.raises(fedmerge.InvalidInputError, match="at least two"):
+        measure_accuracy(create_model(), data.DataLoader(create_samples(1)), None, None, None)

@@ -14,7 +14,13 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import compute_log_prior
-from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, merge_single_samples
+from fedmerge.torch.data.batches import (
+    Batch,
+    BatchUnpacker,
+    LabeledBatches,
+    merge_single_samples,
+    uses_batch_statistics,
+)
 from fedmerge.torch.data.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.importance.classification import validate_targets
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
@@ -110,18 +116,28 @@ def measure_accuracy(
     """Return the mean top-1 accuracy of the classes in ``loader``, and as ``adjusted_score`` the accuracy
     of all samples with the log prior added. The prior would hide a class that training no longer covers.
     """
+    counts = count_correct_samples(model, loader, unpack_batch, mapping, compute_prior)
+    sample_counts, correct_counts, adjusted_counts = counts
+    rows, sample_count = np.flatnonzero(sample_counts), int(sample_counts.sum())
+    accuracy = float(np.mean(correct_counts[rows] / sample_counts[rows]))
+    return Measurement(accuracy, sample_count, "balanced_accuracy", int(adjusted_counts.sum()) / sample_count)
+
+
+def count_correct_samples(
+    model: nn.Module,
+    loader: Iterable[Any],
+    unpack_batch: BatchUnpacker | None,
+    mapping: ClassMapping | None,
+    compute_prior: PriorFunction | None,
+) -> Array:
+    """Return int64 [3, classes]: the samples, and the correct predictions without and with the log prior."""
     with isolate_model(model, loader) as root:
         batches: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
         batches = mapping.map_batches(batches) if mapping else batches
         get_log_priors = cache(
             lambda row_count: (None, compute_prior(mapping, row_count).numpy() if compute_prior else None)
         )
-        sample_counts, correct_counts, adjusted_counts = _count_correct(
-            root, batches, (None,), get_log_priors
-        )
-    rows, sample_count = np.flatnonzero(sample_counts), int(sample_counts.sum())
-    accuracy = float(np.mean(correct_counts[rows] / sample_counts[rows]))
-    return Measurement(accuracy, sample_count, "balanced_accuracy", int(adjusted_counts.sum()) / sample_count)
+        return _count_correct(root, batches, (None,), get_log_priors)
 
 
 def _count_correct(
@@ -136,7 +152,16 @@ def _count_correct(
         labels = batch.get_class_indices()
         selections = [labels]
         for substitutes in models:
-            outputs = compute_logits(root, batch, substitutes=substitutes)
+            try:
+                outputs = compute_logits(root, batch, substitutes=substitutes)
+            except ValueError as error:
+                if len(batch) > 1 or not uses_batch_statistics(root):
+                    raise
+                raise InvalidInputError(
+                    "invalid_loader",
+                    "The loader of the held-out samples (validation_loader) has a batch of one sample; a "
+                    "BatchNorm with track_running_stats=False needs at least two.",
+                ) from error
             validate_targets(batch.labels, outputs)
             for log_prior in get_log_priors(outputs.shape[1]):
                 logits = add_log_prior(outputs.clone(), log_prior)

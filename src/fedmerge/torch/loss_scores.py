@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from fedmerge.client.reviews import Measurement
 from fedmerge.errors import InvalidInputError
 from fedmerge.protocol.messages import LOSS_METRIC
+from fedmerge.torch.model.inference import create_autocast_context
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, compute_batch_loss, count_batch_samples
 from fedmerge.torch.model.operations import Call, OperationMode
 from fedmerge.torch.model.state import isolate_model
@@ -34,7 +35,8 @@ def measure_score(
         if sample_count == 0:
             raise InvalidInputError("invalid_loader", "validation_loader yielded no samples.")
         if score_function is not None:
-            return Measurement(float(score_function(root, loader)), sample_count)
+            with create_autocast_context(root):
+                return Measurement(float(score_function(root, loader)), sample_count)
     if mode.has_other_loss or not mode.counts or not math.isfinite(loss_sum):
         return Measurement(-loss_sum / sample_count, sample_count, LOSS_METRIC)
     precision = fmean(mode.sums[key] / count for key, count in mode.counts.items())

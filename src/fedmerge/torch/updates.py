@@ -44,6 +44,7 @@ from fedmerge.torch.data.batches import (
     merge_batches,
     read_item_labels,
     sample_loader,
+    share_statistics,
     uses_batch_statistics,
 )
 from fedmerge.torch.data.class_mapping import ClassNames, predict_samples, resolve_mapping
@@ -314,7 +315,9 @@ class _UpdateBuilder:
         def prepare_batches(batches: Iterable[Batch]) -> Iterable[Batch]:
             return batches if mapping is None else mapping.map_batches(batches)
 
+        largest_batch = pair
         for batch in merge_batches(prepare_batches(chain([first_batch], uniform_batches)), batch_size):
+            largest_batch = max(largest_batch, batch, key=len)
             features = estimator.add_batch(batch)
             if collector is not None and features is not None:
                 collector.add_uniform_batch(batch, features)
@@ -332,7 +335,7 @@ class _UpdateBuilder:
                 )
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 selected = self.screen.select_samples(root, select_class_samples(candidates, missing_counts))
-                stratified = merge_batches(selected, batch_size)
+                stratified = share_statistics(root, merge_batches(selected, batch_size), largest_batch)
             importance_arrays.update(collector.compute_arrays(stratified, sample_count, self.noise_seed))
         _validate_arrays(layout, importance_arrays)
         arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)

@@ -47,10 +47,14 @@ def convert_inputs(inputs: Any) -> Any:
 
 @dataclass(frozen=True)
 class Batch:
-    """``inputs`` holds tensors, possibly nested, whose first axis indexes the samples, like ``labels``."""
+    """``inputs`` holds tensors, possibly nested, whose first axis indexes the samples, like ``labels``.
+
+    A BatchNorm without running statistics uses those of ``statistics_inputs``, if the batch has them.
+    """
 
     inputs: Any
     labels: Tensor
+    statistics_inputs: Any = None
 
     def __len__(self) -> int:
         return len(self.labels)
@@ -113,7 +117,7 @@ def _convert_labels(labels: Any) -> Tensor:
     if isinstance(labels, Tensor):
         return labels
     # torch refuses arrays with negative strides, and the object arrays of a data frame.
-    return torch.tensor(labels.tolist() if isinstance(labels, np.ndarray) else labels)
+    return torch.tensor(labels.tolist() if isinstance(labels, np.ndarray) else labels, device="cpu")
 
 
 def parse_batch(model: nn.Module, item: Any, unpack_batch: BatchUnpacker | None) -> Batch:
@@ -173,6 +177,13 @@ def uses_batch_statistics(model: nn.Module) -> bool:
         isinstance(module, nn.modules.batchnorm._BatchNorm) and module.running_mean is None
         for module in model.modules()
     )
+
+
+def share_statistics(model: nn.Module, batches: Iterable[Batch], typical: Batch) -> Iterable[Batch]:
+    """Make a BatchNorm without running statistics normalise ``batches`` like the ``typical`` batch."""
+    if not uses_batch_statistics(model):
+        return batches
+    return (Batch(batch.inputs, batch.labels, typical.inputs) for batch in batches)
 
 
 def merge_single_samples(model: nn.Module, batches: Iterable[Batch]) -> Iterator[Batch]:

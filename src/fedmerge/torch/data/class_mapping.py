@@ -47,7 +47,7 @@ class ClassMapping:
     def label_rows(self) -> Tensor:
         """The row of each label, as int64; -1 for an ignored label."""
         names = (None if name in self.ignored_names else name for name in self.label_names)
-        return torch.tensor(find_rows(names, self.row_names))
+        return torch.tensor(find_rows(names, self.row_names), device="cpu")
 
     @cached_property
     def _rows_by_device(self) -> dict[torch.device, Tensor]:

@@ -11,6 +11,7 @@ from typing import Any
 from torch import nn
 from torch.utils import data
 
+from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.model.state import unwrap_model
@@ -65,8 +66,7 @@ class _RenumberedLoader:
     def _has_classes_as_labels(self) -> bool:
         """Whether the labels are elements of ``classes``, as with ``sorted(set(labels))``, and not indices.
 
-        Labels that are valid as both are indices only with ``class_to_idx``, or if a training label is not
-        an element of its ``classes``.
+        Labels that are valid as both are refused, unless both readings give the same classes.
         """
         if not all(isinstance(item, Integral) for item in self.classes):
             return False
@@ -77,9 +77,19 @@ class _RenumberedLoader:
             return True
         if hasattr(_get_dataset(self.loader), "class_to_idx"):
             return False
-        unlisted_indices = set(range(len(self.training_classes))).difference(self.training_classes)
-        training_labels = islice(self._read_labels(self.training_loader), _MAX_TRAINING_LABEL_COUNT)
-        return not unlisted_indices or unlisted_indices.isdisjoint(training_labels)
+        training_labels = set(islice(self._read_labels(self.training_loader), _MAX_TRAINING_LABEL_COUNT))
+        if any(label >= len(self.mapping.row_names) for label in training_labels):
+            return True
+        if self.training_classes and not training_labels.issubset(self.training_classes):
+            return False
+        if any(self.mapping.label_rows[label] != label for label in labels):
+            raise InvalidInputError(
+                "invalid_labels",
+                "The labels of validation_loader can be the elements of its data set's integer classes, or "
+                "indices into them, and loader has other classes. If they are indices, give that data set a "
+                "class_to_idx. Otherwise give it the classes of loader.dataset.",
+            )
+        return True
 
     def __iter__(self) -> Iterator[Batch]:
         batches = self._read_batches(self.loader)

@@ -53,7 +53,7 @@ class GradientObserver(OperationMode):
         self.unobserved_names: set[str] = set()
         self.use_counts: Counter[str] = Counter()
         self._parameters = {id(parameter): (name, parameter) for name, parameter in parameters.items()}
-        self._anchor = torch.zeros((), requires_grad=True)
+        self._anchor = torch.zeros((), device="cpu", requires_grad=True)
         # The autograd graph refers to this list only, so that it forms no cycle with the recorded tensors.
         self._receivers: list[Callable[[int, Tensor], None]] = []
         self._read_versions: list[list[tuple[Tensor, int]]] = []

@@ -72,7 +72,7 @@ def _find_sample_layouts(observer: GradientObserver, logits: Tensor) -> Layouts:
                 ]
 
         probe = torch.zeros_like(logits)
-        probe[sample] = torch.linspace(-1, 2, logits.shape[1])
+        probe[sample] = torch.linspace(-1, 2, logits.shape[1], device=logits.device)
         observer.backpropagate(logits, probe, discard_layouts, keep_graph=True)
     return {key: layouts[0] for key, layouts in candidates.items() if layouts}
 
@@ -102,7 +102,7 @@ def _compare_gradients(
 
     for name, leaf in leaves.items():
         leaf.register_hook(partial(measure_error, name))
-    probe = torch.randn(logits.shape, generator=torch.Generator().manual_seed(0)).to(logits)
+    probe = torch.randn(logits.shape, generator=torch.Generator().manual_seed(0), device="cpu").to(logits)
     observer.backpropagate(logits, probe, add_closed_forms, leaves=list(leaves.values()))
     measurements.update({name: (_compute_rms(total), 0.0) for name, total in totals.items()})
     noise = max(noise_fractions) * max((size for _, size in measurements.values()), default=0.0)

@@ -2,6 +2,7 @@
 
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_map_only
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import LABEL_KEYS
@@ -43,7 +44,7 @@ class ArgumentCheck:
         return bool(self._differences)
 
     def refuse_differences(self, model: nn.Module) -> None:
-        """Raise if an argument that only one of the calls has changes the logits of ``model``."""
+        """Raise if an argument that only one of the calls has can change the logits of ``model``."""
         for subject, call, shared_keys, extra_keys in self._differences:
             error = InvalidInputError(
                 "invalid_batch",
@@ -53,17 +54,36 @@ class ArgumentCheck:
                 "difference is an augmentation, pass check_inputs=False.",
             )
             try:
-                expected, actual = (
-                    _compute_output(model, self._template.restrict_call(call, keys))
-                    for keys in (shared_keys + extra_keys, shared_keys)
-                )
-            except Exception as cause:  # The model requires one of extra_keys.
+                expected = _compute_output(model, self._template.restrict_call(call, shared_keys))
+                for variant in (call, self._vary_arguments(call, extra_keys)):
+                    actual = _compute_output(
+                        model, self._template.restrict_call(variant, shared_keys + extra_keys)
+                    )
+                    if is_different := not _is_close(actual, expected):
+                        break
+            except Exception as cause:  # The model requires one of extra_keys, or checks its values.
                 raise error from cause
-            tolerance = max(_MIN_TOLERANCE, _TOLERANCE_ULP_COUNT * torch.finfo(expected.dtype).eps)
-            limit = tolerance * float(expected.nan_to_num(0, 0, 0).abs().max())
-            if actual.shape != expected.shape or not torch.allclose(actual, expected, 0, limit, True):
+            if is_different:
                 raise error
         self._differences = []
+
+    def _vary_arguments(self, call: Arguments, keys: list[ArgumentKey]) -> Arguments:
+        """The first batch's values may have no effect, like a mask of ones, unlike those of later batches."""
+        values = [
+            tree_map_only(Tensor, _create_alternating_values, value) if key in keys else value
+            for key, value in self._template.name_arguments(call).items()
+        ]
+        return tuple(values[: len(call[0])]), dict(zip(call[1], values[len(call[0]) :], strict=True))
+
+
+def _create_alternating_values(tensor: Tensor) -> Tensor:
+    return (torch.arange(1, tensor.numel() + 1, device=tensor.device) % 2).view(tensor.shape).to(tensor.dtype)
+
+
+def _is_close(actual: Tensor, expected: Tensor) -> bool:
+    tolerance = max(_MIN_TOLERANCE, _TOLERANCE_ULP_COUNT * torch.finfo(expected.dtype).eps)
+    limit = tolerance * float(expected.nan_to_num(0, 0, 0).abs().max())
+    return actual.shape == expected.shape and torch.allclose(actual, expected, 0, limit, True)
 
 
 def _is_label_tensor(tensor: Tensor, labels: Tensor | None) -> bool:

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 from torch import Tensor, nn
@@ -19,11 +20,9 @@ from fedmerge.torch.member.optimizers import (
     replace_hooks,
     unwrap_optimizer,
 )
-from fedmerge.torch.model.sharding import distribute_like, get_local_tensor
+from fedmerge.torch.member.step_history import StepHistory
+from fedmerge.torch.model.sharding import distribute_like
 from fedmerge.torch.model.state import convert_to_tensor, get_parameters
-
-_HASHED_PARAMETER_COUNT = 8
-_HASHED_ELEMENT_COUNT = 64
 
 
 @torch.no_grad()
@@ -41,40 +40,6 @@ def clip_gradients(optimizer: Optimizer, max_norm: float) -> None:
     torch.nn.utils.clip_grads_with_norm_(parameters, max_norm, norm)
 
 
-class _StepHistory:
-    """The progress after each step, by a checksum of some elements of ``parameters``.
-
-    Of steps with equal checksums, the last counts. Parameters with equal progress share one entry.
-    """
-
-    def __init__(self, parameters: Iterable[Tensor]) -> None:
-        trained = [parameter for parameter in parameters if parameter.requires_grad]
-        # An odd stride selects both weights and biases.
-        self._parameters = trained[:: len(trained) // _HASHED_PARAMETER_COUNT | 1]
-        self._name_groups: dict[tuple[str, ...], tuple[str, ...]] = {}
-        self._entries: dict[int, list[tuple[tuple[str, ...], float, int]]] = {}
-
-    def _compute_checksum(self) -> int:
-        values: list[float] = []
-        for parameter in self._parameters:
-            elements = get_local_tensor(parameter.detach()).flatten()
-            values += elements[:: len(elements) // _HASHED_ELEMENT_COUNT | 1].tolist()
-        return hash(tuple(values))
-
-    def record_progress(self, rate_sums: Mapping[str, float], step_counts: Mapping[str, int]) -> None:
-        groups: dict[tuple[float, int], list[str]] = defaultdict(list)
-        for name, rate_sum in rate_sums.items():
-            groups[rate_sum, step_counts[name]].append(name)
-        self._entries[self._compute_checksum()] = [
-            (self._name_groups.setdefault(tuple(names), tuple(names)), *key) for key, names in groups.items()
-        ]
-
-    def find_progress(self) -> dict[str, tuple[float, int]]:
-        """Return each parameter's rate sum and step count at the current weights, if a step had them."""
-        entries = self._entries.get(self._compute_checksum(), [])
-        return {name: (rate_sum, step_count) for names, rate_sum, step_count in entries for name in names}
-
-
 class CorrectionSchedule:
     """Adds ``corrections`` to the parameters over one round, in proportion to each step's learning rate.
 
@@ -89,7 +54,7 @@ class CorrectionSchedule:
         self._rounding_errors = WeakIdKeyDictionary()
         self.rate_sums: dict[str, float] = {}
         self.step_counts: Counter[str] = Counter()
-        self._history: _StepHistory | None = None
+        self.history = StepHistory()
 
     @property
     def step_count(self) -> int:
@@ -123,12 +88,18 @@ class CorrectionSchedule:
     def record_step(self, optimizer: Optimizer) -> None:
         if has_zero_rates(optimizer):  # The weights may be those of a checkpoint whose progress loads next.
             return
-        self._history = self._history or _StepHistory(list_parameters(optimizer))
-        self._history.record_progress(self.rate_sums, self.step_counts)
+        self.history.record_progress(self.rate_sums, self.step_counts)
+
+    def prepare_step(self, optimizer: Optimizer) -> None:
+        if not has_zero_rates(optimizer):
+            self.history.select_parameters(list_parameters(optimizer))
+            if self.history.has_modified_weights:
+                self.discard_undone_steps()
 
     def discard_undone_steps(self) -> None:
         """If the weights of an earlier step were restored, as by early stopping, restore its progress too."""
-        if self._history and (progress := self._history.find_progress()):
+        progress = self.history.find_progress()
+        if progress and all(count <= self.step_counts[name] for name, (_, count) in progress.items()):
             self.rate_sums = {name: rate_sum for name, (rate_sum, _) in progress.items()}
             self.step_counts = Counter({name: step_count for name, (_, step_count) in progress.items()})
 
@@ -156,6 +127,7 @@ class StepHooks:
         self.schedule: CorrectionSchedule | None = None
         self._model, self._max_gradient_norm = model, max_gradient_norm
         self._names: dict[Tensor, str | None] = {}
+        self._optimizers: WeakKeyDictionary[Optimizer, None] = WeakKeyDictionary()  # An ordered set.
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the hooks, once for each optimizer. They serve every later round."""
@@ -168,6 +140,19 @@ class StepHooks:
             replace_hooks(innermost, "clipping", innermost.register_step_pre_hook(clip))
         correct = partial(self._correct_after_step, WeightCopies(wrappers))
         replace_hooks(innermost, "correction", innermost.register_step_post_hook(correct))
+        prepare = torch.compiler.disable(self._prepare_step)
+        replace_hooks(innermost, "history", innermost.register_step_pre_hook(prepare))
+        self._optimizers[innermost] = None
+
+    def prepare_history(self) -> None:
+        """A restarted process may finish its round without a step, which selects the hashed parameters."""
+        if self.schedule is not None:
+            for optimizer in self._optimizers:
+                self.schedule.history.select_parameters(list_parameters(optimizer))
+
+    def _prepare_step(self, optimizer: Optimizer, *_: Any) -> None:
+        if self.schedule is not None:
+            self.schedule.prepare_step(optimizer)
 
     def _name_parameters(self, optimizer: Optimizer) -> None:
         """Sharding replaces a model's parameters, so their names are looked up when they first appear."""

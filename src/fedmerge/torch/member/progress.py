@@ -43,7 +43,9 @@ class ProgressTracker:
         self.is_lost = False
 
     def get_progress(self) -> RoundProgress:
-        schedule = self._trainer.hooks.schedule
+        """Return the progress for a checkpoint."""
+        if (schedule := self._trainer.hooks.schedule) is not None:
+            schedule.history.flush_steps()
         estimated_counts, trained_counts = self._data.name_counts()
         return RoundProgress(
             base=self.base_name,

@@ -89,7 +89,9 @@ def recompute_statistics(
         # One non-finite sample makes the statistics of its batch non-finite.
         if batches := [item for item in mode.statistics[id(module.running_mean)] if item[1].isfinite().all()]:
             means = sum(count * values for count, values in batches) / sum(count for count, _ in batches)
-            for name, values in zip(("running_mean", "running_var"), torch.as_tensor(means), strict=True):
+            for name, values in zip(
+                ("running_mean", "running_var"), torch.as_tensor(means, device="cpu"), strict=True
+            ):
                 module.get_buffer(name).copy_(values)
 
 

@@ -136,6 +136,6 @@ class SampleRecorder:
                 if remaining_counts[label] > 0:
                     remaining_counts[label] -= 1
                     inputs = tree_map_only(Tensor, partial(next, iter(tensors)), self._template)
-                    yield Batch(inputs, torch.tensor([label]))
+                    yield Batch(inputs, torch.tensor([label], device="cpu"))
 
         return ((batch.inputs, batch.labels) for batch in merge_batches(convert_samples(), self._batch_size))

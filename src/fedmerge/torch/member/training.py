@@ -32,13 +32,14 @@ from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwr
 from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
+from fedmerge.torch.member.task_check import refuse_other_loss
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import unshard_model
-from fedmerge.torch.model.state import get_parameters, unwrap_model
+from fedmerge.torch.model.state import adopt_tensor_names, get_parameters, unwrap_model
 
 logger = logging.getLogger("fedmerge")
 
@@ -138,6 +139,7 @@ class LocalTraining:
         """Estimate the label counts. It ends a round in progress."""
         self.end_round()
         self._last_rank_count = max(self._last_rank_count, self._ranks.size)
+        adopt_tensor_names(self._model, spec.tensors_by_name)
         self._data = TrainingData(self._model, self.source, spec, self._ranks)
         self._data.add_previous_counts(previous_counts)
 
@@ -180,6 +182,8 @@ class LocalTraining:
                 current.dry_run.largest_item,
             )
         )
+        if (schedule := self.trainer.hooks.schedule) is not None:
+            schedule.history.open_file(settings.sample_directory / "steps.jsonl")
         self._round = current
         if self._checkpoint is not None:
             self._restore_progress(self._checkpoint)
@@ -270,6 +274,7 @@ class LocalTraining:
         if not self._round.is_checked:
             if not any((*args[1:], *kwargs.values())):  # A closure has not computed its loss yet.
                 self._check_label_order(self._round)
+                self._check_task(self._round)
             self._round.check_first_step()
 
     def _check_first_step(self, _: StepRanks) -> None:
@@ -325,6 +330,12 @@ class LocalTraining:
                 "Call it, or give your own loss logits[:, member.label_rows].",
             )
 
+    def _check_task(self, current: _Round) -> None:
+        source = self.source
+        is_declared = current.has_computed_loss or source.class_names or source.class_counts is not None
+        if source.has_labels and source.check_inputs and not is_declared:
+            refuse_other_loss(self._model, current.start.spec)
+
     def _get_progress(self) -> RoundProgress | None:
         if self._checkpoint is not None or self._round is None:
             return self._checkpoint or self._finished_progress
@@ -358,6 +369,7 @@ class LocalTraining:
                     "correction. Call attach_optimizer with the optimizer that updates the weights."
                 )
             self._check_checkpoint(current)
+        self.trainer.hooks.prepare_history()
         loader, options = self._data.select_samples(update_options)
         options["importance"] = current.settings.importance
         # The counts include other ranks and the steps before a checkpoint.

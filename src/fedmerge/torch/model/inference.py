@@ -1,12 +1,13 @@
 """Calling a member's model: its arguments and its logits."""
 
 from collections.abc import Callable, Mapping
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import chain
 from typing import Any
 
 import numpy as np
+import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.ao.quantization import FakeQuantizeBase
@@ -15,6 +16,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.batches import LOSS_FUNCTION_HINT, Batch, convert_inputs
+from fedmerge.torch.model.batch_statistics import SharedStatistics
 from fedmerge.torch.model.margins import call_without_margin, find_label_parameter
 from fedmerge.torch.model.operations import OperationMode
 from fedmerge.torch.model.snapshots import preserve_attributes
@@ -74,12 +76,22 @@ def expand_logits(logits: Tensor, row_count: int) -> Tensor:
     return logits.flatten(1)
 
 
+def create_autocast_context(model: nn.Module) -> AbstractContextManager[Any]:
+    """A model that mixes 16-bit parameters with others needs autocast, as its training does."""
+    dtypes = {parameter.dtype for parameter in model.parameters() if parameter.is_floating_point()}
+    for dtype in (torch.bfloat16, torch.float16):
+        if dtypes > {dtype}:
+            return torch.autocast(get_first_parameter(model).device.type, dtype, cache_enabled=False)
+    return nullcontext()
+
+
 def run_model(
     model: nn.Module,
     arguments: Arguments,
     mode: OperationMode | None = None,
     substitutes: Mapping[str, Tensor] | None = None,
     function: ModelFunction | None = None,
+    statistics: SharedStatistics | None = None,
 ) -> Tensor:
     """Return the isolated model's output under ``mode``, with ``substitutes`` for its tensors, by name.
 
@@ -100,7 +112,12 @@ def run_model(
             replacements[id(module.observer_enabled)] = module.observer_enabled.new_zeros(1)
     if mode is not None:
         mode.mark_sources(tree_leaves(arguments))
-    with preserve_attributes(model, replacements), mode or nullcontext():
+    with (
+        preserve_attributes(model, replacements),
+        create_autocast_context(model),
+        mode or nullcontext(),
+        statistics or nullcontext(),
+    ):
         output = model(*args, **kwargs) if function is None else function(model, *args, **kwargs)
     return extract_logits(output)
 
@@ -112,7 +129,16 @@ def compute_logits(
     substitutes: Mapping[str, Tensor] | None = None,
 ) -> Tensor:
     """Return the logits [N, classes] under ``mode``, with ``substitutes`` for the model's own tensors."""
-    output = run_model(model, prepare_arguments(model, batch.inputs), mode, substitutes)
+    statistics = None
+    if batch.statistics_inputs is not None:
+        statistics = SharedStatistics()
+        run_model(
+            model, prepare_arguments(model, batch.statistics_inputs), None, substitutes, statistics=statistics
+        )
+        statistics.is_measuring = False
+    output = run_model(
+        model, prepare_arguments(model, batch.inputs), mode, substitutes, statistics=statistics
+    )
     return expand_logits(output, len(batch))
 
 

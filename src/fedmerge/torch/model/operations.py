@@ -105,7 +105,7 @@ class OperationMode(DependencyMode):
     def _dispatch_call(self, call: Call, is_dependent: bool) -> Any:
         if call.name == "multi_head_attention_forward":
             return self._decompose_attention(call)
-        if call.name == "batch_norm" and is_dependent and _uses_batch_statistics(call):
+        if call.name == "batch_norm" and is_dependent and has_batch_statistics(call):
             return self.handle_call(_detach_batch_statistics(call))
         return self.handle_call(call)
 
@@ -138,7 +138,7 @@ class OperationMode(DependencyMode):
         return self._invoke(functional.linear, output, *projection), attention_weights
 
 
-def _uses_batch_statistics(call: Call) -> bool:
+def has_batch_statistics(call: Call) -> bool:
     """Instance normalisation is also written as ``batch_norm``, on one row of all samples' channels."""
     features = call.args[0]
     is_one_row = len(features) == 1 and features.numel() > features.shape[1]

@@ -3,12 +3,14 @@
 import os
 import random
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import cache
 from typing import Any
 
 import numpy as np
 import torch
+from threadpoolctl import ThreadpoolController
 from torch import Tensor, nn
 from torch.ao.quantization import PerChannelMinMaxObserver
 
@@ -30,6 +32,7 @@ from fedmerge.torch.model.classifier_rows import (
 )
 from fedmerge.torch.model.hooks import suspend_hooks
 from fedmerge.torch.model.modes import has_custom_modes, set_evaluation_mode, use_training_mode
+from fedmerge.torch.model.naming import select_module_names, use_module_names
 from fedmerge.torch.model.sharding import is_sharded_module
 from fedmerge.torch.model.snapshots import list_reachable_objects, preserve_attributes, preserve_values
 
@@ -101,7 +104,14 @@ def unwrap_model(model: nn.Module, *, allow_sharded: bool = False) -> Iterator[n
                 if child is not None and (inner := _strip_wrappers(child)) is not child:
                     stack.callback(setattr, parent, name, child)
                     setattr(parent, name, inner)
+        stack.enter_context(use_module_names(root))
         yield root
+
+
+def adopt_tensor_names(model: nn.Module, tensor_names: Collection[str]) -> None:
+    """Make ``unwrap_model`` present ``tensor_names``, if another release of transformers has them."""
+    with unwrap_model(model) as root:
+        select_module_names(root, tensor_names)
 
 
 def get_parameters(model: nn.Module) -> dict[str, nn.Parameter]:
@@ -137,6 +147,22 @@ def use_fixed_seeds() -> Iterator[None]:
 
 
 @contextmanager
+def _limit_blas_threads() -> Iterator[None]:
+    """NumPy's BLAS would use every core despite ``torch.set_num_threads``, and stall on a busy machine."""
+    with ExitStack() as stack:
+        for library in _list_blas_libraries():
+            if library.num_threads > torch.get_num_threads():
+                stack.callback(library.set_num_threads, library.num_threads)
+                library.set_num_threads(torch.get_num_threads())
+        yield
+
+
+@cache
+def _list_blas_libraries() -> list[Any]:
+    return list(ThreadpoolController().select(user_api="blas").lib_controllers)
+
+
+@contextmanager
 def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
     """Yield the unwrapped model in eval mode; then restore all of its state, and the random generators.
 
@@ -160,6 +186,7 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
         device = get_first_parameter(root).device
         devices = {parameter.device.index for parameter in root.parameters() if parameter.is_cuda}
         stack.enter_context(preserve_random_state(sorted(devices)))
+        stack.enter_context(_limit_blas_threads())
         stack.enter_context(torch.inference_mode(False))
         stack.enter_context(torch.no_grad())
         stack.enter_context(torch.autocast(device.type, enabled=False))
@@ -282,6 +309,8 @@ def load_model(
     """
     with unwrap_model(model) as root:
         arrays = read_model_source(source).arrange_classes(class_names, spec)
+        select_module_names(root, arrays)
+    with unwrap_model(model) as root:
         tensors = get_state_tensors(root)
         if arrays.class_names is not None and class_names is None and spec is None:
             # The model may already have rows for classes that were added after this version.

@@ -70,7 +70,7 @@ def personalize_model(
 
 def _keep_rows_retired(matrix: Tensor, retired_rows: list[int]) -> Tensor:
     """Put each retired logit at or below the active mean, also in a version from before the retirement."""
-    is_active = torch.ones(len(matrix), dtype=torch.bool)
+    is_active = torch.ones(len(matrix), dtype=torch.bool, device="cpu")
     is_active[retired_rows] = False
     result = matrix.clone()
     result[retired_rows] = matrix[is_active].mean(dim=0)

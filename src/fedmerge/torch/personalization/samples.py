@@ -21,6 +21,8 @@ from fedmerge.torch.data.batches import (
     merge_single_samples,
     read_indexed_samples,
     sample_loader,
+    share_statistics,
+    uses_batch_statistics,
 )
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.fingerprints import compute_sample_keys
@@ -77,6 +79,9 @@ class MemberData:
             self.held_out = list(self._prepare_batches(rows))
         else:
             self.held_out = list(self.draw_batches(_MAX_HELD_OUT_COUNT, validation_loader))
+        if [*map(len, self.held_out)] == [1] and uses_batch_statistics(root):
+            typical = max(self.draw_batches(self.batch_size), key=len)
+            self.held_out = list(share_statistics(root, self.held_out, typical))
         self._held_out_keys = {
             key for batch in self.held_out if validation_loader is None for key in _compute_keys(batch)
         }

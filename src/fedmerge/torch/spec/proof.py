@@ -56,7 +56,7 @@ def _randomize_tensor(spec: TensorSpec, tensor: Tensor, generator: torch.Generat
     """Return random values that keep activations near unit scale. Zeros and ones would hide a wrong spec."""
     if not tensor.is_floating_point() or (spec.role == "buffer" and not any(spec.axes)):
         return _promote_tensor(tensor.detach().clone())
-    uniform = torch.rand(spec.shape, generator=generator).double()
+    uniform = torch.rand(spec.shape, generator=generator, device="cpu").double()
     if spec.role in ("bias", "running_mean"):
         return uniform.sub_(0.5).mul_(0.5)
     if spec.role == "weight" and len(spec.shape) > 1:
@@ -68,7 +68,7 @@ def permute_tensor(spec: TensorSpec, tensor: Tensor, permutations: Mapping[str, 
     """Return ``tensor`` with unit ``permutations[group][u]`` at position u of each listed group."""
     for axis, segments in enumerate(spec.axes):
         if moved := [segment for segment in segments if segment.group in permutations]:
-            indices = torch.arange(spec.shape[axis])
+            indices = torch.arange(spec.shape[axis], device="cpu")
             for segment in moved:
                 order = permutations[segment.group]
                 blocks = indices[segment.offset :][: len(order) * segment.block_size].view(len(order), -1)
@@ -103,7 +103,7 @@ def find_invalid_groups(
 
     def convert_input(tensor: Tensor) -> Tensor:
         if tensor.is_floating_point() and not tensor.any():  # Zeros would hide the first layer's weights.
-            tensor = torch.randn(tensor.shape, generator=generator)
+            tensor = torch.randn(tensor.shape, generator=generator, device="cpu")
         return _promote_tensor(tensor.cpu()).to(device)
 
     arguments = example_input if function else prepare_arguments(model, example_input)
@@ -112,7 +112,7 @@ def find_invalid_groups(
     def compute_output(groups: Sequence[str]) -> Tensor:
         permutations = {}
         for group in groups:  # A single random cycle moves every unit.
-            cycle = torch.randperm(spec.group_sizes[group], generator=generator)
+            cycle = torch.randperm(spec.group_sizes[group], generator=generator, device="cpu")
             permutations[group] = cycle.roll(1)[cycle.argsort()]
         permuted = {
             name: permute_tensor(specs[name], tensor, permutations) if name in specs else tensor
