@@ -9,16 +9,12 @@ import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
 from tests.torch.stream_training import CENTERS, CLASS_NAMES, CatalogFederation, create_batch, create_model
 
-expects_new_noise = pytest.mark.xfail(reason="A plain dict identifies no state directory.", strict=True)
-
 
 def read_plain_arrays(path):
     return dict(fedmerge.read_model(path))
 
 
-@pytest.mark.parametrize(
-    "read_base", [str, fedmerge.read_model, pytest.param(read_plain_arrays, marks=expects_new_noise)]
-)
+@pytest.mark.parametrize("read_base", [str, fedmerge.read_model, read_plain_arrays])
 def test_default_noise_repeats_for_a_member_and_differs_between_members(
     create_federation, tmp_path, read_base
 ):
@@ -27,8 +23,14 @@ def test_default_noise_repeats_for_a_member_and_differs_between_members(
         base_model = read_base(client.download_model(0))
         fedmerge.torch.load_model(model, base_model, spec=client.get_spec())
         loader = [create_batch([0, 1, 2], 0), (CENTERS[[3, added_label]], torch.tensor([3, added_label]))]
+        version = client.get_version(0) if read_base is read_plain_arrays else None
         update = fedmerge.torch.create_update(
-            model, loader, base_model=base_model, class_names=CLASS_NAMES, spec=client.get_spec()
+            model,
+            loader,
+            base_version=version,
+            base_model=base_model,
+            class_names=CLASS_NAMES,
+            spec=client.get_spec(),
         )
         return update.arrays[KEYS.means][3].astype(np.float32)
 

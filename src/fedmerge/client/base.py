@@ -420,4 +420,11 @@ class BaseClient:
             if number < (state.history.get_highest_version() or 0):
                 self.get_latest_version()  # Its chain removes the versions that a restore lost.
             state.history.record_manifest(manifest)
-        return Version(number, manifest.model_digest, manifest, info.status, info.refitted_by)
+        return Version(
+            number,
+            manifest.model_digest,
+            manifest,
+            info.status,
+            info.refitted_by,
+            state_directory=self._state.directory,
+        )

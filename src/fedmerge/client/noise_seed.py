@@ -11,11 +11,11 @@ _CACHED_MODEL_PATTERN = "models/" + "[0-9a-f]" * 64 + ".safetensors"
 _SEED_BYTES = 16
 
 
-def read_noise_seed(model_path: Path) -> int | None:
-    """Return the seed of the state directory that caches ``model_path``; None for any other file."""
-    if not model_path.match(_CACHED_MODEL_PATTERN):
-        return None
-    return int.from_bytes(_read_secret(model_path.parents[1]))
+def read_noise_seed(model_path: Path | None, state_directory: Path | None) -> int | None:
+    """Return the seed of the state directory that caches ``model_path``, or else of ``state_directory``."""
+    if model_path is not None and model_path.match(_CACHED_MODEL_PATTERN):
+        state_directory = model_path.parents[1]
+    return None if state_directory is None else int.from_bytes(_read_secret(state_directory))
 
 
 def derive_noise_seed(directory: Path, node_id: int) -> int:

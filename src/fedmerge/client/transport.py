@@ -108,6 +108,8 @@ def wait_for_result(poll: Callable[[float], Result | None], timeout: float | Non
     Every request that ``poll`` sends is retried until that deadline, and long enough to reach another node.
     """
     deadline = math.inf if timeout is None else time.monotonic() + timeout
+    if (outer_deadline := _wait_deadline.get()) is not None and outer_deadline < deadline:
+        deadline, timeout = outer_deadline, round(max(outer_deadline - time.monotonic(), 0), 1)
     token = _wait_deadline.set(deadline)
     try:
         while (result := poll(deadline)) is None:

@@ -38,6 +38,8 @@ class Version:
     status: VersionStatus = field(default="unreviewed", compare=False)
     refitted_by: int | None = field(default=None, compare=False)
     is_refitted: bool = field(default=False, compare=False)
+    # That of the client that returned the version. It has the secret seed of create_update's noise.
+    state_directory: Path | None = field(default=None, compare=False, repr=False, kw_only=True)
 
     def __index__(self) -> int:
         return self.number

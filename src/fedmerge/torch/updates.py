@@ -155,8 +155,8 @@ def create_update(
     if spec is not None and class_names is None:
         require_class_names(spec, ())
     published = None if base_model is None else read_model_source(base_model)
-    if noise_seed is None and published and published.path:
-        noise_seed = read_noise_seed(published.path)
+    if noise_seed is None and published is not None:
+        noise_seed = read_noise_seed(published.path, getattr(base_version, "state_directory", None))
 
     if isinstance(class_names, Iterator):
         class_names = list(class_names)  # Each attempt reads them.

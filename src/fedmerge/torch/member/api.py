@@ -2,9 +2,10 @@
 
 import logging
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import count, islice
 from operator import length_hint
 from typing import Any, NamedTuple, NoReturn, Self
 
@@ -13,6 +14,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.client import Client, Version
+from fedmerge.client.transport import wait_for_result
 from fedmerge.client.versions import is_base_revoked
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
@@ -29,6 +31,7 @@ from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
@@ -82,6 +85,7 @@ class Member:
             scale than those of ``loader``, and a loop that gives the model other arguments.
         sharding: "disjoint" if each rank's ``loader`` has other samples, or "replicated" if each has all.
             Several ranks require it, unless a ``DistributedSampler`` or accelerate shards ``loader``.
+        on_metrics: Rank 0 calls it with a flat dictionary of numbers when a round starts and when it ends.
     """
 
     def __init__(
@@ -98,6 +102,7 @@ class Member:
         score_function: ScoreFunction | None = None,
         check_inputs: bool = True,
         sharding: Sharding | None = None,
+        on_metrics: MetricsCallback | None = None,
     ) -> None:
         if score_function is not None and loss_function is None:
             raise InvalidInputError("invalid_argument", "score_function requires loss_function.")
@@ -134,6 +139,7 @@ class Member:
         self._created_update: Update | None = None
         self._base_version: Version | None = None
         self._has_unfinished_round = False
+        self._on_metrics = on_metrics
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Self:
         """A module may keep its member as an attribute. A copy of that module, as for EMA, shares it."""
@@ -165,10 +171,39 @@ class Member:
 
         Until the round ends, another process that calls this with the same state directory is refused.
         """
+        return self._start_round(restart, monitors_base=True)
+
+    def iterate_rounds(
+        self, timeout: float | None = None, *, round_count: int | None = None
+    ) -> Iterator[Version | None]:
+        """Yield the result of ``start_round``, and call ``finish_round`` after the loop's body has trained.
+
+        Outages delay the loop, and a withdrawn base costs only that round's update. It raises
+        ``UnavailableError`` if one wait exceeds ``timeout`` seconds, and ends after ``round_count`` rounds.
+        A ``break`` leaves the round unfinished, unless the body has called ``finish_round``.
+        """
+        for _ in islice(count(), round_count):
+            # An error of optimizer.step() would end the loop, so a withdrawal shows only in the upload.
+            yield from wait_for_result(
+                lambda _: [self._start_round(restart=False, monitors_base=False)], timeout, "the next round"
+            )
+            if not self._training.is_in_round:
+                continue
+            self._save_round({})
+            try:
+                wait_for_result(lambda _: self._upload_round(), timeout, "the upload")
+            except FedmergeError as error:
+                if error.code not in ("already_uploaded", "base_version_too_old"):
+                    raise
+                logger.warning("The round's update was refused (%s): %s", error.code, error)
+
+    def _start_round(self, restart: bool, monitors_base: bool) -> Version | None:
         self._training.refuse_destroyed_group()
         self._ranks.run_on_first_rank(self._state.acquire_ownership)
         try:
-            return self._start_round(restart)
+            version = self._load_round(restart, monitors_base)
+            self._ranks.run_on_first_rank(partial(self._report_start, version))
+            return version
         finally:
             self._release_idle_directory()
 
@@ -176,7 +211,14 @@ class Member:
         if not self._training.is_in_round:
             self._state.release_ownership()
 
-    def _start_round(self, restart: bool) -> Version | None:
+    def _report_start(self, version: Version | None) -> None:
+        logger.info(
+            "Training from %s.", f"version {version.number}" if version else "the model's own weights"
+        )
+        if self._on_metrics is not None and version is not None:
+            self._on_metrics(describe_version(self.client, version))
+
+    def _load_round(self, restart: bool, monitors_base: bool) -> Version | None:
         restart, self._created_update = restart or self._has_unfinished_round, None
         with unshard_model(self._model):
             self._inspect_data()
@@ -186,7 +228,7 @@ class Member:
                 prepared.importance,
                 adopt_sample_directories(self.client.get_state_path("samples"), self._ranks),
                 prepared.is_continued,
-                BaseMonitor(self.client, prepared.version) if prepared.version else None,
+                BaseMonitor(self.client, prepared.version) if prepared.version and monitors_base else None,
                 # The corrected program then starts a new round, and replaces this call's report.
                 None if prepared.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
             )
@@ -218,6 +260,10 @@ class Member:
         ``update_options`` go to ``create_update``. After a failure, a repeated call or the next
         ``start_round`` resumes the upload.
         """
+        self._save_round(update_options)
+        return self._upload_round()
+
+    def _save_round(self, update_options: dict[str, Any]) -> None:
         self._training.check_rank_count()
         with unshard_model(self._model):
             if (create_update := self._training.prepare_update(update_options)) is not None:
@@ -228,6 +274,8 @@ class Member:
                 self._has_unfinished_round = False
             else:
                 self._ranks.run_on_first_rank(self._state.acquire_ownership)
+
+    def _upload_round(self) -> Receipt:
         try:
             return self._ranks.run_on_first_rank(self._upload_update)
         finally:
@@ -359,6 +407,9 @@ class Member:
         update, self._created_update = self._created_update, None
         if (receipt := self._state.upload_update(update)) is None:
             raise InvalidInputError("round_not_started", "Call start_round before finish_round.")
+        logger.info("Round %d has accepted the update.", receipt.round)
+        if self._on_metrics is not None and (update := update or self._state.read_update()):
+            self._on_metrics(describe_update(update, receipt))
         return receipt
 
     def _fetch_model(
