@@ -34,8 +34,8 @@ async def maintain_voters(node: NodeContext) -> None:
 
 
 async def is_change_pending(node: NodeContext, nodes: Sequence[NodeRecord]) -> bool:
-    """Return whether the coordinator will change the voters even if none fails."""
-    names = _select_available_names(node)
+    """Return whether the coordinator will change the voters once all of them vote."""
+    names = _select_available_names(node) | {record.name for record in nodes if record.is_voter}
     return _may_change_voters(node, nodes) and await _plan_change(nodes, names, set()) is not None
 
 

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Collection
 from contextlib import AsyncExitStack
 
+from fedmerge.cluster.etcd.announcements import announce_periodically, create_announcement_route
 from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.cluster.etcd.process import find_etcd
 from fedmerge.cluster.etcd.space import CHECK_INTERVAL_SECONDS, SpaceReclaimer
@@ -44,26 +45,32 @@ async def _run_components(config: NodeConfig, lost_urls: Collection[str]) -> Non
     tasks: list[asyncio.Task[None]] = [asyncio.create_task(voter_list_updater.update_periodically())]
     try:
         if config.candidate_url is not None:
-            await _run_voter(config, Voter(config, client, store, voter_list_updater, lost_urls), client)
+            voter = Voter(config, client, store, voter_list_updater, lost_urls)
+            await _run_voter(config, voter, client, voter_list_updater)
         await tasks[0]
     finally:
         await cancel_tasks(tasks)
         await gateway.close()
 
 
-async def _run_voter(config: NodeConfig, voter: Voter, client: MemberClient) -> None:
+async def _run_voter(
+    config: NodeConfig, voter: Voter, client: MemberClient, updater: VoterListUpdater
+) -> None:
     """Return only if the node cannot run etcd, and its bundle does not require that."""
     reclaimer = SpaceReclaimer(config, client.gateway)
     async with AsyncExitStack() as stack:
         try:
             find_etcd()
-            routes = [*voter.create_routes(), reclaimer.create_route()]
+            routes = [*voter.create_routes(), reclaimer.create_route(), create_announcement_route(updater)]
             await stack.enter_async_context(serve_routes(config, routes))
         except (FedmergeError, OSError) as error:
             if config.etcd_url is not None:
                 raise
             logger.warning("This node cannot replace a failed voter: %s", error)
             return
-        steps = (voter.announce_periodically(), repeat_step(reclaimer.reclaim_space, CHECK_INTERVAL_SECONDS))
+        steps = (
+            announce_periodically(config, updater),
+            repeat_step(reclaimer.reclaim_space, CHECK_INTERVAL_SECONDS),
+        )
         stack.push_async_callback(cancel_tasks, [asyncio.create_task(step) for step in steps])
         await voter.supervise_member()

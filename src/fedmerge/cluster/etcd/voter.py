@@ -29,6 +29,7 @@ from fedmerge.cluster.etcd.admission import (
     list_required_urls,
     may_resume_without_quorum,
 )
+from fedmerge.cluster.etcd.announcements import record_caller
 from fedmerge.cluster.etcd.consistency import wait_for_damage
 from fedmerge.cluster.etcd.joining import Joiner
 from fedmerge.cluster.etcd.known_voters import select_member_urls
@@ -38,7 +39,6 @@ from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.cluster.etcd.process import (
     build_command,
     build_resume_command,
-    derive_admission_url,
     get_member_directory,
     run_member,
 )
@@ -53,8 +53,6 @@ from fedmerge.node.config import NodeConfig, VoterList
 
 logger = logging.getLogger(__name__)
 
-_ANNOUNCEMENT_PATH = "/announcement"
-_ANNOUNCEMENT_INTERVAL_SECONDS = 1.0
 _LEADER_CHECK_TIMEOUT_SECONDS = 1.0
 _LOG_READ_TIMEOUT_SECONDS = 60.0
 _RETRY_DELAY_SECONDS = 0.2
@@ -118,33 +116,12 @@ class Voter:
         return [
             web.get(REPORT_PATH, self._handle_report),
             web.post(CREATION_PATH, self._handle_creation),
-            web.post(_ANNOUNCEMENT_PATH, self._handle_announcement),
         ]
 
     async def supervise_member(self) -> NoReturn:
         while True:
             await self._run_member(await self._wait_for_admission())
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
-
-    async def announce_periodically(self) -> None:
-        """A voter with an empty disk knows only the voters of its bundle, which may all have left."""
-
-        async def send_announcement(url: str) -> None:
-            with suppress(aiohttp.ClientError, OSError):
-                endpoint = derive_admission_url(url) + _ANNOUNCEMENT_PATH
-                (await session.post(endpoint, params={"url": self._url})).release()
-
-        async with create_session(self._config) as session, asyncio.TaskGroup() as requests:
-            while True:
-                urls = self._known_voters.list_urls() if self._voter_list_updater.is_voter else []
-                for url in set(urls) - {self._url}:
-                    requests.create_task(send_announcement(url))
-                await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_SECONDS)
-
-    async def _handle_announcement(self, request: web.Request) -> web.Response:
-        with suppress(OSError):
-            self._known_voters.add_urls([request.query["url"]])
-        return web.Response(status=204)
 
     async def _handle_creation(self, request: web.Request) -> web.Response:
         creation = ClusterCreation.parse_document(await request.read(), "invalid_request", "The creation")
@@ -167,9 +144,7 @@ class Voter:
         self._report = self._get_report(creation=creation)
 
     async def _handle_report(self, request: web.Request) -> web.Response:
-        """The parameter ``url`` names a caller that is a voter or becomes one."""
-        if "url" in request.query:
-            await self._handle_announcement(request)
+        record_caller(self._voter_list_updater, request)
         reads_log = "reads_log" in request.query
         report = await self._describe_member(reads_log) if self._report.is_running else self._get_report()
         if not self._is_reporting or report.run_id != self._report.run_id:
