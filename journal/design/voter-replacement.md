@@ -36,6 +36,21 @@ disks per write as before. Its cost: if one of the two then loses its disk, reco
 third's return would have sufficed. Restarts are far more frequent than a second lost disk, so it is demoted, but
 only after five timeouts, which a reboot does not reach.
 
+## Measurements
+
+Nine nodes in three zones on loopback, etcd 3.5.16, `voter_timeout_seconds = 10`, load average 38 on 32 cores. One
+writer committed throughout. Five times, a zone was killed, two of the remaining voters were restarted, and the zone
+returned with its own, old or empty disks. Then all nodes were killed and started. None of 5,978 acknowledged writes was lost.
+
+| Step | Seconds | Longest gap between commits |
+| --- | --- | --- |
+| Zone killed, until five voters in two zones | 14.8 to 19.2 | 1.5 s |
+| Two voters restarted meanwhile | 3.9 to 4.6 | 1.7 s |
+| Zone started, until the voters are spread again | 8.6 to 15.6 | 0.3 s |
+
+A four-node cluster of commit 0314fa8 was upgraded node by node to the zones a, a, b, c, while members of that commit
+ran rounds. One voter moved, and no round failed: 15 rounds on etcd 3.4 and 19 on 3.5, the slowest in 4.8 s.
+
 ## What failed
 
 The first version let a spare announce itself before it had read its empty disk. The first voters then required its
