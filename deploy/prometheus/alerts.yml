@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.subject }} expires soon."
           runbook: certificate_expiring
+      - alert: FedmergeCommitLogFailing
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="commit_log_failing"})
+        for: 1m
+        annotations:
+          summary: "The commit log of {{ $labels.subject }} does not follow the metadata."
+          runbook: commit_log_failing
       - alert: FedmergeWebhookFailing
         expr: max by (job, subject, severity) (fedmerge_alert{alert="webhook_failing"})
         for: 10m

@@ -11,9 +11,9 @@ from fedmerge.client import OperatorClient
 from fedmerge.cluster.local import LocalCluster
 from fedmerge.formats.credentials import Credentials
 from fedmerge.protocol.messages import FederationInfo
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 
@@ -162,7 +162,7 @@ def test_state_after_a_restore(start_cluster, tmp_path):
     lost = start_federation(cluster, tmp_path, 1)
     assert lost.run_round().number == lost.operator.get_status().latest_version
     lost_directory = lost.clients["member-00"].evidence_directory
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
 
     assert production.get_version(1) == first
 

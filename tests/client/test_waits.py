@@ -11,10 +11,10 @@ from fedmerge import Client, FedmergeError, NotFoundError, UploadRejectedError, 
 from fedmerge.client import OperatorClient
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.tensor_file import write_model_file
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import assert_command_fails
 from tests.support.federations import create_random_update, start_federation
 from tests.support.links import Link, write_config_with_endpoints
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 
@@ -131,7 +131,7 @@ def test_upload_that_a_restore_lost_is_reported_as_rejected(start_cluster, tmp_p
     for item, receipt in zip((published, unpublished), receipts, strict=True):
         with pytest.raises(NotFoundError):
             item.clients["member-01"].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     for client, receipt in zip(clients, receipts, strict=True):
         with pytest.raises(UploadRejectedError, match="A restore of the cluster lost"):
             client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)

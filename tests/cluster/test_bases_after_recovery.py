@@ -4,9 +4,9 @@ import pytest
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.merge_request import MergeRequest
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
+from tests.support.restores import revert_to_backup, run_cluster_command
 
 
 @pytest.fixture
@@ -28,7 +28,7 @@ def test_updates_from_before_recoveries_are_merged_with_their_age_in_merges(clus
     operator = federation.operator
     bases = [operator.get_version(1), operator.get_version(2)]
     for _ in range(2):  # The second restore loses the number of the first one's version, but not its model.
-        restore_backup(cluster, tmp_path / "backup")
+        revert_to_backup(cluster, tmp_path / "backup")
         bases.append(operator.get_latest_version())
 
     for first_seed, expected_ages in ((10, [1, 0, 0, 0]), (20, [2, 1, 1, 1])):
@@ -53,7 +53,7 @@ def test_rollback_invalidates_earlier_updates_across_a_recovery(
     if not is_rollback_lost:
         (tmp_path / "backup").unlink()
         run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
 
     with pytest.raises(UploadRejectedError) as error:
         client.upload(federation.create_update(0, base))

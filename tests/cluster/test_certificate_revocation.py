@@ -11,8 +11,8 @@ from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.provisioning import ClusterDirectory
 from fedmerge.formats.credentials import Credentials
 from fedmerge.membership.records import build_record_writes, read_node_records
-from fedmerge.node.revocations import load_record
-from tests.cluster import test_operations, test_restored_history
+from fedmerge.node.commit_log.peers import read_logged_nodes
+from tests.cluster import test_operations
 from tests.cluster.test_operations import (
     HOSTS,
     add_voter,
@@ -20,10 +20,11 @@ from tests.cluster.test_operations import (
     run_cluster_command,
     try_declare_lost,
 )
-from tests.cluster.test_revocations import start_metadata_only
+from tests.support import restores
 from tests.support.commands import run_command, run_json_command
 from tests.support.etcd import wait_for_log, wait_for_voters
 from tests.support.federations import start_federation
+from tests.support.restores import start_metadata_only
 from tests.support.waiting import wait_until
 
 cluster = test_operations.cluster
@@ -56,10 +57,10 @@ def renew_certificates(cluster):
 
 
 def wait_for_recorded_serials(cluster, *hosts):
-    """Wait until each voter's revocation record has the current serial of each of ``hosts``."""
+    """Wait until each voter's commit log has the current serial of each of ``hosts``."""
 
     def is_recorded(voter_host, host):
-        node = load_record(cluster.nodes[voter_host].config.revocation_file).nodes.get(host)
+        node = {node.name: node for node in read_logged_nodes(cluster.nodes[voter_host].config)}.get(host)
         return (
             node and node.disk_id and cluster.nodes[host].config.tls.read_serial() in node.certificate_serials
         )
@@ -74,7 +75,7 @@ def restore_backup(cluster, path, *options):
         cluster.delete_disk(host)
     for host in HOSTS:
         start_metadata_only(cluster.nodes[host])
-    test_restored_history.run_cluster_command(cluster, "restore", path, *options)
+    restores.run_cluster_command(cluster, "restore", path, *options)
     cluster.kill(*HOSTS)
 
 
@@ -122,7 +123,7 @@ def test_adding_a_name_again_revokes_its_unregistered_certificate(cluster, tmp_p
 
 @pytest.mark.parametrize("options", [(), ("--undo-revocations",)])
 def test_restore_keeps_later_serials_and_nodes(cluster, tmp_path, options):
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     renew_certificates(cluster)
     cluster.restart(HOSTS[2])
     add_voter(cluster, NEW_HOST)
@@ -155,7 +156,7 @@ def test_forced_quorum_keeps_later_serials_and_nodes(cluster, tmp_path):
     for host in cluster.nodes:
         cluster.delete_disk(host)
     shutil.copytree(tmp_path / "disk", survivor.config.data_directory)
-    test_restored_history.run_cluster_command(cluster, "force-quorum")
+    restores.run_cluster_command(cluster, "force-quorum")
     survivor.start()
     detach_operator_config(cluster, tmp_path)
     for host in (HOSTS[2], NEW_HOST):
@@ -164,12 +165,10 @@ def test_forced_quorum_keeps_later_serials_and_nodes(cluster, tmp_path):
 
 
 def test_node_that_only_the_cluster_directory_knows_is_declared_lost(cluster, tmp_path):
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     add_voter(cluster, NEW_HOST)
     run_cluster_command(cluster, "nodes", "--wait")
-    cluster.kill(*cluster.nodes)
-    for node in cluster.nodes.values():
-        node.config.revocation_file.unlink(missing_ok=True)
+    restores.delete_commit_logs(cluster)
     restore_backup(cluster, tmp_path / "backup")
     cluster.restart(*HOSTS)
     assert run_cluster_command(cluster, "declare-lost", NEW_HOST)["is_revocation_complete"]

@@ -8,10 +8,10 @@ import pytest
 from fedmerge import Client, NotFoundError, OperatorClient
 from fedmerge.metadata.store import Delete, Put
 from fedmerge.rounds.keys import FederationKeys
-from tests.cluster.test_restored_history import delete_metadata, restore_backup, run_cluster_command
 from tests.end_to_end.test_deletion import list_stored_ids
 from tests.stored_data.test_stored_data import resume_archive, update_stored_urls
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY
+from tests.support.restores import delete_metadata, restore_backup, run_cluster_command
 from tests.support.training import TrainedFederation
 
 
@@ -23,7 +23,10 @@ def test_restored_backup_of_release_0_1_0_approves_no_version(tmp_path):
             shutil.copy(path, cluster.data_directory)
         asyncio.run(update_stored_urls({name: node.config for name, node in cluster.nodes.items()}))
         run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-        assert restore_backup(cluster, tmp_path / "backup")["federations_without_tokens"] == []
+        assert (
+            restore_backup(cluster, tmp_path / "backup", "--undo-revocations")["federations_without_tokens"]
+            == []
+        )
         operator = OperatorClient(cluster.bundles.operator_config_path, stored["name"])
         assert operator.get_version().manifest.restores_version == 2
         assert {item.status for item in operator.list_versions()} == {"unreviewed"}

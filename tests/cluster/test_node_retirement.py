@@ -4,12 +4,13 @@ import asyncio
 import socket
 
 from fedmerge.membership.records import NodeState, build_record_writes, read_node_records
-from fedmerge.node.revocations import load_record
-from tests.cluster import test_operations, test_restored_history
+from fedmerge.node.commit_log.peers import read_logged_nodes
+from tests.cluster import test_operations
 from tests.cluster.test_operations import HOSTS, add_voter, run_cluster_command, wait_for_voter_list
-from tests.cluster.test_revocations import start_metadata_only
+from tests.support import restores
 from tests.support.commands import assert_command_fails
 from tests.support.etcd import wait_for_voters
+from tests.support.restores import start_metadata_only
 from tests.support.waiting import wait_until
 
 cluster = test_operations.cluster
@@ -51,24 +52,23 @@ def test_removed_voter_votes_until_its_member_is_removed(cluster):
 def test_start_does_not_wait_for_a_removed_voter_that_a_backup_lists(cluster, tmp_path):
     add_voter(cluster, NEW_HOST)
     run_cluster_command(cluster, "nodes", "--wait")
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     for command in ("drain-node", "remove-node"):
         run_cluster_command(cluster, command, NEW_HOST)
 
     def wait_for_recorded_state(expected):
-        paths = [cluster.nodes[host].config.revocation_file for host in HOSTS]
+        def has_state(host):
+            nodes = read_logged_nodes(cluster.nodes[host].config)
+            return (NEW_HOST, expected) in [(node.name, node.state) for node in nodes]
 
-        def has_state(path):
-            return (node := load_record(path).nodes.get(NEW_HOST)) and node.state is expected
-
-        wait_until(lambda: all(map(has_state, paths)), f"the state {expected} in every revocation record")
+        wait_until(lambda: all(map(has_state, HOSTS)), f"the state {expected} in every commit log")
 
     wait_for_recorded_state(NodeState.REMOVED)
     for host in cluster.nodes:
         cluster.delete_disk(host)
     for host in HOSTS:
         start_metadata_only(cluster.nodes[host])
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup", "--undo-revocations")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup", "--undo-revocations")
     cluster.restart(*HOSTS)
     wait_for_recorded_state(NodeState.ACTIVE)
     cluster.restart(*HOSTS)

@@ -5,18 +5,19 @@ import shutil
 
 from fedmerge.cluster.etcd import creation
 from fedmerge.node.config import NodeConfig
-from tests.cluster import test_operations, test_restored_history
+from tests.cluster import test_operations
 from tests.cluster.test_operations import HOSTS, count_open_ports, run_cluster_command, try_declare_lost
-from tests.cluster.test_revocations import start_metadata_only
+from tests.support import restores
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.etcd import wait_for_voters
+from tests.support.restores import start_metadata_only
 from tests.support.waiting import wait_until
 
 cluster = test_operations.cluster
 
 
 def back_up_and_delete_disks(cluster, path, lost_hosts):
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", path)
+    restores.run_cluster_command(cluster, "backup", "--output", path)
     cluster.kill(*cluster.nodes)
     for node in cluster.nodes.values():
         shutil.rmtree(node.config.data_directory, ignore_errors=True)
@@ -37,7 +38,7 @@ def test_node_that_is_no_voter_accepts_assume_lost(cluster, tmp_path):
     back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
     for name in (*HOSTS[:2], host):
         start_metadata_only(cluster.nodes[name])
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.restart(*HOSTS[:2], host)
     assert run_cluster_command(cluster, "declare-lost", HOSTS[2])["state"] == "lost"
 
@@ -46,7 +47,7 @@ def test_restart_after_the_restore_needs_no_assume_lost(cluster, tmp_path):
     back_up_and_delete_disks(cluster, tmp_path / "backup", HOSTS[2:])
     for host in HOSTS[:2]:
         start_metadata_only(cluster.nodes[host])
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.kill(*HOSTS[:2])
     for host in HOSTS[:2]:
         del cluster.nodes[host].command[-2:]
@@ -74,7 +75,7 @@ def test_minority_of_the_voters_is_restored_only_with_assume_lost(cluster, tmp_p
     node.command += ["--assume-lost", ",".join(cluster.nodes[host].config.etcd_url for host in HOSTS[1:])]
     cluster.kill(node.name)
     start_metadata_only(node)
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup")
     node.start()
     for host in HOSTS[1:]:
         wait_until(lambda host=host: try_declare_lost(cluster, host))
@@ -91,7 +92,7 @@ def test_node_without_known_voters_accepts_unlisted_lost_voters(cluster, tmp_pat
     path.unlink()
     set_bundle_voters(node, node.config.etcd_url)
     start_metadata_only(node)
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.kill(node.name)
     node.start()
     for host in HOSTS[1:]:
@@ -105,13 +106,13 @@ def test_running_voters_with_different_lists_serve_after_one_command(cluster, tm
     cluster.start(*HOSTS)
     log_paths = [node.log_path for node in cluster.nodes.values()]
     wait_until(lambda: all("no writable creation-permit" in path.read_text() for path in log_paths))
-    test_restored_history.run_cluster_command(cluster, "restore", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.wait_until_ready()
     asyncio.run(wait_for_voters(cluster))
 
 
 def test_restore_keeps_the_log_of_a_surviving_voter(cluster, tmp_path, monkeypatch):
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     cluster.kill(*HOSTS)
     for host in HOSTS[:2]:
         cluster.delete_disk(host)

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.cluster import test_operations, test_restored_history
+from tests.cluster import test_operations
 from tests.cluster.test_certificate_revocation import (
     create_context,
     declare_lost,
@@ -14,6 +14,7 @@ from tests.cluster.test_certificate_revocation import (
     wait_until_refused,
 )
 from tests.cluster.test_operations import HOSTS, add_voter, run_cluster_command, wait_for_voter_list
+from tests.support import restores
 from tests.support.commands import run_json_command
 from tests.support.etcd import wait_for_voters
 
@@ -26,7 +27,7 @@ def retire_voter(cluster):
     """Return the TLS context of the retired node's certificate."""
     context = create_context(cluster, REUSED_HOST)
     cluster.delete_disk(REUSED_HOST)
-    cluster.nodes[REUSED_HOST].config.revocation_file.unlink(missing_ok=True)
+    restores.delete_commit_logs(cluster, REUSED_HOST)
     asyncio.run(wait_for_voters(cluster, *HOSTS[:2]))
     declare_lost(cluster, REUSED_HOST)
     wait_for_voter_list(cluster, *HOSTS[:2])
@@ -36,7 +37,7 @@ def retire_voter(cluster):
 @pytest.mark.parametrize("options", [(), ("--undo-revocations",)])
 def test_restore_keeps_a_voter_that_reuses_a_lost_name(cluster, tmp_path, options):
     retired_context = retire_voter(cluster)
-    test_restored_history.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    restores.run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     add_voter(cluster, REUSED_HOST)
     run_cluster_command(cluster, "nodes", "--wait")
     wait_for_recorded_serials(cluster, REUSED_HOST)

@@ -9,9 +9,8 @@ from fedmerge import Client
 from fedmerge.cluster.etcd.process import get_member_directory
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from tests.api.federation import Federation, get_error
-from tests.cluster.test_restored_history import run_cluster_command
-from tests.cluster.test_revocations import start_metadata_only
 from tests.support.etcd import wait_for_voters
+from tests.support.restores import run_cluster_command, start_metadata_only
 from tests.support.waiting import wait_until
 
 
@@ -47,14 +46,15 @@ def test_non_voter_serves_only_the_recovered_metadata(start_cluster, tmp_path, c
 
     # This gives the token table the generation that the non-voter had cached.
     current_token = Client(federation.operator.add_member("e", federation.directory)).credentials.token
-    for token, expected in ((lost_token, 401), (current_token, 200)):
+    # A forced quorum takes the lost token from the non-voter's commit log.
+    for token, expected in ((lost_token, 401 if command == "restore" else 200), (current_token, 200)):
         assert send_until_available(federation, "get_status", token=token).status == expected
     response = send_until_available(
         federation, "remove_member", member="e", headers={REQUEST_ID_HEADER: request_id}
     )
     assert get_error(response) == (409, "request_expired")
     assert send_until_available(federation, "remove_member", member="e").status == 200
-    assert federation.operator.get_federation().members == ("a", "b", "c")
+    assert federation.operator.get_federation().members == tuple("abc" if command == "restore" else "abcd")
     assert cluster.nodes[non_voter].pid == process_id
 
 

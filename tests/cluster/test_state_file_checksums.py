@@ -4,15 +4,11 @@ import asyncio
 
 import pytest
 
-from fedmerge import Client
 from fedmerge.cluster.etcd import crl, forced_start
 from fedmerge.cluster.etcd.known_voters import KnownVoters
 from fedmerge.errors import ConflictError
-from fedmerge.node.revocations import load_record
 from tests.cluster.test_operations import count_open_ports
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.etcd import run_voters, wait_for_voters
-from tests.support.federations import start_federation
 from tests.support.waiting import wait_until
 
 
@@ -29,24 +25,6 @@ def stopped_config(tmp_path):
         config = cluster.nodes["node-1"].config
         wait_until(config.voter_list_path.exists, "the voter list")
     return config
-
-
-def test_restore_ignores_a_record_with_a_flipped_bit(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
-    federation = start_federation(cluster, tmp_path, 5, quorum=5)
-    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    path = cluster.nodes["node-1"].config.revocation_file
-    wait_until(lambda: b'"quorum":5' in path.read_bytes(), "the record of the federation")
-    cluster.kill(*cluster.nodes)
-    path.write_bytes(path.read_bytes().replace(b'"quorum":5', b'"quorum":4', 1))
-    report = restore_backup(cluster, tmp_path / "backup")
-    client = Client(federation.operator.rotate_token("member-00", tmp_path / "new"))
-    assert client.get_status().quorum == 5
-    assert report["federations_without_tokens"] == [federation.name]
-
-    cluster.kill(*cluster.nodes)
-    path.write_bytes(path.read_bytes().rstrip())  # A file without a checksum stays readable.
-    assert load_record(path).federations
 
 
 def test_voter_list_with_a_flipped_bit_counts_as_absent(stopped_config):

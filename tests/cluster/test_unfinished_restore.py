@@ -4,11 +4,10 @@ import asyncio
 import shutil
 from unittest import mock
 
-from fedmerge.cluster import recovery
+from fedmerge.cluster.recovery import procedure
 from tests.cluster import test_operations
 from tests.cluster.test_operations import HOSTS, add_voter
-from tests.cluster.test_restored_history import run_cluster_command
-from tests.cluster.test_revocations import start_metadata_only
+from tests.support.restores import delete_commit_logs, run_cluster_command, start_metadata_only
 from tests.support.waiting import wait_until
 
 cluster = test_operations.cluster
@@ -28,18 +27,17 @@ def test_voters_ignore_the_node_records_of_an_unfinished_restore(cluster, tmp_pa
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     for command in ("drain-node", "remove-node"):
         test_operations.run_cluster_command(cluster, command, removed_host)
-    cluster.kill(*cluster.nodes)
+    delete_commit_logs(cluster)
     for host in HOSTS:
         shutil.rmtree(cluster.nodes[host].config.data_directory)
-        cluster.nodes[host].config.revocation_file.unlink()
         start_metadata_only(cluster.nodes[host])
-    mark_voters_restored = recovery.mark_voters_restored
+    ensure_formats = procedure.ensure_formats  # It precedes the marking of the nodes as restored.
 
-    async def mark_voters_after_update(repository):
+    async def ensure_formats_after_update(*arguments):
         await asyncio.to_thread(wait_for_voter_list_update, cluster.nodes[HOSTS[0]].config)
-        await mark_voters_restored(repository)
+        await ensure_formats(*arguments)
 
-    with mock.patch.object(recovery, "mark_voters_restored", mark_voters_after_update):
+    with mock.patch.object(procedure, "ensure_formats", ensure_formats_after_update):
         run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.kill(*HOSTS)
     cluster.start(*HOSTS)

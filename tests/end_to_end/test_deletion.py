@@ -9,10 +9,10 @@ from fedmerge import AuthenticationError, Client, ConflictError, NotFoundError, 
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.formats.tensor_file import write_model_file
 from tests.api import federation as api
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.end_to_end.test_mean_step import publish_mean_step
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import SMALL_SPEC, Federation, create_random_update
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.support.training import TrainedFederation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
@@ -91,7 +91,7 @@ def test_deleted_federation_leaves_nothing_and_its_successor_inherits_nothing(st
     )
 
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     assert rotated.get_latest_version().model_digest == version.model_digest
 
 
@@ -214,7 +214,7 @@ def test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost(s
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     federation.publish_round()
     lost_ids = list_stored_ids(cluster)
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
 
     pending_id = federation.send_chunks("a", api.create_update(7))
     assert list_stored_ids(cluster) == {*lost_ids, pending_id}

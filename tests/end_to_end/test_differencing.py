@@ -6,12 +6,12 @@ import pytest
 from fedmerge import Update, create_mlp_spec, merge_updates, read_model
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.end_to_end.test_absent_members import list_replicas
 from tests.support import recovery
 from tests.support.catalogs import create_class_names
 from tests.support.commands import run_json_command
 from tests.support.federations import create_random_update, start_federation
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 LATE_PROBABILITY = 0.1
@@ -133,7 +133,7 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     history.seed = 1
     history.run_round()
     lost_downloads = history.list_downloads()
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     history.ancestry, history.absent_members = [history.operator.get_version().number], {3}
     history.run_round()
     model_change = (

@@ -18,9 +18,9 @@ from fedmerge.formats.signatures import Signer, Verifier
 from fedmerge.formats.statements import Evidence
 from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.rounds.records import Participation
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import start_federation
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.support.training import TrainedFederation
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "audit_evidence.py"
@@ -123,7 +123,7 @@ def test_evidence_survives_a_restore_and_a_new_authority(start_cluster, tmp_path
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     federation.run_round()
     client.upload(federation.create_update(77, 2))
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     latest = federation.run_round()  # It has the number of the round that was lost.
 
     paths = [export_evidence(member, tmp_path) for member in federation.clients.values()]

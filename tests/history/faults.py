@@ -14,6 +14,7 @@ from fedmerge.storage.object_index import CatalogMirror
 from tests.history.network import INBOUND, OUTBOUND
 from tests.history.operator_actions import drain_node, reopen_rounds
 from tests.history.record import OPERATOR
+from tests.support.restores import delete_commit_logs, delete_etcd_data, is_listening
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 # Above the 4 s after which a follower takes the lease from a live holder.
@@ -154,6 +155,22 @@ def restore_disk(injector):
     yield
 
 
+@contextmanager
+def lose_metadata(injector):
+    """All voters lose their etcd data, and one node its commit log too. The restore has no backup."""
+    cluster, lost_name = injector.cluster, injector.choose_node()
+    delete_etcd_data(cluster, *cluster.nodes)
+    delete_commit_logs(cluster, lost_name)
+    cluster.start(*cluster.nodes)
+    node = next(node for node in cluster.nodes.values() if node.name != lost_name)
+    for other in cluster.nodes.values():
+        wait_until(partial(is_listening, other), "the peer port")
+    cluster.run_command(node, "cluster", "restore")
+    yield
+    injector.wait_for_recovery()
+    injector.copy_disks()  # An earlier copy belongs to the etcd cluster that was lost.
+
+
 def flip_bit(path, generator):
     """Flip one bit in place, and return the digest of the corrupt content."""
     with open(path, "r+b") as file:
@@ -218,6 +235,7 @@ FAULTS = {
     "power_loss_all": cut_all_power_supplies,
     "destroyed_disk": destroy_disk,
     "restored_disk": restore_disk,
+    "lost_metadata": lose_metadata,
     "flipped_bits": flip_bits,
     "full_disk": fill_disk,
     "clock_skew": skew_clocks,

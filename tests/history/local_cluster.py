@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import subprocess
 import sys
 from collections import Counter
 from contextlib import suppress
@@ -35,6 +36,12 @@ class InstrumentedCluster(FaultCluster):
         super().close()
         if hasattr(self, "network"):
             self.network.close()
+
+    def run_command(self, node, *arguments):
+        """Run it through the node's wrapper, which gives it the simulated clock."""
+        command = [*node.command[: node.command.index("node")], *arguments, "--config", node.config_path]
+        result = subprocess.run(command, env=os.environ | node.environment, capture_output=True, text=True)
+        assert result.returncode == 0, result.stderr
 
     def find_etcd_leader(self):
         return asyncio.run(find_leader(self))

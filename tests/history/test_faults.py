@@ -16,6 +16,7 @@ from tests.support.federations import start_federation
     [
         ("kill_coordinator", "pause_and_reopen", "partition"),
         ("power_loss_all", "restored_disk", "flipped_bits"),
+        ("lost_metadata",),
     ],
     ids="-".join,
 )

@@ -207,3 +207,43 @@ async def test_transactions_above_the_limits_are_refused(store, prefix):
     with pytest.raises(ValueError, match="same key"):
         await store.commit([], [Put(prefix, b""), Delete(prefix)])
     assert (await store.list_prefix(prefix)).entries == ()
+
+
+async def test_changes_and_listings_of_all_keys_rebuild_the_store(stores):
+    generator, prefix = np.random.default_rng(0), f"{uuid.uuid4().hex}/"
+    writer, reader, _ = stores
+    revision, entries = (await reader.list_all(0)).revision, {}
+    for step in range(40):
+        for _ in range(generator.integers(1, 4)):
+            keys = [f"{prefix}{index}" for index in generator.choice(6, 3, replace=False)]
+            writes = [
+                Delete(key) if generator.random() < 0.4 else Put(key, b'{"a": %d}' % step) for key in keys
+            ]
+            written_revision = await writer.commit([], writes)
+        changes = await reader.read_changes(revision, written_revision)
+        entries |= {key: entry for key, entry in changes.entries.items() if key.startswith(prefix)}
+        expected = (await writer.list_prefix(prefix)).entries
+        assert tuple(entries[key] for key in sorted(entries) if entries[key]) == expected
+        assert [
+            entry for entry in (await reader.list_all(revision)).entries if entry.key.startswith(prefix)
+        ] == [
+            entry if entry.revision > revision else Entry(entry.key, b"", entry.revision)
+            for entry in expected
+        ]
+        revision = changes.revision
+
+
+async def test_changes_that_the_store_has_discarded_are_reported_as_unknown(voters, store, monkeypatch):
+    key, first_revision = uuid.uuid4().hex, (await store.list_all(2**40)).revision
+    await store.commit([], [Put(key, b"1")])
+    last_revision = await store.commit([], [Delete(key)])
+    if voters:
+        config = voters.nodes["node-1"].config
+        async with config.create_etcd_gateway() as gateway:
+            request = {"revision": last_revision, "physical": True}
+            await gateway.call_member(config.etcd_url, "/v3/kv/compaction", request, DEFAULT_TIMEOUT_SECONDS)
+        await wait_for_voters(voters)
+    else:
+        monkeypatch.setattr("fedmerge.metadata.sqlite._RETAINED_REVISION_COUNT", 1)
+    assert await store.read_changes(first_revision) is None
+    assert (await store.read_changes(last_revision)).entries == {}

@@ -14,7 +14,6 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.no-memory``  the node's own process runs out of memory when it assembles a merge's result
 ``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
-``no-record-poll``  a node that starts while this exists refreshes its revocation record only on request
 ``slow-lease``      each read of the lease takes 1.1 s
 ``read-fault``      ``stall`` or ``error``, and the id of the object whose replicas have that fault
 ``no-timeout``      data counts as unavailable at once, on a node that starts while this exists
@@ -38,7 +37,6 @@ def install_coordinator_faults(directory, node_name):
     from fedmerge.errors import UnavailableError
     from fedmerge.membership.peers import PeerClient, PeerUnreachableError
     from fedmerge.metadata.batching import BatchingStore
-    from fedmerge.node import revocations
     from fedmerge.node.coordinator import attempts
     from fedmerge.node.coordinator.election import Election
     from fedmerge.node.executor import ClusterExecutor
@@ -81,9 +79,6 @@ def install_coordinator_faults(directory, node_name):
     commit, BatchingStore._commit = BatchingStore._commit, commit_unless_faulty
     read_lease, Election._read_lease = Election._read_lease, read_lease_slowly
     attempts.RETRY_DELAYS_SECONDS = (0, 3600)  # A second counted crash outlasts the test.
-    if (directory / "no-record-poll").exists():
-        revocations.repeat_step = lambda *_: asyncio.Event().wait()
-        revocations._REFRESH_TIMEOUT_SECONDS = 3600
     is_eligible = Election._is_eligible
     Election._is_eligible = lambda self: (
         is_eligible(self) and not (directory / f"{node_name}.follower").exists()

@@ -14,9 +14,9 @@ import urllib3
 
 from fedmerge import UploadRejectedError
 from tests.api.federation import Federation
-from tests.cluster.test_restored_history import delete_metadata, run_cluster_command
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.support.cluster import FaultCluster
+from tests.support.restores import delete_commit_logs, delete_metadata, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 DAY_SECONDS = 86400
@@ -325,7 +325,7 @@ def test_weekly_limit_counts_a_lost_round_that_was_scheduled_in_the_backup(start
         cluster.restart(*cluster.nodes)
         federation.wait_for_state("open")
     federation.upload("a", 10, base_version=1)
-    federation.operator.rotate_token("c", tmp_path / "rotated")  # Returns once the records are written.
+    delete_commit_logs(cluster)
     delete_metadata(cluster)
     command = [*node.command[: node.command.index("node")], "cluster", "restore", tmp_path / "backup"]
     subprocess.run([*command, "--config", node.config_path], env=os.environ | node.environment, check=True)

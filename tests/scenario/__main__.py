@@ -20,7 +20,7 @@ from tests.scenario.checker import check_scenario
 from tests.scenario.environments import ExternalEnvironment
 from tests.scenario.plan import MONTH_ROUND_COUNT, draw_plan
 
-_COUNTED_OPERATIONS = ("inject_fault", "restore_backup", "load_version")
+_COUNTED_OPERATIONS = ("inject_fault", "restore_metadata", "load_version")
 
 
 def parse_arguments():

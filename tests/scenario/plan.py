@@ -21,7 +21,7 @@ LOOP_VARIANTS = ("plain", "mixup", "masked_logits", "normalization")
 NORMALIZATIONS = ("none", "layer", "batch")
 ACCIDENTS = ("learning_rate", "shuffled_labels", "scaled_weights", "random_weights", "nan_weights")
 CRASH_POINTS = ("training", "before_upload", "before_commit", "after_commit")
-NODE_FAULTS = tuple(name for name in FAULTS if name not in ("none", "pause_and_reopen"))
+NODE_FAULTS = tuple(name for name in FAULTS if name not in ("none", "pause_and_reopen", "lost_metadata"))
 _ACTION_PROBABILITIES = {
     "add_member": 0.15,
     "remove_member": 0.1,
@@ -38,7 +38,6 @@ _ACTION_PROBABILITIES = {
     "rotate_token": 0.1,
 }
 _CATALOG_ACTIONS = ("add_classes", "retire_class", "reactivate_class")
-_ACTIONS_SURVIVING_RESTORE = ("add_member", "remove_member", "erase_member", "rotate_token")
 
 
 def _draw_variant(generator, options, first_probability):
@@ -82,18 +81,18 @@ class Behaviour:
 class RoundPlan:
     """``actions`` and ``faults`` map a phase to the names of the operator's actions, and to a node fault.
 
-    After a round with ``is_lost``, the whole cluster is restored from a backup that preceded it.
+    After a round with ``loses_metadata``, all etcd data is deleted, and restored from the commit logs.
     """
 
     actions: dict[str, list[str]]
     faults: dict[str, str]
     common_accident: str | None
-    is_lost: bool
+    loses_metadata: bool
 
 
 @dataclass(frozen=True)
 class Plan:
-    """``round_count`` merges are published, lost ones included. A shorter plan is the start of a longer one.
+    """``round_count`` merges are published. A shorter plan is the start of a longer one.
 
     ``action_rate`` multiplies the probability of each of the operator's actions.
     """
@@ -157,14 +156,11 @@ class Plan:
             ("shuffled_labels", "scaled_weights")
         )
         common_accident = accident if has_accident and round_index > 1 else None
-        is_lost = self.has_node_faults and self.create_generator("restore", round_index).random() < 0.03
-        if is_lost:  # A restore undoes the other actions.
-            actions = {
-                phase: [name for name in actions[phase] if name in _ACTIONS_SURVIVING_RESTORE]
-                for phase in PHASES
-            }
+        loses_metadata = (
+            self.has_node_faults and self.create_generator("restore", round_index).random() < 0.03
+        )
         return RoundPlan(
-            actions, faults if has_fault and self.has_node_faults else {}, common_accident, is_lost
+            actions, faults if has_fault and self.has_node_faults else {}, common_accident, loses_metadata
         )
 
     def draw_behaviour(self, member_index, round_index):

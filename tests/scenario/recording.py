@@ -5,14 +5,6 @@ from functools import partial
 
 from tests.history.record import Event
 
-_OPERATIONS_SURVIVING_RESTORE = (
-    "operator.",
-    "list_erased_members",
-    "start_round",
-    "create_update",
-    "inject_fault",
-)
-
 
 class EventFile:
     """Replaces ``History.events`` in a member's process."""
@@ -38,12 +30,3 @@ def record_requests(client, history, actor):
 
     client.transport.fetch_document = fetch_and_record
     return client
-
-
-def mark_lost_events(history):
-    """Prefix ``lost.`` to the operation of each answer that a restore has made void."""
-    for restore in history.list_answers("restore_backup"):
-        for event in history.events:
-            is_void = not event.operation.startswith(_OPERATIONS_SURVIVING_RESTORE)
-            if is_void and restore.arguments["backup_time"] < event.start < restore.start:
-                event.operation = f"lost.{event.operation}"

@@ -2,7 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 from fedmerge.errors import ConflictError
@@ -29,7 +29,7 @@ class RoundRunner:
         for fault in self._plan.draw_round(self._index + 1).faults.values():
             self._environment.prepare_fault(fault)
         merge_count = self._count_merges()
-        with self._lose_round() if self._round_plan.is_lost else nullcontext(), self._faults:
+        with self._faults:
             self._enter_phase("opening")
             self._train_members()
             self._enter_phase("training")
@@ -40,16 +40,10 @@ class RoundRunner:
             self._enter_phase("closing")
             wait_until(partial(self._advance_round, merge_count), f"merge {merge_count + 1} to be published")
             self._deploy_model()
+        if self._round_plan.loses_metadata:
+            with self._environment.inject_fault("lost_metadata"):
+                self._federation.history.record_fact(OPERATOR, "restore_metadata")
         self._probe_members()
-
-    @contextmanager
-    def _lose_round(self):
-        start_time = time.monotonic()
-        with self._environment.restore_backup_on_exit():
-            yield
-            self._environment.wait_for_revocation_records()
-            self._operator.get_status()  # Records whether the next round has opened.
-        self._federation.history.record_fact(OPERATOR, "restore_backup", backup_time=start_time)
 
     def _enter_phase(self, phase):
         if fault := self._round_plan.faults.get(phase):

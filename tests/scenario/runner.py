@@ -9,7 +9,7 @@ from tests.history.record import OPERATOR, History
 from tests.scenario.audit import audit_federation, delete_federation
 from tests.scenario.environments import SimulatedEnvironment
 from tests.scenario.federation import Federation
-from tests.scenario.recording import EventFile, mark_lost_events
+from tests.scenario.recording import EventFile
 from tests.scenario.reference import ReferenceChain
 from tests.scenario.rounds import RoundRunner
 
@@ -34,7 +34,6 @@ def run_scenario(plan, environment, directory):
         for path in directory.glob("members/*/events.jsonl"):
             history.events += EventFile(path)
         history.events.sort(key=lambda event: event.end)
-        mark_lost_events(history)
         if not history.list_answers("abort_scenario"):
             with _record_exception(history):
                 audit_federation(federation)

@@ -2,8 +2,8 @@
 
 from functools import partial
 
-from tests.cluster.test_restored_history import restore_backup, run_cluster_command
 from tests.support.federations import start_federation
+from tests.support.restores import revert_to_backup, run_cluster_command
 from tests.torch.test_member import Alliance, create_batches, train_model
 
 
@@ -19,11 +19,11 @@ def test_round_continues_across_recoveries_from_every_stage(start_cluster, tmp_p
         return member
 
     members = [start_training(0), start_training(1)]
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     members += [start_training(2), start_training(3)]
     run_cluster_command(cluster, "backup", "--output", tmp_path / "later-backup")
     lost_receipt = members[3].finish_round()
-    restore_backup(cluster, tmp_path / "later-backup")
+    revert_to_backup(cluster, tmp_path / "later-backup")
     receipts = [member.finish_round() for member in members[:3]]
 
     version = members[3].start_round()
@@ -35,9 +35,9 @@ def test_unfinished_round_continues_if_only_the_number_of_its_base_was_lost(star
     cluster = start_cluster(node_count=2)
     alliance = Alliance(partial(start_federation, cluster, tmp_path), tmp_path)
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
     lost = alliance.create_member(0)[0].start_round()
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
 
     base = alliance.create_member(0)[0].start_round()
 

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from fedmerge.cli import recovery
 from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.nodes import DEFAULT_PORT, NodeConfigOption, PortOption, commands
 from fedmerge.cli.options import ConfigOption, JsonOption, split_names
@@ -17,6 +18,7 @@ from fedmerge.errors import FedmergeError
 app = typer.Typer()
 cluster_app = typer.Typer(no_args_is_help=True, help="Create, inspect and change a cluster.")
 cluster_app.add_typer(commands)
+cluster_app.add_typer(recovery.commands)
 app.add_typer(cluster_app, name="cluster")
 
 _POLL_INTERVAL_SECONDS = 0.2
@@ -36,7 +38,7 @@ def run_node(
         ),
     ] = None,
     metadata_only: Annotated[
-        bool, typer.Option("--metadata-only", help="Run only the etcd member, for `cluster restore`.")
+        bool, typer.Option("--metadata-only", help="Serve only etcd and the commit log, for a recovery.")
     ] = False,
     is_check: Annotated[
         bool, typer.Option("--check", help="Validate the configuration and exit, without changing a file.")

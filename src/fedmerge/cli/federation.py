@@ -179,6 +179,23 @@ def remove_member(
 member_app.command("erase")(deletion.erase_member)
 
 
+@member_app.command("confirm")
+def confirm_members(
+    config: ConfigOption,
+    lost_round_count: Annotated[
+        int,
+        typer.Option(
+            "--lost-rounds", min=0, metavar="N", help="Lost rounds to count toward the weekly limit."
+        ),
+    ] = 1,
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Accept the tokens that a recovery has suspended. First repeat each lost removal and token rotation."""
+    info = create_operator_client(config, federation).confirm_members(lost_round_count)
+    print_result({"members": info.members}, as_json)
+
+
 @member_app.command("rotate-token")
 def rotate_token(
     member: MemberArgument,

@@ -1,30 +1,23 @@
 """The ``fedmerge cluster`` commands that maintain a running cluster."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fedmerge.cli.connect import create_operator_client, delete_permits
-from fedmerge.cli.options import ConfigOption, JsonOption, parse_duration
+from fedmerge.cli.options import ConfigOption, JsonOption
 from fedmerge.cli.output import print_result, show_progress
 
 if TYPE_CHECKING:
     from fedmerge.cluster.administration import NodeAdministration
-    from fedmerge.cluster.recovery import RecoveryReport
     from fedmerge.membership.tls import TlsFiles
-    from fedmerge.metadata.store import MetadataStore
     from fedmerge.protocol.node_messages import NodeStateName
 
 commands = typer.Typer()
 
 DEFAULT_PORT = 8440
-_GZIP_MAGIC_NUMBER = b"\x1f\x8b"
-
-_Result = TypeVar("_Result")
 
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="A name from `fedmerge cluster status`.")]
 NodeConfigOption = Annotated[Path, typer.Option("--config", metavar="FILE", help="node.toml of a bundle.")]
@@ -153,123 +146,3 @@ def rotate_operator_token(cluster_directory: DirectoryOption, as_json: JsonOptio
 
     paths = ClusterDirectory(cluster_directory).rotate_operator_token()
     print_result({"files": [{"path": str(path)} for path in paths]}, as_json)
-
-
-def _check_backup_path(config_path: Path, output_path: Path) -> None:
-    """Refuse a file of the node. An earlier backup in its data directory is not one."""
-    from fedmerge.formats.output_paths import prepare_output_path
-    from fedmerge.node.config import NodeConfig, SqliteConfig
-
-    config = NodeConfig.load(config_path)
-    node_paths = [config.tls.ca_file, config.revocation_file]
-    if isinstance(config.metadata, SqliteConfig):
-        node_paths += [Path(f"{config.metadata.path}{suffix}") for suffix in ("", "-wal", "-shm")]
-    if output_path.is_file() and output_path.resolve().is_relative_to(config.data_directory.resolve()):
-        with output_path.open("rb") as file:
-            if file.read(len(_GZIP_MAGIC_NUMBER)) != _GZIP_MAGIC_NUMBER:
-                node_paths.append(output_path)
-    if output_path.is_file():  # A missing directory can be an unmounted disk, so it is not created.
-        prepare_output_path(output_path, node_paths)
-
-
-@commands.command("backup")
-def back_up_cluster(
-    config_path: NodeConfigOption,
-    output_path: Annotated[Path, typer.Option("--output", metavar="FILE", help="The backup to write.")],
-    hold: Annotated[
-        str, typer.Option(metavar="DURATION", help="Longest time for which deleted chunks are kept.")
-    ] = "24h",
-    as_json: JsonOption = False,
-) -> None:
-    """Write all metadata to a file, and keep the chunks that it names on the disks while you copy them."""
-    from fedmerge.cluster.backup import back_up_metadata, check_store_is_complete
-    from fedmerge.node.config import NodeConfig
-
-    async def back_up(store: "MetadataStore", path: Path) -> int:
-        await check_store_is_complete(store, path, NodeConfig.load(config_path))
-        return await back_up_metadata(store, path, hold_seconds)
-
-    _check_backup_path(config_path, output_path)
-    hold_seconds = parse_duration(hold, "--hold")
-    record_count = _run_on_store(back_up, config_path, output_path)
-    print_result({"backup": str(output_path), "record_count": record_count}, as_json)
-
-
-@commands.command("finish-backup")
-def finish_cluster_backup(
-    backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="The --output of `cluster backup`.")],
-    config_path: NodeConfigOption,
-    as_json: JsonOption = False,
-) -> None:
-    """Let deletions continue after the chunks are copied. Fails if the backup's hold expired before."""
-    from fedmerge.cluster.backup import finish_backup
-
-    _run_on_store(finish_backup, config_path, backup_path)
-    print_result({"backup": str(backup_path)}, as_json)
-
-
-@commands.command("restore")
-def restore_cluster(
-    backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="The output of `cluster backup`.")],
-    config_path: NodeConfigOption,
-    undo_revocations: Annotated[
-        bool,
-        typer.Option(
-            "--undo-revocations",
-            help="Keep all tokens, members, nodes and data of the backup, even revoked or deleted ones.",
-        ),
-    ] = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Load a backup into an empty metadata store, whose voters run with --metadata-only."""
-    from fedmerge.cluster.backup import restore_metadata
-    from fedmerge.node.config import NodeConfig
-
-    restore = partial(
-        restore_metadata, config=NodeConfig.load(config_path), undo_revocations=undo_revocations
-    )
-    record_count, report = _run_on_store(restore, config_path, backup_path)
-    _print_recovery({"backup": str(backup_path), "record_count": record_count}, report, as_json)
-
-
-@commands.command("force-quorum")
-def force_quorum(config_path: NodeConfigOption, as_json: JsonOption = False) -> None:
-    """Make this stopped node the only etcd voter, after a majority of the voters lost their disks.
-
-    Writes that only the lost voters had are gone. Read the operator guide first.
-    """
-    from fedmerge.cluster.etcd.recovery import force_single_voter
-    from fedmerge.node.config import NodeConfig
-
-    config = NodeConfig.load(config_path)
-    report = asyncio.run(force_single_voter(config))
-    _print_recovery({"voters": config.load_voter_list().voters}, report, as_json)
-
-
-def _print_recovery(document: dict[str, object], report: "RecoveryReport", as_json: bool) -> None:
-    known_until = report.revocations_known_until
-    document |= report._asdict() | {
-        "revocations_known_until": known_until and known_until.isoformat(timespec="seconds"),
-        "federations": [loss._asdict() for loss in report.federations],
-    }
-    print_result(document, as_json)
-    if names := report.federations_without_tokens:
-        typer.echo(
-            f"No node knows what changed in {', '.join(names)} after the backup, so all their tokens and "
-            "approvals are revoked. Repeat each removal, deletion, prune, withdrawal and change of the "
-            "settings, and the catalog changes in their original order. Then approve a version, and run "
-            "`fedmerge member rotate-token` for each member.",
-            err=True,
-        )
-
-
-def _run_on_store(
-    operation: Callable[["MetadataStore", Path], Awaitable[_Result]], config_path: Path, path: Path
-) -> _Result:
-    from fedmerge.node.config import NodeConfig
-
-    async def run_operation() -> _Result:
-        async with NodeConfig.load(config_path).create_store() as store:
-            return await operation(store, path)
-
-    return asyncio.run(run_operation())

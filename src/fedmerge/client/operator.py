@@ -218,6 +218,11 @@ class OperatorClient(BaseClient):
         """Revoke a member's token, and stop awaiting the member. Its accepted upload stays."""
         return self._fetch("remove_member", FederationInfo, member=member)
 
+    def confirm_members(self, lost_round_count: int = 1) -> FederationInfo:
+        """Accept the current members' tokens again, after a recovery has suspended them."""
+        request = _create_request(messages.ConfirmMembers, lost_round_count=lost_round_count)
+        return self._fetch("confirm_members", FederationInfo, request)
+
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Revoke a member's token now, and return a credentials file with a new one."""
         info = self.get_federation()  # The file needs its id, and no request may follow the registration.

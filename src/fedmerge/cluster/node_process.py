@@ -15,17 +15,19 @@ from functools import partial
 
 import uvloop
 
-from fedmerge.cluster.backup import RESTORE_MARKER_KEY
 from fedmerge.cluster.etcd import forced_start, permit
 from fedmerge.cluster.etcd.supervisor import supervise_etcd
 from fedmerge.cluster.etcd.voter_api import is_certificate_revoked
 from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.logs import configure_logging
-from fedmerge.cluster.recovery import serve_record
+from fedmerge.cluster.recovery.collection import serve_log
+from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
 from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, check_directory_format, ensure_formats
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
+from fedmerge.metadata.commit_log import delete_log
+from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.node.config import EtcdConfig, NodeConfig
 from fedmerge.storage.volumes import require_volume
 from fedmerge.system import raise_open_file_limit
@@ -55,7 +57,7 @@ def run_node_process(
             # A successful exit, so that a service manager does not restart the node.
             logger.warning("%s", error)
             with suppress(OSError):
-                config.revocation_file.unlink()  # It would miss every later revocation.
+                delete_log(get_log_directory(config))  # No later erasure would reach it.
 
 
 def exit_with_supervisor() -> None:
@@ -81,10 +83,15 @@ async def _run_services(config: NodeConfig, lost_urls: Collection[str], metadata
     if isinstance(config.metadata, EtcdConfig):
         tasks.append(asyncio.create_task(supervise_etcd(config, lost_urls)))
     if metadata_only:
-        tasks.append(asyncio.create_task(serve_record(config)))
+        tasks.append(asyncio.create_task(_serve_only_log(config)))
     else:
         tasks.append(asyncio.create_task(_serve_until_retired(config)))
     await _wait_for_first_task(tasks)
+
+
+async def _serve_only_log(config: NodeConfig) -> None:
+    async with serve_log(config):
+        await asyncio.Event().wait()
 
 
 async def _wait_for_first_task(tasks: Sequence[asyncio.Task[object]]) -> None:
@@ -121,7 +128,7 @@ async def _run_server(config: NodeConfig) -> None:
 
 async def _prepare_store(config: NodeConfig) -> None:
     logged_cause = None
-    async with config.create_store() as store:
+    async with serve_log(config), config.create_store() as store:
         while True:
             try:
                 restore_marker, format_marker = await store.get_many([RESTORE_MARKER_KEY, FORMAT_MARKER_NAME])

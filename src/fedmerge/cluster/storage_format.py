@@ -22,8 +22,8 @@ from fedmerge.node.config import NodeConfig
 from fedmerge.node.monitoring.webhooks import get_webhook_key, read_subscriptions
 from fedmerge.protocol.monitoring_messages import WebhookEventKind
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
-from fedmerge.rounds.name_reuse import record_reused_names
 from fedmerge.rounds.records import Federation, Version
+from fedmerge.rounds.recovery.name_reuse import record_reused_names
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.review import version_status
 

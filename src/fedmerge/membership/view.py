@@ -58,6 +58,13 @@ class Heartbeat(BaseModel):
     is_voter_failing: bool = False
     is_disk_failing: bool = False
     is_disk_stalled: bool = False  # No read of its disk returns.
+    logged_revision: int | None = None  # Its commit log has applied the deletions up to this revision.
+    commit_log_error: str | None = None
+
+    def has_erased(self, revision: int) -> bool:
+        """Whether the node holds nothing that was deleted up to ``revision``."""
+        is_logged = self.logged_revision is None or self.logged_revision >= revision
+        return is_logged and self.collected_revision >= revision
 
 
 class Membership:
@@ -71,6 +78,8 @@ class Membership:
     ) -> None:
         self.process_id = uuid.uuid4().hex
         self.collected_revision = 0
+        self.logged_revision: int | None = None
+        self.commit_log_error: str | None = None
         self.is_voter_failing = False
         self.is_disk_failing = False
         self.is_disk_stalled = False
@@ -293,6 +302,8 @@ class Membership:
             total_bytes=usage.total,
             certificate_expires_at=self._certificate_expires_at,
             collected_revision=self.collected_revision,
+            logged_revision=self.logged_revision,
+            commit_log_error=self.commit_log_error,
             wall_time=time.time(),
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,

@@ -20,8 +20,10 @@ from typing import Any
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.checksums import append_checksum, verify_checksum
 from fedmerge.metadata.etcd_gateway import EtcdGateway, EtcdRefusedError, EtcdUnavailableError
+from fedmerge.metadata.etcd_watch import EtcdWatch
 from fedmerge.metadata.paging import MAX_PAGE_KEY_COUNT, may_hold_large_records, split_into_pages
 from fedmerge.metadata.store import (
+    Changes,
     Delete,
     Entry,
     Guard,
@@ -50,6 +52,7 @@ class EtcdStore(MetadataStore):
         self._known_revision = 0  # The highest revision in any response.
         self._bound_history: bytes | None = None
         self._is_history_lost = asyncio.Event()
+        self._watch = EtcdWatch(gateway, lambda: self.get(HISTORY_KEY))
 
     async def bind_to_history(self) -> None:
         while (entry := await self.get_confirmed(HISTORY_KEY)) is None:
@@ -130,6 +133,24 @@ class EtcdStore(MetadataStore):
                 if error.grpc_code != _COMPACTED_GRPC_CODE:
                     raise
 
+    async def read_changes(self, after_revision: int, min_revision: int = 0) -> Changes | None:
+        self._check_history()
+        return await self._watch.read_changes(after_revision, max(min_revision, self._known_revision))
+
+    async def list_all(self, after_revision: int) -> Listing:
+        while True:
+            listing = await self.list_prefix("", after_revision=after_revision)
+            try:
+                index = await self._read_interval(
+                    "\0", compute_prefix_end(""), 0, listing.revision, keys_only=True
+                )
+            except EtcdRefusedError as error:
+                if error.grpc_code != _COMPACTED_GRPC_CODE:
+                    raise
+            else:
+                written = {entry.key: entry for entry in listing.entries}
+                return Listing(tuple(written.get(item.key, item) for item in index.entries), index.revision)
+
     async def _read_pages(self, prefix: str, after_revision: int) -> Listing:
         start, end = prefix or "\0", compute_prefix_end(prefix)
         if not may_hold_large_records(prefix):
@@ -195,6 +216,7 @@ class EtcdStore(MetadataStore):
         return revision if was_applied else None
 
     async def close(self) -> None:
+        self._watch.close()
         await self._gateway.close()
 
 

@@ -239,6 +239,15 @@ class EtcdGateway:
         except TimeoutError:
             raise EtcdUnavailableError(f"{url}: timeout", was_sent=True) from None
 
+    async def open_stream(self, path: str, request: dict[str, Any]) -> aiohttp.ClientResponse:
+        """Send ``request`` once, to the voter that answered last. The caller closes the response."""
+        url = self._preferred_url
+        async with AsyncExitStack() as stack:
+            context = {"stack": stack, "queue": self._handshake_queues[url], "timeout": None}
+            return await self._session.post(
+                url + path, json=request, trace_request_ctx=context, raise_for_status=True
+            )
+
     async def confirm_current(self, url: str) -> None:
         """Make a linearizable read, which succeeds only on a voter that has applied every committed entry."""
         await self.call_member(url, "/v3/kv/range", {"key": "AA=="})

@@ -10,6 +10,7 @@ from typing import TypeVar
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.checksums import append_checksum, verify_checksum
 from fedmerge.metadata.store import (
+    Changes,
     Entry,
     Guard,
     KeyUnchanged,
@@ -33,6 +34,17 @@ CREATE TABLE IF NOT EXISTS counter (id INTEGER PRIMARY KEY, revision INTEGER NOT
 INSERT OR IGNORE INTO counter VALUES (0, 1);
 COMMIT;
 """
+_RETAINED_REVISION_COUNT = 10_000
+# The databases of earlier releases lack these, so the first ``list_all`` or ``read_changes`` adds them.
+_CHANGE_TRACKING_STATEMENTS = (
+    "CREATE INDEX IF NOT EXISTS entries_by_revision ON entries (revision)",
+    "CREATE TABLE IF NOT EXISTS deleted_keys (revision INTEGER, key TEXT, PRIMARY KEY (revision, key))",
+    "CREATE TABLE IF NOT EXISTS tracking_start AS SELECT revision FROM counter",
+    f"""CREATE TRIGGER IF NOT EXISTS record_deletion AFTER DELETE ON entries BEGIN
+        INSERT OR IGNORE INTO deleted_keys SELECT revision + 1, old.key FROM counter;
+        DELETE FROM deleted_keys WHERE revision < (SELECT revision - {_RETAINED_REVISION_COUNT} FROM counter);
+    END""",
+)
 
 
 def create_database(path: Path) -> None:
@@ -96,6 +108,7 @@ class SqliteStore(MetadataStore):
         # Reads have their own connection, so they do not queue behind another process's write lock.
         self._reader = _ConnectionThread(path)
         self._writer = _ConnectionThread(path)
+        self._tracking_start_revision = 0
 
     async def get_many(self, keys: Sequence[str]) -> list[Entry | None]:
         return await self._reader.run_transaction(
@@ -112,6 +125,43 @@ class SqliteStore(MetadataStore):
             return Listing(tuple(_decode_entry(*row) for row in rows), _read_revision(connection))
 
         return await self._reader.run_transaction("BEGIN", read_listing)
+
+    async def read_changes(self, after_revision: int, min_revision: int = 0) -> Changes | None:
+        def read_rows(connection: sqlite3.Connection) -> Changes | None:
+            revision = _read_revision(connection)
+            if after_revision < max(self._tracking_start_revision, revision - _RETAINED_REVISION_COUNT):
+                return None
+            deleted = connection.execute("SELECT key FROM deleted_keys WHERE revision > ?", (after_revision,))
+            entries: dict[str, Entry | None] = {key: None for (key,) in deleted}
+            written = connection.execute(
+                "SELECT key, value, revision FROM entries WHERE revision > ?", (after_revision,)
+            )
+            return Changes(entries | {row[0]: _decode_entry(*row) for row in written}, revision)
+
+        await self._start_tracking()
+        return await self._reader.run_transaction("BEGIN", read_rows)
+
+    async def list_all(self, after_revision: int) -> Listing:
+        def read_listing(connection: sqlite3.Connection) -> Listing:
+            rows = connection.execute(
+                "SELECT key, IIF(revision > ?, value, X''), revision FROM entries ORDER BY key",
+                (after_revision,),
+            )
+            return Listing(tuple(_decode_entry(*row) for row in rows), _read_revision(connection))
+
+        await self._start_tracking()
+        return await self._reader.run_transaction("BEGIN", read_listing)
+
+    async def _start_tracking(self) -> None:
+        def create_tables(connection: sqlite3.Connection) -> int:
+            for statement in _CHANGE_TRACKING_STATEMENTS:
+                connection.execute(statement)
+            return int(connection.execute("SELECT revision FROM tracking_start").fetchone()[0])
+
+        if not self._tracking_start_revision:
+            self._tracking_start_revision = await self._writer.run_transaction(
+                "BEGIN IMMEDIATE", create_tables
+            )
 
     async def _commit(self, guards: Sequence[Guard], writes: Sequence[Write]) -> int | None:
         def apply_writes(connection: sqlite3.Connection) -> int | None:

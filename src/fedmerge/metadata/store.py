@@ -50,6 +50,14 @@ class Listing:
 
 
 @dataclass(frozen=True, slots=True)
+class Changes:
+    """The keys that changed up to ``revision``, each with its last entry, or ``None`` if it was deleted."""
+
+    entries: dict[str, Entry | None]
+    revision: int
+
+
+@dataclass(frozen=True, slots=True)
 class KeyUnchanged:
     """Holds if ``key`` was last written at ``revision``. Revision 0 means that the key is absent."""
 
@@ -110,6 +118,18 @@ class MetadataStore(ABC):
     @abstractmethod
     async def list_prefix(self, prefix: str, *, after_revision: int = 0) -> Listing:
         """Read, at one revision, every key under ``prefix`` that was written after ``after_revision``."""
+
+    @abstractmethod
+    async def read_changes(self, after_revision: int, min_revision: int = 0) -> Changes | None:
+        """Return the changes after ``after_revision``, or ``None`` if the store no longer has them all.
+
+        They reach ``min_revision``, which must exist, and every earlier result of this object.
+        Calls must not overlap.
+        """
+
+    @abstractmethod
+    async def list_all(self, after_revision: int) -> Listing:
+        """Read every key at one revision. Entries not written after ``after_revision`` have empty values."""
 
     async def read_size_bytes(self) -> int | None:
         """Return the size to which the store's quota applies, or ``None`` if it has no quota."""

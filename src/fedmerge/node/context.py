@@ -15,13 +15,13 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
-from fedmerge.metadata.store import MetadataStore
+from fedmerge.metadata.batching import BatchingStore
 from fedmerge.node.activity import ClusterActivity
 from fedmerge.node.clock import ClusterClock
+from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.executor import ClusterExecutor
 from fedmerge.node.monitoring.counters import NodeCounters
-from fedmerge.node.revocations import RevocationRecorder
 from fedmerge.node.watcher import FederationWatcher
 from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds import status, uploads
@@ -47,7 +47,7 @@ _SPOOL_TIMEOUT_SECONDS = 30
 
 
 class NodeContext:
-    def __init__(self, config: NodeConfig, store: MetadataStore, peers: PeerClient) -> None:
+    def __init__(self, config: NodeConfig, store: BatchingStore, peers: PeerClient) -> None:
         self.config = config
         self.peers = peers
         self.counters = NodeCounters()
@@ -64,7 +64,7 @@ class NodeContext:
         self.repository = Repository(store, self.clock.get_time, lambda: self.clock.is_confirmed)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
-        self.revocations = RevocationRecorder(config.revocation_file, self.repository, self.membership, peers)
+        self.commit_log = CommitLogService(config, store, self.repository, self.membership, peers)
         self.watcher = FederationWatcher(self.repository, self.activity)
         self.storage = StorageService(
             config.data_directory / "chunks",

@@ -15,7 +15,6 @@ from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.metadata.batching import BatchingStore
-from fedmerge.metadata.store import MetadataStore
 from fedmerge.node.api.application import Api
 from fedmerge.node.api.startup import StartupApi
 from fedmerge.node.config import NodeConfig
@@ -72,7 +71,7 @@ async def _serve_histories(config: NodeConfig, startup_api: StartupApi) -> None:
         await startup_api.start()
 
 
-async def _run_services(config: NodeConfig, store: MetadataStore, startup_api: StartupApi) -> None:
+async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: StartupApi) -> None:
     async with AsyncExitStack() as stack:
         peers = PeerClient(config.tls.create_client_context())
         stack.push_async_callback(peers.close)
@@ -82,7 +81,7 @@ async def _run_services(config: NodeConfig, store: MetadataStore, startup_api: S
         shutil.rmtree(node.spool_directory, ignore_errors=True)
         node.spool_directory.mkdir()
 
-        services = (node.membership, node.activity, node.storage, node.executor, node.revocations)
+        services = (node.membership, node.activity, node.storage, node.executor, node.commit_log)
         internal_app = web.Application(middlewares=[encode_peer_errors, node.membership.authenticate_peer])
         for service in services:
             service.add_routes(internal_app)

@@ -19,6 +19,7 @@ AlertName = Literal[
     "gain_share_falling",
     "disk_filling",
     "metadata_filling",
+    "commit_log_failing",
     "under_replicated",
     "data_unavailable",
     "node_unreachable",

@@ -82,6 +82,12 @@ class ChangeLimits(Schema):
         return "/" + ",".join(self.model_dump(exclude_none=True, exclude={"allow_small_quorum"}))
 
 
+class ConfirmMembers(Schema):
+    """``lost_round_count`` rounds had uploads that the recovery lost. At least one is always counted."""
+
+    lost_round_count: int = Field(default=1, ge=0, le=10**6)
+
+
 class ReplaceToken(Schema):
     token_hash: Digest
 
@@ -175,6 +181,7 @@ class NodeStatus(Schema):
     free_bytes: int | None = None
     total_bytes: int | None = None
     certificate_expires_at: AwareDatetime | None = None
+    commit_log_error: str | None = Field(default=None, exclude_if=lambda value: not value)
     is_voter_failing: bool = Field(default=False, exclude_if=lambda value: not value)
 
 

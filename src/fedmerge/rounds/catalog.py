@@ -13,7 +13,6 @@ from fedmerge.formats.catalog import match_class_names, parse_class_names
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 
 GetSpec = Callable[[str, str], Awaitable[ModelSpec]]
@@ -71,23 +70,6 @@ def _check_distinct_products(previous: ModelSpec, spec: ModelSpec) -> None:
             "duplicate_class",
             f"{pair[0]!r} and {pair[1]!r} are one barcode: they differ only in their leading zeros.",
         )
-
-
-async def adopt_catalog(transaction: Transaction, federation: Federation, later: Catalog) -> Federation:
-    """Repeat lost changes, so that no published row gets another class. The caller writes the result."""
-    if later.class_names is None or later.spec_digest == federation.spec_digest:
-        return federation
-    keys = FederationKeys(federation.name)
-    spec = await transaction.read_record(keys.get_spec_key(federation.spec_digest))
-    assert spec is not None, "a spec is never deleted"
-    if spec.class_names is None:
-        spec = name_classes(spec, later.class_names[: spec.class_count])
-    spec = retire_classes(append_classes(spec, later.class_names), later.retired_class_names)
-    transaction.put_record(keys.get_spec_key(spec.digest), spec)
-    transaction.add_audit_entry(
-        "catalog_recovered", federation.name, class_count=spec.class_count, spec_digest=spec.digest
-    )
-    return federation.model_copy(update={"spec_digest": spec.digest})
 
 
 async def change_catalog(

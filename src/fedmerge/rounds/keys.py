@@ -12,8 +12,6 @@ DELETION_PREFIX = "deletions/"
 FEDERATION_PREFIX = "federations/"
 REPLAY_PREFIX = "replays/"
 STAGED_MODEL_PREFIX = "staged-models/"
-LOST_DELETIONS_KEY = Key("lost-deletions", records.LostDeletions)
-LOST_FEDERATIONS_KEY = Key("lost-federations", records.LostFederations)
 
 
 def get_deletion_key(deletion_id: str) -> Key[records.Deletion]:
@@ -36,7 +34,6 @@ class FederationKeys:
         # Every commit overwrites this key without reading it, and the seal guards on it.
         self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.Acceptance)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
-        self.recovery_progress = Key(self.data_prefix + "recovery-progress", records.RecoveryProgress)
         self.upload_prefix = self.data_prefix + "uploads/"
         self.outcome_prefix = self.data_prefix + "outcomes/"
         self.version_prefix = self.data_prefix + "versions/"

@@ -102,20 +102,18 @@ class Federation(StoredRecord):
     is_deleted: bool = False
     erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
     erasure_stop_generations: dict[str, int] = {}  # noqa: RUF012 (a restore renumbers rounds, but not holders)
-    # For the erasures without a stop generation: the stop round before any recovery lowered it.
-    original_erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
-    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery.py.
+    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery/.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
     rollback_origins: dict[int, int] = {}  # noqa: RUF012
     best_origin: int | None = None
-    former_best_origins: tuple[int | None, ...] = ()  # For a recovery that loses best_origin.
+    former_best_origins: tuple[int | None, ...] = ()
     # By origin: the version with whose refitted classifier that model replaced another best one.
     best_refit_versions: dict[int, int] = {}  # noqa: RUF012 (pydantic copies the default)
     # The version whose refitted classifier won the initial model its approval, which depends on that one's.
     initial_refit_version: int | None = None
     has_labeled_credentials: bool = False
-    change_count: int = 0  # Orders copies of this record, since a restore restarts the store's revisions.
+    suspended_members: tuple[str, ...] = ()  # A recovery may have lost the revocation of their tokens.
 
     def get_origin(self, number: int) -> int:
         """Return the version that first published the model of version ``number``."""
@@ -349,34 +347,6 @@ class Deletion(StoredRecord):
     member: str | None = None
     stop_round: int = 0
     state: Literal["purging", "collecting", "complete"] = "purging"
-
-
-class RecoveryProgress(StoredRecord):
-    """A federation's last recovery. ``initial_position`` is ``snapshots.get_position`` before its writes.
-
-    ``token_hashes`` are the tokens that it kept, because they were valid at ``known_position``, the latest
-    ``snapshots.get_membership_position`` that it saw. With ``--undo-revocations``, there are none.
-    """
-
-    recovery_id: str
-    initial_position: tuple[int, int, int]
-    has_counted_publication: bool = False
-    has_ended_round: bool = False
-    known_position: tuple[int, int] = (0, 0)
-    token_hashes: frozenset[str] = frozenset()
-
-
-class LostDeletions(StoredRecord):
-    """The deletions whose records a recovery lacked, and which it repeats by deleting all orphans."""
-
-    pending_ids: frozenset[str] = frozenset()
-    completed_ids: frozenset[str] = frozenset()
-
-
-class LostFederations(StoredRecord):
-    """``recovery_ids`` maps ``FEDERATION_ID/EPOCH`` to the recovery that first found the federation lost."""
-
-    recovery_ids: dict[str, str]
 
 
 class StagedModelRecord(StoredRecord):

@@ -72,8 +72,7 @@ class Transaction(StoreTransaction, Reader):
         check_transition(previous, federation)
         if _stores_current_time(previous, federation):
             self.require_confirmed_clock()
-        counted = federation.model_copy(update={"change_count": federation.change_count + 1})
-        self.put_record(FederationKeys(federation.name).federation, counted)
+        self.put_record(FederationKeys(federation.name).federation, federation)
         current = federation.round
         if current.is_open and (
             previous is None or previous.round.is_scheduled or previous.round.number != current.number

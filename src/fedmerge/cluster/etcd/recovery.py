@@ -1,8 +1,8 @@
 """Recovery from the permanent loss of a majority of the voters."""
 
 import time
+from contextlib import closing
 
-from fedmerge.cluster import recovery
 from fedmerge.cluster.etcd import forced_start
 from fedmerge.cluster.etcd.log_membership import read_log_state
 from fedmerge.cluster.etcd.members import MemberClient
@@ -10,17 +10,20 @@ from fedmerge.cluster.etcd.process import build_private_command, get_member_dire
 from fedmerge.cluster.etcd.voter_list import VoterListUpdater
 from fedmerge.cluster.etcd.wal import write_commit_index
 from fedmerge.cluster.locking import lock_directory
-from fedmerge.cluster.storage_format import ensure_formats
+from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY, read_snapshot
+from fedmerge.cluster.recovery.plan import plan_recovery
+from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.errors import ConflictError
+from fedmerge.metadata.commit_log import LogWriter, delete_log, mark_incomplete
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.etcd_gateway import EtcdGateway
+from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.node.config import NodeConfig
-from fedmerge.rounds.recovery import begin_recovery, recover_federations
-from fedmerge.rounds.repository import Repository
 
 
-async def force_single_voter(config: NodeConfig) -> recovery.RecoveryReport:
-    """Make the stopped node the only voter. Writes that its log lacks are lost. The call can be repeated."""
+async def force_single_voter(config: NodeConfig) -> RecoveryReport:
+    """Make the stopped node the only voter, with the commit logs' later writes. The call can be repeated."""
     directory = get_member_directory(config)
     missing_log_error = ConflictError(
         "no_etcd_log",
@@ -41,31 +44,33 @@ async def force_single_voter(config: NodeConfig) -> recovery.RecoveryReport:
                 raise ConflictError(
                     "quorum_exists", f"The voter {quorum_url} has a quorum; nothing to force."
                 )
-            recovery_id = forced_start.mark_unfinished(config)
+            forced_start.mark_unfinished(config)
             # etcd drops the entries above the stored commit index, which it does not sync. Its database can
             # already hold their writes, and voters that later replay the log would then differ from it.
             write_commit_index(directory, log.position[1])
             async with run_member([*command, "--force-new-cluster"]) as process:
                 await client.wait_for_quorum(url, process)
                 await updater.refresh(url)
-                report = await _recover_metadata(config, Repository(store, time.time), recovery_id)
+                report = await _recover_metadata(config, store)
         forced_start.mark_finished(config)
         return report
 
 
-async def _recover_metadata(
-    config: NodeConfig, repository: Repository, recovery_id: str
-) -> recovery.RecoveryReport:
-    """The survivor's log is as recent as a revocation record, so its tokens stay valid without one."""
-    await ensure_formats(repository.store, config)
-    records = await recovery.collect_records(config, repository)
-    await begin_recovery(repository, recovery_id)
-    await recovery.recover_nodes(repository, records)
-    await recovery.repeat_revocations(repository, records)
-    min_numbers = recovery.compute_min_numbers(records, repository.get_time())
-    await recover_federations(
-        repository, recovery.select_snapshots(records), min_numbers, "quorum_forced", node=config.name
-    )
-    await recovery.request_orphan_deletion(repository, records)
-    lost_names = await recovery.record_lost_federations(repository, records, recovery_id)
-    return await recovery.create_report(repository, records, lost_names)
+async def _recover_metadata(config: NodeConfig, store: EtcdStore) -> RecoveryReport:
+    """After an interruption, the store is partly recovered, and the commit log has its earlier state."""
+    stored = None if await store.get(RESTORE_MARKER_KEY) else await read_snapshot(store, time.time())
+    plan = await plan_recovery(config, stored)
+    if plan.snapshot is stored:
+        _replace_log(config, plan.snapshot, is_original=config.name not in plan.missing_logs)
+    return await recover_metadata(store, config, plan, "quorum_forced", node=config.name)
+
+
+def _replace_log(config: NodeConfig, snapshot: Snapshot, is_original: bool) -> None:
+    """A lost log can have had commits that the node's etcd lacks, so its replacement proves nothing."""
+    directory = get_log_directory(config)
+    if not is_original:
+        delete_log(directory)
+    with closing(LogWriter(directory)) as writer:
+        if not is_original:
+            mark_incomplete(directory)
+        writer.append_changes(snapshot.entries, snapshot.revision, replaces_all=True)

@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NoReturn
 
-from fedmerge.cluster.backup import RESTORE_MARKER_KEY
 from fedmerge.cluster.etcd import crl, permit
 from fedmerge.cluster.etcd.known_voters import KnownVoters, select_member_urls
 from fedmerge.cluster.etcd.members import EtcdMember, MemberClient
 from fedmerge.cluster.etcd.removal import MemberRemover
+from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
 from fedmerge.errors import FedmergeError
 from fedmerge.membership.records import NodeRecord, list_retired_urls, read_node_records
 from fedmerge.metadata.store import MetadataStore

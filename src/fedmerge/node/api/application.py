@@ -99,11 +99,13 @@ class Api:
                     await call.authenticate_caller()
             if route.access not in ("public", "metrics"):
                 await confirm_clock(self._node)
+            if route.response is bytes:  # The handler sends the response itself.
+                await self._node.commit_log.wait_until_logged()
             if route.subjects:
                 await call.assign_request_id()
             result = await handler(call)
-        if route.access == "operator" and route.method != "GET":
-            await self._node.revocations.refresh_all_nodes()
+        if _confirms_state(route):
+            await self._node.commit_log.wait_until_logged()
         if isinstance(result, Schema):
             return web.json_response(text=result.model_dump_json())
         return web.Response(status=204) if result is None else result
@@ -137,6 +139,13 @@ class Api:
             self._request_count -= 1
             if self._request_count == 0:
                 self._is_idle.set()
+
+
+def _confirms_state(route: Route) -> bool:
+    """Whether a caller can rely on the response. Monitoring must also work while commit logs fail."""
+    if route.response is bytes or route.name == "put_chunk":
+        return False
+    return route.method != "GET" or "{federation}" in route.path
 
 
 def encode_error(error: FedmergeError) -> web.Response:

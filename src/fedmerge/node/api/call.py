@@ -93,6 +93,9 @@ class Call:
             self.member = owners[token_hash]
         if federation is not None:
             self.federation = federation
+            if self.member in federation.suspended_members:
+                message = "After a recovery, tokens are suspended until the operator confirms the members."
+                raise AuthenticationError("token_suspended", message)
         elif name is not None:
             raise NotFoundError("federation_not_found", f"Federation {name!r} does not exist.")
         if self._route.access == ("member" if is_operator else "operator"):

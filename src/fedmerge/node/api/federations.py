@@ -24,6 +24,7 @@ from fedmerge.protocol.messages import FederationInfo, RoundStatus, SpecQuery, S
 from fedmerge.protocol.operator_messages import (
     CancelRound,
     ChangeLimits,
+    ConfirmMembers,
     CreateFederation,
     FederationList,
     NewMember,
@@ -35,6 +36,7 @@ from fedmerge.rounds.administration import current_round, federations, members
 from fedmerge.rounds.keys import get_staged_model_key
 from fedmerge.rounds.previous_rejection import read_previous_rejection
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
+from fedmerge.rounds.recovery import suspension
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.status import describe_federation
 from fedmerge.storage.collection import delete_uncommitted_object
@@ -139,6 +141,13 @@ async def replace_token(call: Call) -> None:
     request = await call.read_document(ReplaceToken)
     await call.run_federation_command(
         members.replace_token, call.request.match_info["member"], request.token_hash
+    )
+
+
+async def confirm_members(call: Call) -> FederationInfo:
+    request = await call.read_document(ConfirmMembers)
+    return await _apply_change(
+        call, partial(suspension.confirm_members, lost_round_count=request.lost_round_count)
     )
 
 

@@ -307,8 +307,6 @@ class RoundDriver:
                 return files
             return await outputs.store_files(self._node.storage, result.files, delegates={})
 
-        # A recovery counts a recorded seal toward the weekly limit, in case it lost the publication.
-        await self._node.revocations.refresh_all_nodes()
         await self._repository.run_transaction(
             partial(
                 progression.publish_version,

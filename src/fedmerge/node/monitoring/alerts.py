@@ -31,17 +31,13 @@ _CERTIFICATE_THRESHOLDS: tuple[tuple[Severity, timedelta], ...] = (
 )
 
 
-def evaluate_alerts(
-    report: MonitoringReport, missing_federations: Sequence[str] = (), voter_count: int = 0
-) -> tuple[Alert, ...]:
+def evaluate_alerts(report: MonitoringReport, voter_count: int = 0) -> tuple[Alert, ...]:
     """Return the alerts that fire, the critical ones first."""
     alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
     alerts += _check_voter_count(voter_count)
-    for name in missing_federations:
-        message = "The metadata store has lost this federation. Restore a backup."
-        alerts.append(Alert(name="data_unavailable", severity="critical", subject=name, message=message))
     for node in report.cluster.nodes:
         alerts += _check_liveness(node)
+        alerts += _check_commit_log(node)
         alerts += _check_disk(node, report.round_bytes_per_node)
         alerts += _check_certificate(node, report)
     for federation in report.federations:
@@ -98,6 +94,11 @@ def _check_liveness(node: NodeStatus) -> Iterator[Alert]:
     else:
         return
     yield Alert(name="node_unreachable", severity="warning", subject=node.name, message=message)
+
+
+def _check_commit_log(node: NodeStatus) -> Iterator[Alert]:
+    if message := node.commit_log_error:
+        yield Alert(name="commit_log_failing", severity="critical", subject=node.name, message=message)
 
 
 def _check_disk(node: NodeStatus, round_bytes: int) -> Iterator[Alert]:

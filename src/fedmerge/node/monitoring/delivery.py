@@ -7,6 +7,7 @@ import hmac
 import logging
 import os
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 import aiohttp
@@ -34,13 +35,14 @@ _MAX_RETRY_DELAY_SECONDS = 300.0
 _MAX_DELETION_COUNT = 500
 
 
-async def deliver_webhooks(repository: Repository) -> None:
+async def deliver_webhooks(repository: Repository, wait_until_logged: Callable[[], Awaitable[None]]) -> None:
     """Run until cancelled."""
-    await _Dispatcher(repository).run_deliveries()
+    await _Dispatcher(repository, wait_until_logged).run_deliveries()
 
 
 class _Dispatcher:
-    def __init__(self, repository: Repository) -> None:
+    def __init__(self, repository: Repository, wait_until_logged: Callable[[], Awaitable[None]]) -> None:
+        self._wait_until_logged = wait_until_logged
         self._repository = repository
         self._store = repository.store
         self._tasks = TaskSet()
@@ -85,6 +87,7 @@ class _Dispatcher:
         current = await self._store.get(key.path)
         if current is None or current.revision != subscription.revision:
             return  # The poll read the record before the previous task's last write.
+        await self._wait_until_logged()
         timeout = aiohttp.ClientTimeout(total=_REQUEST_TIMEOUT_SECONDS)
         async with aiohttp.ClientSession(timeout=timeout, cookie_jar=aiohttp.DummyCookieJar()) as session:
             for entry in entries:

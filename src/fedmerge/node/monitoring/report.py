@@ -31,7 +31,7 @@ async def read_report(node: NodeContext) -> MonitoringReport:
         metadata_usage=metadata_usage,
     )
     voter_count = sum(1 for record in node.membership.list_nodes() if record.is_member and record.etcd_url)
-    alerts = evaluate_alerts(report, await node.revocations.list_missing_federations(), voter_count)
+    alerts = evaluate_alerts(report, voter_count)
     return report.model_copy(update={"alerts": alerts})
 
 

@@ -18,5 +18,5 @@ async def monitor_cluster(node: NodeContext) -> None:
         alert_log.log_changes((await read_report(node)).alerts)
 
     async with asyncio.TaskGroup() as group:
-        group.create_task(deliver_webhooks(node.repository))
+        group.create_task(deliver_webhooks(node.repository, node.commit_log.wait_until_logged))
         group.create_task(repeat_step(log_alerts, _ALERT_INTERVAL_SECONDS))

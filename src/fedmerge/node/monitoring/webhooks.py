@@ -64,14 +64,6 @@ class Subscription:
         )
 
 
-@dataclass(frozen=True)
-class WebhookHistory:
-    """A webhook's id is that of its ``webhook_added`` audit entry. ``current_ids`` are by name."""
-
-    added_ids: frozenset[str]
-    current_ids: dict[str, str]
-
-
 def get_webhook_key(name: str) -> Key[WebhookRecord]:
     return Key(_WEBHOOK_PREFIX + name, WebhookRecord)
 
@@ -81,11 +73,12 @@ async def build_position_resets(store: MetadataStore) -> list[Put]:
 
     The backup's positions are revisions of another store, but its audit log and outbox keep their order.
     """
-    creation_ids, writes = (await read_webhook_history(store)).current_ids, []
+    creation_revisions, writes = {}, []
+    for entry in sorted((await store.list_prefix(AUDIT_PREFIX)).entries, key=lambda entry: entry.revision):
+        if (change := AuditEntry.decode_stored(entry.value)).action == _FIRST_EVENT_KIND:
+            creation_revisions[change.details["name"]] = entry.revision
     for subscription in await read_subscriptions(store):
-        audit_id = creation_ids.get(subscription.name)
-        creation = await store.get(AUDIT_PREFIX + audit_id) if audit_id else None
-        key, position = get_webhook_key(subscription.name), (creation.revision if creation else 0, "")
+        key, position = get_webhook_key(subscription.name), (creation_revisions.get(subscription.name, 0), "")
         writes.append(
             Put(key.path, key.encode_record(subscription.record.model_copy(update={"position": position})))
         )
@@ -110,18 +103,6 @@ async def read_subscriptions(store: MetadataStore) -> list[Subscription]:
         )
         for entry in (await store.list_prefix(_WEBHOOK_PREFIX)).entries
     ]
-
-
-async def read_webhook_history(store: MetadataStore) -> WebhookHistory:
-    added_ids, current_ids = set(), {}
-    for entry in sorted((await store.list_prefix(AUDIT_PREFIX)).entries, key=lambda entry: entry.revision):
-        change, audit_id = AuditEntry.decode_stored(entry.value), entry.key.removeprefix(AUDIT_PREFIX)
-        if change.action == _FIRST_EVENT_KIND:
-            added_ids.add(audit_id)
-            current_ids[str(change.details["name"])] = audit_id
-        elif change.action == _REMOVAL_ACTION:
-            current_ids.pop(str(change.details["name"]), None)
-    return WebhookHistory(frozenset(added_ids), current_ids)
 
 
 async def read_webhook_statuses(store: MetadataStore) -> tuple[WebhookStatus, ...]:

@@ -102,6 +102,9 @@ def _write_membership(
         FederationKeys(federation.name).tokens,
         TokenTable(generation=generation, members_by_token_hash=tokens, removed_members=removed_members),
     )
-    changed = federation.model_copy(update={"token_generation": generation})
+    suspended_members = tuple(name for name in federation.suspended_members if name != member)
+    changed = federation.model_copy(
+        update={"token_generation": generation, "suspended_members": suspended_members}
+    )
     transaction.put_federation(federation, changed)
     return changed

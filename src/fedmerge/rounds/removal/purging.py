@@ -12,9 +12,10 @@ from typing import Literal, TypeVar
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
-from fedmerge.rounds import recovery, uploads
-from fedmerge.rounds.keys import DELETION_PREFIX, LOST_DELETIONS_KEY, FederationKeys, get_deletion_key
+from fedmerge.rounds import uploads
+from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
+from fedmerge.rounds.recovery.continuation import has_lost_metadata
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.collection import delete_uncommitted_object
@@ -46,7 +47,6 @@ async def advance_deletions(repository: Repository, membership: Membership) -> N
             await advance_deletion(deletion_id, deletion)
         except Exception as error:
             errors.append(error)
-    await repository.run_transaction(partial(_complete_lost_deletions, membership=membership))
     if errors:
         raise errors[0]
 
@@ -80,17 +80,8 @@ def _list_pending_nodes(membership: Membership, revision: int) -> tuple[str, ...
     return tuple(
         name
         for name, heartbeat in heartbeats.items()
-        if heartbeat is None or heartbeat.collected_revision < revision
+        if heartbeat is None or not heartbeat.has_erased(revision)
     )
-
-
-async def _complete_lost_deletions(transaction: Transaction, membership: Membership) -> None:
-    """A later recovery from this store then keeps its own orphans."""
-    if entry := await transaction.read_entry(LOST_DELETIONS_KEY.path):
-        lost = LOST_DELETIONS_KEY.decode_record(entry.value)
-        if lost.pending_ids and not _list_pending_nodes(membership, entry.revision):
-            changes = {"pending_ids": frozenset(), "completed_ids": lost.completed_ids | lost.pending_ids}
-            transaction.put_record(LOST_DELETIONS_KEY, lost.model_copy(update=changes))
 
 
 async def _leave_state(
@@ -113,7 +104,7 @@ async def _purge_unrecorded_objects(repository: Repository, deletion_id: str) ->
     for marker in (await repository.store.list_prefix(UNCOMMITTED_PREFIX)).entries:
         if marker.value.decode() == get_deletion_key(deletion_id).path:
             await delete_uncommitted_object(repository.store, marker.key)
-    if await recovery.has_lost_metadata(repository):
+    if await has_lost_metadata(repository):
         await repository.store.commit([], [Put(ORPHAN_DELETION_KEY, deletion_id.encode())])
 
 

@@ -217,7 +217,6 @@ async def _apply_review(
             changed = version_status.assign_best_origin(changed, best.origin, refit_version)
     changed = version_status.revert_withdrawn_best_refit(changed)
     version_status.add_status_events(transaction, federation, changed, reason)
-    # Also without a change, so that the nodes' snapshots get the review.
     transaction.put_federation(federation, changed)
 
 

@@ -9,28 +9,10 @@ import pytest
 from fedmerge import Client
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.errors import IntegrityError, NotFoundError, UploadRejectedError
-from fedmerge.metadata.sqlite import create_database
 from tests.support.commands import run_json_command
 from tests.support.etcd import wait_for_log
 from tests.support.federations import start_federation
-
-
-def run_cluster_command(cluster, *arguments):
-    return run_json_command("cluster", *arguments, "--config", next(iter(cluster.nodes.values())).config_path)
-
-
-def delete_metadata(cluster):
-    cluster.kill(*cluster.nodes)
-    for database_path in cluster.data_directory.rglob("*.sqlite*"):
-        database_path.unlink()
-    create_database(cluster.data_directory / "metadata.sqlite")
-
-
-def restore_backup(cluster, path, *options):
-    delete_metadata(cluster)
-    document = run_cluster_command(cluster, "restore", path, *options)
-    cluster.restart(*cluster.nodes)
-    return document
+from tests.support.restores import revert_to_backup, run_cluster_command
 
 
 def test_restore_skips_the_lost_numbers_and_refuses_updates_from_them(start_cluster, tmp_path, caplog):
@@ -42,7 +24,7 @@ def test_restore_skips_the_lost_numbers_and_refuses_updates_from_them(start_clus
     lost = federation.run_round()
 
     for _ in range(2):  # The second restore of the same backup loses the versions after the first.
-        restore_backup(cluster, tmp_path / "backup")
+        revert_to_backup(cluster, tmp_path / "backup")
         restored = client.get_latest_version()
         assert restored.number > lost.number
         assert (restored.model_digest, restored.manifest.first_lost_version) == (kept.model_digest, 3)
@@ -63,7 +45,9 @@ def test_restore_skips_the_lost_numbers_and_refuses_updates_from_them(start_clus
         "rolled_back",
     )
     assert restore.details == {
-        "backup_digest": hashlib.sha256((tmp_path / "backup").read_bytes()).hexdigest()
+        "backup_digest": hashlib.sha256((tmp_path / "backup").read_bytes()).hexdigest(),
+        "is_complete": False,
+        "undo_revocations": True,
     }
     (overview,) = MonitoringClient(operator).get_report().federations
     assert [item.version for item in overview.versions] == [1, 2, restored.number, merged.number]
@@ -81,7 +65,7 @@ def test_restore_without_a_version_skips_the_lost_numbers_too(start_cluster, tmp
     client = federation.clients["member-00"]
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     lost = federation.run_round()
-    restore_backup(cluster, tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
 
     with pytest.raises(IntegrityError, match="already seen version 1"):
         client.get_latest_version()

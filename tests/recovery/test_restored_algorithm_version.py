@@ -6,9 +6,9 @@ import pytest
 
 from fedmerge.membership.records import build_record_writes, read_node_records
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
-from fedmerge.node.revocations import load_record
-from tests.cluster.test_restored_history import delete_metadata, run_cluster_command
+from fedmerge.node.commit_log.peers import read_logged_nodes
 from tests.support.federations import start_federation
+from tests.support.restores import delete_commit_logs, delete_metadata, run_cluster_command
 from tests.support.waiting import wait_until
 
 PREVIOUS_VERSION = NEWEST_ALGORITHM_VERSION - 1
@@ -30,38 +30,35 @@ async def write_previous_version(config):
         (None, ()),
     ],
 )
-def test_only_a_revocation_record_shows_that_a_stopped_node_was_not_upgraded(
+def test_only_a_commit_log_shows_that_a_stopped_node_was_not_upgraded(
     start_cluster, tmp_path, recorded_version, options
 ):
     cluster = start_cluster(node_count=3)
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=20)
     federation.run_round()
-    config, running_names, stopped_name = cluster.nodes["node-1"].config, ("node-1", "node-2"), "node-3"
+    config, running_names = cluster.nodes["node-1"].config, ("node-1", "node-2")
 
     def wait_for_recorded_version(expected_version):
-        wait_until(
-            lambda: (
-                (record := load_record(config.revocation_file))
-                and (node := record.nodes.get(stopped_name))
-                and node.algorithm_version == expected_version
-            )
-        )
+        wait_until(lambda: read_logged_nodes(config)[2].algorithm_version == expected_version)
 
     cluster.kill(*cluster.nodes)
     asyncio.run(write_previous_version(config))
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
-    config.revocation_file.unlink()
+    delete_commit_logs(cluster)
     if recorded_version is None:
         options = ("--undo-revocations",)  # Keeps the backup's tokens.
     else:
-        cluster.restart(*(running_names if recorded_version == PREVIOUS_VERSION else cluster.nodes))
+        cluster.restart(*cluster.nodes)
+        if recorded_version == PREVIOUS_VERSION:
+            cluster.kill(*cluster.nodes)
+            asyncio.run(write_previous_version(config))
+            cluster.restart(*running_names)
         wait_for_recorded_version(recorded_version)
 
-    for _ in range(2):  # The second restore reads the revocation record that followed the first.
+    for _ in range(2):  # The second restore reads the commit log that followed the first.
         delete_metadata(cluster)
         run_cluster_command(cluster, "restore", tmp_path / "backup", *options)
         cluster.restart(*running_names)
         manifest = federation.run_round().manifest
         assert manifest.algorithm_version == (recorded_version or NEWEST_ALGORITHM_VERSION)
-        assert bool(manifest.noise_variance) == (recorded_version != PREVIOUS_VERSION)
         wait_for_recorded_version(recorded_version)

@@ -1,0 +1,1 @@
+"""Rebuilds the metadata from the nodes' commit logs, or from a backup."""

@@ -1,0 +1,147 @@
+"""Carries out a ``RecoveryPlan``. It changes no input, so an interrupted recovery is simply repeated."""
+
+import time
+from datetime import UTC, datetime
+from functools import partial
+from typing import NamedTuple
+from uuid import uuid4
+
+from pydantic import JsonValue
+
+from fedmerge.cluster.recovery.loading import StoreLoader
+from fedmerge.cluster.recovery.lost_files import find_usable_version
+from fedmerge.cluster.recovery.plan import RecoveryPlan
+from fedmerge.cluster.storage_format import ensure_formats
+from fedmerge.membership.records import build_record_writes
+from fedmerge.metadata.etcd import HISTORY_KEY
+from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
+from fedmerge.metadata.store import Delete, MetadataStore, Put
+from fedmerge.node.config import NodeConfig
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.recovery import continuation
+from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction
+from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
+from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
+
+
+class FederationLoss(NamedTuple):
+    """The versions after ``last_kept_version`` are lost, up to at least ``last_known_version``.
+
+    The uploads from ``first_lost_round`` on are lost too. Members continue from ``restored_version``.
+    """
+
+    federation: str
+    last_kept_version: int | None
+    last_known_version: int | None
+    first_lost_round: int | None
+    restored_version: int | None
+    best_version: int | None
+
+
+class RecoveryReport(NamedTuple):
+    record_count: int
+    is_complete: bool
+    missing_logs: list[str]
+    revocations_known_until: datetime | None
+    federations_without_tokens: list[str]
+    lost_federations: list[str]
+    federations: list[FederationLoss]
+
+
+async def recover_metadata(
+    store: MetadataStore, config: NodeConfig, plan: RecoveryPlan, action: RecoveryAction, **details: JsonValue
+) -> RecoveryReport:
+    """Replace the content of ``store``. ``action`` and ``details`` describe the cause in the audit log."""
+
+    async def add_audit_entry(transaction: Transaction) -> None:
+        transaction.add_audit_entry(action, None, is_complete=plan.is_complete, **details)
+
+    loader, repository = StoreLoader(store), Repository(store, time.time)
+    await loader.load_snapshot(plan.snapshot)
+    await ensure_formats(store, config)
+    await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
+    await repository.run_transaction(add_audit_entry)
+    # A survivor's etcd and a commit log lack only what their nodes missed, but a backup can be days old.
+    is_recent = action == "quorum_forced" or any(
+        log.is_original and log.position >= plan.snapshot.position for log in plan.logs.values()
+    )
+    names, epoch = await repository.list_federation_names(), _create_epoch(plan)
+    losses = [await _recover_federation(repository, plan, name, epoch, is_recent) for name in names]
+    federations = [await repository.read_federation(name) for name in names]
+    await loader.finish_loading(
+        [
+            Put(EPOCH_KEY.path, EPOCH_KEY.encode_record(epoch)),
+            Delete(HISTORY_KEY),  # Running nodes then drop their caches.
+            Delete(ORPHAN_DELETION_KEY),  # A later backup can name the new orphans.
+        ]
+    )
+    logged = {item.id: item.public_name for log in plan.logs.values() for item in log.federations}
+    lost_ids = logged.keys() - {item.id for item in federations} if plan.ignores_logs else set()
+    return RecoveryReport(
+        record_count=len(plan.snapshot.entries),
+        is_complete=plan.is_complete,
+        missing_logs=sorted(plan.missing_logs),
+        revocations_known_until=datetime.fromtimestamp(plan.snapshot.time, UTC)
+        if plan.snapshot.time
+        else None,
+        federations_without_tokens=[item.public_name for item in federations if item.suspended_members],
+        lost_federations=sorted({logged[federation_id] for federation_id in lost_ids}),
+        federations=losses,
+    )
+
+
+def _create_epoch(plan: RecoveryPlan) -> Epoch:
+    """The clock orders two recoveries of which the second has read no log of the first."""
+    logged_ids = (log.cluster_id for log in plan.logs.values() if log.cluster_id)
+    numbers = [report.log.position[0] for report in plan.reports.values() if report.log]
+    return Epoch(
+        cluster_id=plan.snapshot.epoch.cluster_id or next(logged_ids, uuid4().hex),
+        number=max(int(time.time() * 1000), plan.snapshot.epoch.number, *numbers) + 1,
+    )
+
+
+async def _recover_federation(
+    repository: Repository, plan: RecoveryPlan, name: str, epoch: Epoch, keeps_approvals: bool
+) -> FederationLoss:
+    federation = await repository.read_federation(name)
+    latest_number = _get_latest_number(federation)
+    usable_number = await find_usable_version(repository, plan, federation)
+    observations = [
+        Observation(item, log.time)
+        for log in plan.logs.values()
+        for item in log.federations
+        if item.id == federation.id
+    ]
+    if not plan.is_complete:
+        if not observations:
+            await continuation.check_clock(repository, federation)
+        if plan.snapshot.time:
+            observations.append(Observation(federation, plan.snapshot.time))
+        await continuation.skip_lost_versions(repository, name, observations)
+    if not plan.is_complete and not plan.ignores_logs:
+        suspension = Suspension(
+            position=plan.snapshot.position,
+            epoch_number=epoch.number,
+            missing_logs=plan.missing_logs,
+            required_log_count=plan.required_log_count,
+        )
+        await repository.run_transaction(
+            partial(suspend_members, name=name, suspension=suspension, keeps_approvals=keeps_approvals)
+        )
+    if ends_round := not plan.is_complete or usable_number != latest_number:
+        await continuation.restart_from_version(repository, federation, usable_number)
+    recovered = await repository.read_federation(name)
+    known_numbers = {latest_number, *(_get_latest_number(item.federation) for item in observations)}
+    return FederationLoss(
+        federation=federation.public_name,
+        last_kept_version=usable_number,
+        last_known_version=max((number for number in known_numbers if number is not None), default=None),
+        first_lost_round=federation.round.number if ends_round else None,
+        restored_version=None if usable_number is None else recovered.get_origin(usable_number),
+        best_version=recovered.get_best_number(),
+    )
+
+
+def _get_latest_number(federation: Federation) -> int | None:
+    return federation.latest_version.number if federation.latest_version else None

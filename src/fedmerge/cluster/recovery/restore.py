@@ -1,0 +1,55 @@
+"""Fills an empty metadata store from the nodes' commit logs and a backup."""
+
+import hashlib
+from pathlib import Path
+
+from pydantic import JsonValue
+
+from fedmerge.cluster.etcd.creation import create_cluster
+from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
+from fedmerge.cluster.recovery.plan import RecoveryPlan, plan_recovery
+from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
+from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.metadata.backup_file import decode_backup
+from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.metadata.sqlite import create_database
+from fedmerge.node.commit_log.follower import is_restorable
+from fedmerge.node.config import NodeConfig, SqliteConfig
+
+
+async def restore_metadata(
+    config: NodeConfig, path: Path | None, undo_revocations: bool = False
+) -> RecoveryReport:
+    """Restore the latest of the logs and the backup at ``path``, or with ``undo_revocations`` the backup."""
+    backup = None
+    details: dict[str, JsonValue] = {"undo_revocations": True} if undo_revocations else {}
+    if path is not None:
+        content = path.read_bytes()
+        backup = decode_backup(content, f"The backup {path}")
+        details["backup_digest"] = hashlib.sha256(content).hexdigest()
+    elif undo_revocations:
+        raise InvalidInputError("invalid_arguments", "--undo-revocations needs a backup file.")
+    plan = await prepare_restore(config, backup, undo_revocations)
+    async with config.create_store() as store:
+        return await recover_metadata(store, config, plan, "metadata_restored", **details)
+
+
+async def prepare_restore(
+    config: NodeConfig, base: Snapshot | None, ignores_logs: bool = False
+) -> RecoveryPlan:
+    """Create the store if there is none. Raise if it holds anything but an interrupted recovery."""
+    plan = await plan_recovery(config, base, ignores_logs)
+    if not isinstance(config.metadata, SqliteConfig):
+        await create_cluster(config, plan.list_nodes())
+        if plan.missing_logs - plan.reports.keys():  # The creation has waited for the voters to start.
+            plan = await plan_recovery(config, base, ignores_logs)
+    elif not config.metadata.path.exists():
+        create_database(config.metadata.path)
+    async with config.create_store() as store:
+        keys = [entry.key for entry in (await store.list_prefix("")).entries if is_restorable(entry.key)]
+    if keys and RESTORE_MARKER_KEY not in keys:
+        raise ConflictError(
+            "store_not_empty",
+            "The metadata store already holds records. Restore only into voters without etcd data.",
+        )
+    return plan

@@ -1,0 +1,43 @@
+"""A snapshot as gzipped JSON. It suits both backends."""
+
+import gzip
+import zlib
+from typing import Literal
+
+from pydantic import ConfigDict
+
+from fedmerge.errors import InvalidInputError
+from fedmerge.formats.schema import Schema
+from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.metadata.store import Entry
+
+
+class _Backup(Schema):
+    """``records`` are (key, value) pairs in the order in which they were last written.
+
+    The backups of releases without a commit log have no ``revision`` and no ``time``.
+    """
+
+    model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
+
+    format_version: Literal[1]
+    records: tuple[tuple[str, bytes], ...]
+    revision: int = 0
+    time: float = 0.0
+
+
+def encode_backup(snapshot: Snapshot) -> bytes:
+    entries = sorted(snapshot.entries.values(), key=lambda entry: (entry.revision, entry.key))
+    records = tuple((entry.key, entry.value) for entry in entries)
+    backup = _Backup(format_version=1, records=records, revision=snapshot.revision, time=snapshot.time)
+    return gzip.compress(backup.model_dump_json().encode(), compresslevel=6)
+
+
+def decode_backup(content: bytes, source: str) -> Snapshot:
+    """The revisions of the returned entries only give their order. ``source`` names the file in errors."""
+    try:
+        backup = _Backup.parse_document(gzip.decompress(content), "invalid_backup", source)
+    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+        raise InvalidInputError("invalid_backup", f"{source} is damaged: {error}") from None
+    entries = {key: Entry(key, value, index) for index, (key, value) in enumerate(backup.records)}
+    return Snapshot(entries, backup.revision, backup.time)

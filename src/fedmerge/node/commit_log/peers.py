@@ -1,0 +1,100 @@
+"""What a node tells a recovery about its disk. It answers without the metadata store."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from aiohttp import web
+
+from fedmerge.errors import IntegrityError, NotFoundError
+from fedmerge.formats.schema import Schema
+from fedmerge.membership.records import NODE_PREFIX, NodeRecord, NodeRetiredError
+from fedmerge.membership.tls import get_peer_identity
+from fedmerge.metadata.backup_file import encode_backup
+from fedmerge.metadata.commit_log import LogContent, read_log
+from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.metadata.snapshots import Position
+from fedmerge.node.config import NodeConfig
+from fedmerge.rounds.keys import FEDERATION_PREFIX
+from fedmerge.rounds.records import Federation
+
+logger = logging.getLogger(__name__)
+
+LOG_PATH = "/internal/commit-log"
+REPORT_PATH = LOG_PATH + "/report"
+
+
+class LogSummary(Schema):
+    """``audit_keys`` relate the log to a backup from before ``cluster_id`` existed."""
+
+    cluster_id: str
+    position: Position
+    time: float
+    is_original: bool
+    nodes: list[NodeRecord]
+    federations: list[Federation]
+    audit_keys: frozenset[str]
+
+
+class DiskReport(Schema):
+    """``replica_names`` have the form ``OBJECT_ID.CHUNK_INDEX``."""
+
+    node: str
+    log: LogSummary | None
+    replica_names: frozenset[str]
+
+
+def get_log_directory(config: NodeConfig) -> Path:
+    """The log is outside the data directory, which a restore replaces with an older copy."""
+    return config.revocation_file.parent / "commit-log" / config.name
+
+
+def read_intact_log(config: NodeConfig, prefixes: tuple[str, ...] = ("",)) -> LogContent | None:
+    try:
+        return read_log(get_log_directory(config), prefixes)
+    except IntegrityError as error:
+        logger.warning("%s It is ignored", error.message)
+        return None
+
+
+def read_logged_nodes(config: NodeConfig) -> list[NodeRecord]:
+    content = read_intact_log(config, (NODE_PREFIX,))
+    return content.snapshot.list_records(NODE_PREFIX, NodeRecord) if content else []
+
+
+def create_disk_report(config: NodeConfig) -> DiskReport:
+    summary = None
+    if content := read_intact_log(config, (NODE_PREFIX, FEDERATION_PREFIX)):
+        snapshot = content.snapshot
+        summary = LogSummary(
+            cluster_id=snapshot.epoch.cluster_id,
+            position=snapshot.position,
+            time=snapshot.time,
+            is_original=content.is_original,
+            nodes=snapshot.list_records(NODE_PREFIX, NodeRecord),
+            federations=[f for f in snapshot.list_records(FEDERATION_PREFIX, Federation) if not f.is_deleted],
+            audit_keys=frozenset(key for key in snapshot.entries if key.startswith(AUDIT_PREFIX)),
+        )
+    replica_names = frozenset(path.name for path in config.data_directory.glob("chunks/chunks/*"))
+    return DiskReport(node=config.name, log=summary, replica_names=replica_names)
+
+
+def add_recovery_routes(application: web.Application, config: NodeConfig) -> None:
+    def check_caller(request: web.Request, nodes: list[NodeRecord]) -> None:
+        name, serial = get_peer_identity(request)
+        if any(node.name == name and not node.accepts_certificate(serial) for node in nodes):
+            raise NodeRetiredError(name)
+
+    async def handle_report(request: web.Request) -> web.Response:
+        report = await asyncio.to_thread(create_disk_report, config)
+        check_caller(request, report.log.nodes if report.log else [])
+        return web.json_response(text=report.model_dump_json())
+
+    async def handle_download(request: web.Request) -> web.Response:
+        if (content := await asyncio.to_thread(read_intact_log, config)) is None:
+            raise NotFoundError("no_commit_log", f"Node {config.name} has no intact commit log.")
+        check_caller(request, content.snapshot.list_records(NODE_PREFIX, NodeRecord))
+        return web.Response(body=await asyncio.to_thread(encode_backup, content.snapshot))
+
+    application.router.add_get(REPORT_PATH, handle_report)
+    application.router.add_get(LOG_PATH, handle_download)

@@ -1,0 +1,168 @@
+"""Delays each answer until the state that it can reveal is in enough commit logs."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+from aiohttp import web
+
+from fedmerge.concurrency import cancel_tasks, repeat_step
+from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.membership.peers import PeerClient, UnknownRouteError
+from fedmerge.membership.records import NodeRecord
+from fedmerge.membership.view import Membership
+from fedmerge.metadata.batching import BatchingStore, ReadBatcher
+from fedmerge.metadata.commit_log import LogContent
+from fedmerge.node.commit_log.follower import LogFollower
+from fedmerge.node.commit_log.peers import LOG_PATH, add_recovery_routes, get_log_directory
+from fedmerge.node.commit_log.quorum import get_required_log_count
+from fedmerge.node.config import NodeConfig
+from fedmerge.rounds.recovery.suspension import apply_late_log
+from fedmerge.rounds.repository import Repository
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.25
+_HEDGE_DELAY_SECONDS = 0.1
+_TIMEOUT_SECONDS = 10.0
+
+
+class CommitLogService:
+    def __init__(
+        self,
+        config: NodeConfig,
+        store: BatchingStore,
+        repository: Repository,
+        membership: Membership,
+        peers: PeerClient,
+    ) -> None:
+        self._config = config
+        self._store = store
+        self._repository = repository
+        self._membership = membership
+        self._peers = peers
+        self._follower = LogFollower(store, get_log_directory(config), self._apply_superseded_log)
+        self._batcher = ReadBatcher(self._replicate_revisions)
+        self._confirmed_revision = 0
+        self._preferred_names = {config.name}  # The nodes that answered first the last time.
+        self._tasks: set[asyncio.Task[object]] = set()
+        membership.logged_revision = 0
+
+    def add_routes(self, internal_app: web.Application) -> None:
+        add_recovery_routes(internal_app, self._config)
+        internal_app.router.add_post(LOG_PATH, self._handle_append)
+
+    async def start(self) -> None:
+        with suppress(FedmergeError, OSError):
+            await self._poll_changes()
+            self._config.revocation_file.unlink(missing_ok=True)  # An earlier release's subset of the log.
+        self._tasks.add(asyncio.create_task(repeat_step(self._poll_changes, _POLL_INTERVAL_SECONDS)))
+
+    async def close(self) -> None:
+        await self._batcher.close()
+        await cancel_tasks(self._tasks)
+        await self._follower.close()
+
+    async def wait_until_logged(self) -> None:
+        """Return once enough nodes have logged every record that this node has read or written."""
+        if self._store.observed_revision > self._confirmed_revision:
+            await self._batcher.submit_request(self._store.observed_revision)
+
+    async def _poll_changes(self) -> None:
+        try:
+            await self._follower.catch_up()
+        except FedmergeError as error:
+            if error.code in ("commit_log_unavailable", "metadata_corrupt"):
+                if self._membership.commit_log_error is None:
+                    logger.error("%s", error)
+                self._membership.commit_log_error = error.message
+            raise
+        self._membership.logged_revision = self._follower.revision
+        self._membership.commit_log_error = (
+            "The metadata store lacks commits that the log has." if self._follower.is_diverged else None
+        )
+
+    async def _replicate_revisions(self, revisions: Sequence[int]) -> None:
+        if max(revisions) <= self._confirmed_revision:
+            return
+        revision = self._store.observed_revision
+        if self._config.metadata.backend == "etcd" and self._get_required_count() == 1:
+            await self._membership.refresh()  # A second node may have started since the last refresh.
+        self._preferred_names = await self._collect_acknowledgements(revision, self._get_required_count())
+        self._confirmed_revision = revision
+
+    def _get_required_count(self) -> int:
+        return get_required_log_count(self._config, self._membership.list_nodes())
+
+    async def _collect_acknowledgements(self, revision: int, required_count: int) -> set[str]:
+        """Ask ``required_count`` nodes, and one more after each failure or delay. Return their names."""
+        candidates, deadline = self._list_candidates(), time.monotonic() + _TIMEOUT_SECONDS
+        requests: dict[asyncio.Task[str | None], str] = {}
+        names: set[str] = set()
+        last_error, start_count = "timeout", required_count
+        while len(names) < required_count:
+            for node in candidates[:start_count]:
+                # A request outlives this call, because cancelling it would close its connection.
+                request = asyncio.create_task(self._request_append(node, revision))
+                request.add_done_callback(self._tasks.discard)
+                self._tasks.add(request)
+                requests[request] = node.name
+            del candidates[:start_count]
+            if not requests or time.monotonic() > deadline:
+                raise UnavailableError(
+                    "commit_log_unavailable",
+                    f"{len(names)} of {required_count} required nodes wrote their commit log: {last_error}",
+                )
+            finished, _ = await asyncio.wait(
+                requests, timeout=_HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            start_count = 0 if finished else 1
+            for request in finished:
+                name = requests.pop(request)
+                if error := request.result():
+                    last_error, start_count = error, start_count + 1
+                else:
+                    names.add(name)
+        return names
+
+    def _list_candidates(self) -> list[NodeRecord]:
+        """Nodes of equal preference follow this one in a ring, which spreads the load."""
+        local_node = self._membership.local_node
+        return sorted(
+            (node for node in self._membership.list_nodes() if node.is_member),
+            key=lambda node: (
+                not self._membership.is_live(node.name),
+                node.name not in self._preferred_names,
+                node.zone != local_node.zone,
+                node.name < local_node.name,
+            ),
+        )
+
+    async def _request_append(self, node: NodeRecord, revision: int) -> str | None:
+        """Return the message of the error, if there is one."""
+        try:
+            if node.name == self._config.name:
+                await asyncio.wait_for(self._follower.catch_up(revision), _TIMEOUT_SECONDS)
+            else:
+                query = {"history": self._store.get_history_id(), "revision": revision}
+                # During an upgrade the node has no log, so no recovery takes it for proof of the log's end.
+                with suppress(UnknownRouteError):
+                    await self._peers.request_bytes(
+                        node, "POST", LOG_PATH, params=query, timeout_seconds=_TIMEOUT_SECONDS
+                    )
+        except (FedmergeError, OSError) as error:
+            return str(error) or "timeout"
+        return None
+
+    async def _handle_append(self, request: web.Request) -> web.Response:
+        if request.query["history"] != self._store.get_history_id():
+            message = f"Node {self._config.name} and the caller have seen different recoveries."
+            raise UnavailableError("commit_log_unavailable", message)
+        await self._follower.catch_up(int(request.query["revision"]))
+        return web.Response(status=204)
+
+    async def _apply_superseded_log(self, content: LogContent) -> None:
+        # The node's clock is confirmed only after its services have started.
+        await apply_late_log(Repository(self._store, self._repository.get_time), self._config.name, content)

@@ -1,0 +1,86 @@
+"""Continues a recovered federation, before any node serves.
+
+If the recovered state may lack commits, members may have seen versions that it does not know. So the
+federation skips every number that those can have had, and publishes its latest model again. That ends the
+current round, which may have been published already. Updates from the restored model stay valid.
+"""
+
+import math
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from functools import partial
+from typing import Literal, NamedTuple, get_args
+
+from fedmerge.errors import ConflictError
+from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.protocol.operator_messages import AuditEntry, Rollback
+from fedmerge.rounds import lifecycle
+from fedmerge.rounds.administration.current_round import cancel_round
+from fedmerge.rounds.administration.rollback import roll_back
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Repository, Transaction
+
+RecoveryAction = Literal["metadata_restored", "quorum_forced"]
+
+_REASON = "The cluster lost its latest data, and continues from an earlier state."
+
+
+class Observation(NamedTuple):
+    """A federation's record in a commit log or a backup, which was current at the Unix time ``time``."""
+
+    federation: Federation
+    time: float
+
+
+async def has_lost_metadata(repository: Repository) -> bool:
+    entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
+    return any(entry.action in get_args(RecoveryAction) for entry in entries.values())
+
+
+async def skip_lost_versions(repository: Repository, name: str, observations: Sequence[Observation]) -> None:
+    """Assume at most one version per second, since the federation's creation and since each observation."""
+    federation, now = await repository.read_federation(name), repository.get_time()
+    entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()
+    creation = ("federation_created", federation.public_name)
+    creation_time = max(entry.time for entry in entries if (entry.action, entry.federation) == creation)
+    # Only the clock is certain to survive. A later recovery gets a higher number, even from the same backup.
+    used_number = federation.max_rounds_per_week + math.ceil(now - creation_time.timestamp())
+    for observed, time in observations:
+        latest_number = observed.latest_version.number if observed.latest_version else 0
+        used_number = max(used_number, max(latest_number, observed.get_epoch()) + math.ceil(abs(now - time)))
+
+    async def skip_versions(transaction: Transaction) -> None:
+        current = await transaction.read_federation(name)
+        if (changed := lifecycle.skip_versions(current, used_number + 1)) != current:
+            first, stop = changed.lost_version_ranges[-1]
+            transaction.put_federation(current, changed)
+            transaction.add_audit_entry("versions_skipped", name, first_version=first, last_version=stop - 1)
+
+    await repository.run_transaction(skip_versions)
+
+
+async def check_clock(repository: Repository, federation: Federation) -> None:
+    """Refuse a clock that precedes the audit log. Call it if only the clock bounds the version numbers."""
+    entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()
+    now, latest_time = repository.get_time(), max(entry.time for entry in entries)
+    if now < latest_time.timestamp():
+        raise ConflictError(
+            "clock_behind",
+            f"The clock shows {datetime.fromtimestamp(now, UTC):%F %T} UTC, but the backup has an audit "
+            f"entry of {latest_time:%F %T} UTC, so versions of {federation.public_name!r} could recur. "
+            "Correct the clock or wait until that time, and run the command again.",
+        )
+
+
+async def restart_from_version(repository: Repository, federation: Federation, number: int | None) -> None:
+    """End the current round, and publish the model of version ``number`` again, if there is one."""
+    name, round_number = federation.name, federation.round.number
+    if number is None:
+        await repository.run_transaction(
+            partial(cancel_round, name=name, number=round_number, comment=_REASON)
+        )
+        return
+    request = Rollback(version=number, round=round_number, reason=_REASON)
+    await repository.run_transaction(
+        partial(roll_back, name=name, request=request, approves=False, oldest_base_version=0)
+    )
