@@ -160,6 +160,9 @@ class Membership:
     def is_live(self, name: str) -> bool:
         return self.get_heartbeat(name) is not None
 
+    def is_link_slow(self, name: str) -> bool:
+        return self._peers.transfers.is_slow(name)
+
     def get_heartbeat(self, name: str) -> Heartbeat | None:
         """The pid and disk usage that a live node last reported, or ``None`` if it is not live."""
         node, heartbeat = self._nodes.get(name), self._heartbeats.get(name)

@@ -105,7 +105,12 @@ class ChunkReader:
 
     async def _read_small_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         names = filter(self._membership.is_live, stored_object.replicas[index])
-        holders = [node for node in map(self._membership.get_node, names) if node]
+        nodes = filter(None, map(self._membership.get_node, names))
+        holders = [
+            node
+            for node in nodes
+            if self._access.is_local(node) or not self._membership.is_link_slow(node.name)
+        ]
         if holders and not any(map(self._access.is_local, holders)):
             header = ChunkHeader(
                 object_id=stored_object.object_id, index=index, chunk=stored_object.chunks[index]
@@ -189,6 +194,7 @@ class ChunkReader:
             key=lambda node: (
                 not self._membership.is_live(node.name),
                 node.name not in holders,
+                self._membership.is_link_slow(node.name),
                 node.zone != self._membership.local_node.zone,
                 random.random(),
             ),

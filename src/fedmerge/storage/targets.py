@@ -95,6 +95,7 @@ class TargetSelector:
         heartbeat = self._membership.get_heartbeat(name)
         is_full = heartbeat is not None and heartbeat.free_bytes < 1.25 * self._settings.reserved_disk_bytes
         is_slow = not is_primary and time.monotonic() < self._slow_until.get(name, 0.0)
+        is_slow |= self._membership.is_link_slow(name)
         return is_full or is_slow or time.monotonic() < self._avoided_until.get(name, 0.0)
 
     def _partition_candidates(
