@@ -218,6 +218,7 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     number = dict(federation.lost_version_ranges).get(successor, successor)
     new_fields = (
         "carried_inputs",
+        "input_scale",
         "mean_step_digest",
         "refitted_classifier_digest",
         "noise_variance",

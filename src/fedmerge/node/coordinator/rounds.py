@@ -321,6 +321,7 @@ class RoundDriver:
                     "objective": result.objective,
                     "unaligned_objective": result.unaligned_objective,
                     "aligned": result.aligned,
+                    "input_scale": result.input_scale,
                 },
             )
         )
