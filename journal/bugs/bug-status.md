@@ -5,8 +5,8 @@ never in a release. The [README](../../README.md#known-issues) tells how to avoi
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 73 | 205 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 22 | 48 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 219 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 34 |
 | Open | It has no fix. | 6 | 14 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
@@ -32,7 +32,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K12 | Classes without training images vanished | Fixed | `tests/merge/classifier/test_accuracy.py::test_classes_without_samples_keep_their_accuracy_while_the_features_move` | [k12-untrained-classes](k12-untrained-classes.md) | A round of only a few new classes is a [separate bug](few-new-classes-misplace-old.md). |
 | K13 | Better or unchanged versions were withdrawn | Partly fixed | `tests/torch/test_scores.py::test_default_score_of_a_cross_entropy_follows_the_ranking_and_not_the_calibration`<br>`tests/torch/test_member_status.py::test_training_outlasts_an_outage_and_ends_when_its_base_is_withdrawn`<br>`tests/rounds/test_score_comparison.py::test_noise_of_five_small_held_out_sets_withdraws_no_unchanged_model` (xfail) | [k13-loss-score-withdrawals](k13-loss-score-withdrawals.md) | Noise still withdraws up to 0.6% of unchanged models. No new attempt is recorded. |
 | K14 | Logit order and labels were wrong after `catalog add` | Fixed | `tests/torch/test_member_stacks.py::test_logits_follow_the_catalog_whatever_the_size_of_the_classifier`<br>`tests/torch/test_member_stacks.py::test_validation_set_with_other_class_directories_is_renumbered` | [k14-logit-order](k14-logit-order.md) | |
-| K15 | Label counts were stale or from one shard | Partly fixed | `tests/torch/test_member_streams.py::test_prior_moves_from_the_last_rounds_counts_to_this_rounds`<br>`tests/torch/test_label_counts.py::test_counts_follow_an_endless_distributed_balancing_sampler`<br>`tests/torch/test_member_ranks.py::test_update_depends_on_neither_restarts_nor_the_rank_count`<br>`tests/torch/test_member_shards.py::test_samples_that_a_generator_synthesizes_count_once_per_rank` (xfail) | [k15-stale-label-counts](k15-stale-label-counts.md), [shards-taken-for-copies](shards-taken-for-copies.md) | Shards that differ only by a generator count once. A statistical comparison of ranks miscounted more cases. |
+| K15 | Label counts were stale or from one shard | Fixed | `tests/torch/test_member_streams.py::test_prior_moves_from_the_last_rounds_counts_to_this_rounds`<br>`tests/torch/test_label_counts.py::test_counts_follow_an_endless_distributed_balancing_sampler`<br>`tests/torch/test_member_ranks.py::test_update_depends_on_neither_restarts_nor_the_rank_count`<br>`tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` | [k15-stale-label-counts](k15-stale-label-counts.md), [shards-taken-for-copies](shards-taken-for-copies.md) | The member [declares its sharding](../design/declared-sharding.md). |
 | K16 | A two-step optimizer lost its hooks | Fixed | `tests/torch/test_optimizer_wrappers.py::test_two_step_optimizer_is_clipped` | [k16-two-step-optimizer](k16-two-step-optimizer.md) | |
 | K17 | Long training was rejected, and accidents passed | Partly fixed | `tests/torch/test_training_lengths.py::test_member_with_ten_times_the_epochs_is_merged_in_every_round`<br>`tests/merge/test_outliers.py::test_exploded_normalisation_gains_are_rejected_without_an_honest_majority`<br>`tests/merge/test_outliers.py::test_a_round_in_which_every_input_exploded_is_refused`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` (xfail) | [k17-long-training-and-accidents](k17-long-training-and-accidents.md), [accident-among-three-inputs](accident-among-three-inputs.md) | An unreported wrong rate among three inputs keeps weight. Rejecting by size rejected honest members. |
 | K18 | Huge finite statistics spoiled the model | Partly fixed | `tests/merge/test_outliers.py::test_exploded_statistics_are_rejected`<br>`tests/merge/test_outliers.py::test_discounted_class_means_hardly_move_the_classifier`<br>`tests/properties/test_honest_federations.py::test_a_moderately_scaled_feature_map_costs_at_most_one_point` (xfail) | [k18-huge-statistics](k18-huge-statistics.md) | A discount was added, but a factor of 8 can stay within the honest range. |
@@ -54,7 +54,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
 | K36 | A name reused under 0.1.0 inherited data | Fixed | `tests/cluster/test_conversion.py::test_holders_of_a_name_that_release_0_1_0_reused_are_separated` | [k36-reused-name-after-upgrade](k36-reused-name-after-upgrade.md) | |
-| K37 | The default noise could be averaged away | Partly fixed | `tests/torch/test_noise_seed.py::test_default_noise_repeats_for_a_member_and_differs_between_members` (one case xfail) | [k37-default-noise-seed](k37-default-noise-seed.md) | A base outside the state directory identifies no member. Seeds per user or from the images were rejected as unsafe. |
+| K37 | The default noise could be averaged away | Partly fixed | `tests/torch/test_noise_seed.py::test_default_noise_repeats_for_a_member_and_differs_between_members` | [k37-default-noise-seed](k37-default-noise-seed.md) | A base outside the state directory identifies no member. Seeds per user or from the images were rejected as unsafe. |
 | K38 | Changing tokens had no rate limit; the browser's CA had no constraints | Fixed | `tests/api/test_rate_limits.py::test_changing_invalid_tokens_are_limited_and_valid_ones_of_that_address_are_not`<br>`tests/monitoring/test_dashboard_ca.py::test_browser_refuses_a_certificate_of_the_cluster_for_another_address` | [k38-invalid-tokens-and-browser-ca](k38-invalid-tokens-and-browser-ca.md) | |
 | K39 | A backup of 0.1.0 approved a version | Fixed | `tests/cluster/test_conversion.py::test_restored_backup_of_release_0_1_0_approves_no_version` | [k39-old-backup-approves-version](k39-old-backup-approves-version.md) | |
 | K40 | A withdrawal used up an exchange | Fixed | `tests/api/test_version_status.py::test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit` | [k40-withdrawal-spends-exchange](k40-withdrawal-spends-exchange.md) | |
@@ -150,46 +150,32 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An accident among three inputs kept too much weight](accident-among-three-inputs.md) | `tests/merge/test_outliers.py::test_an_accident_among_three_inputs_hardly_enters_the_merged_weights`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` (xfail) |
 | [Personalisation fitted augmented copies of its held-out samples](augmented-held-out-samples.md) | `tests/torch/test_personalization.py::test_augmented_copies_of_held_out_samples_are_not_fitted` (one case xfail) |
 | [A discount among three inputs exposed a member's buffers](discount-exposes-buffers.md) | `tests/merge/test_blinding.py::test_discounted_third_input_does_not_reveal_a_buffer`<br>`tests/merge/test_blinding.py::test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third` (xfail) |
-| [`Member` hung on an endless loader over an indexed data set](endless-indexed-loader.md) | `tests/torch/test_member_streams.py::test_loss_function_reads_one_epoch_of_an_indexed_loader`<br>`tests/torch/test_member_streams.py::test_sample_count_ends_an_endless_loader_subclass_in_create_update` (xfail) |
 | [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` (xfail) |
 | [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` (xfail) |
 | [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` No xfail test for a new node id. |
-| [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused`<br>`tests/torch/test_member_collectives.py::test_overload_of_a_collective_on_an_isolated_rank_is_refused` (xfail) |
 | [An honest diagonal update was rejected as random weights](honest-diagonal-update-rejected.md) | `tests/properties/test_honest_federations.py::test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [The discount of another start depended on the inputs' order](input-order-changes-discount.md) | `tests/merge/test_outliers.py::test_only_long_training_explains_weights_that_lost_the_base`<br>`tests/merge/test_outliers.py::test_another_start_is_discounted_if_training_moves_three_base_norms` (xfail) |
 | [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
-| [Reordered copies with left padding counted as shards](left-padded-copies-count-as-shards.md) | `tests/torch/test_member_shards.py::test_reordered_sequences_with_left_padding_count_once`<br>`tests/torch/test_member_shards.py::test_reordered_sequences_with_nonzero_padding_count_once` (xfail) |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
 | [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) |
 | [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` (xfail) |
 | [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | `tests/node/test_coordinator_faults.py::test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge`<br>`tests/node/test_coordinator_faults.py::test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge` (xfail) |
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
-| [Several ranks counted the data once per rank, or only rank 0's shard](ranks-count-copies-or-one-shard.md) | `tests/torch/test_member_shards.py::test_update_counts_each_sample_of_two_ranks_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_is_reseeded_by_rank_in_each_pass_count_once` (xfail) |
 | [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) |
 | [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` (xfail) |
-| [Copies in another order counted as shards](reordered-copies-get-no-noise.md) | `tests/torch/test_member_shards.py::test_rare_class_gets_noise_if_ranks_hold_reordered_copies`<br>`tests/torch/test_member_shards.py::test_reordered_augmented_copies_count_once` (xfail) |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
-| [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` (one case xfail) |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
-| [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_copies_whose_augmentation_cannot_be_seeded_count_once` (xfail)<br>`tests/torch/test_member_shards.py::test_padding_of_a_stream_that_accelerate_shards_is_not_counted` (xfail) |
-| [A batch of only unreadable samples ended `finish_round`](batch-of-unreadable-samples.md) | `tests/torch/test_short_batches.py::test_round_completes_if_the_sample_that_drop_last_omits_is_none`<br>`tests/torch/test_short_batches.py::test_update_skips_a_batch_whose_inputs_are_all_none` (xfail) |
-| [A BatchNorm without running statistics got batches of one class](batch-norm-class-order.md) | `tests/torch/test_batch_statistics.py::test_personalized_accuracy_does_not_depend_on_the_dataset_order`<br>`tests/torch/test_batch_statistics.py::test_rare_class_mean_does_not_depend_on_the_importance_sample_count` (xfail) |
-| [A BatchNorm without running statistics got a batch of one sample](batch-norm-single-sample.md) | `tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_a_remainder_of_one_sample`<br>`tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_one_held_out_sample` (xfail) |
-| [The comparison of ranks gave `collate_fn` a short batch](short-batch-in-rank-comparison.md) | `tests/torch/test_member_shards.py::test_ranks_are_compared_if_collate_fn_requires_full_batches`<br>`tests/torch/test_member_shards.py::test_round_on_one_rank_completes_if_collate_fn_requires_full_batches` (xfail) |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
 | [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/cluster/test_repeated_recoveries.py::test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_with_only_outdated_records_keeps_a_federation_whose_deletion_was_undone` (xfail) |
 | [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) |
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
-| [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_copies_count_once_if_one_rank_references_an_unused_generator`<br>`tests/torch/test_member_shards.py::test_copies_count_once_if_workers_use_one_of_several_generators` (xfail) |
-| [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs`<br>`tests/torch/test_member_arguments.py::test_argument_of_the_loop_that_changes_only_later_batches_is_refused` (xfail) |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
 | [Members erased an absent member's classes in a classifier without a discriminant](averaged-classifier-rows.md) | `tests/torch/test_cosine_head.py`<br>`tests/torch/test_averaged_classifiers.py` |
 | [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members`<br>`tests/torch/test_untrained_classes.py::test_untrained_classes_lose_less_than_ten_points_with_three_members` (xfail) |
-| [Integer `classes` in another order were no longer renumbered](integer-classes-not-renumbered.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` (one case xfail) |
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
 | [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
 | [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) |
@@ -200,6 +186,20 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
+| [`Member` hung on an endless loader over an indexed data set](endless-indexed-loader.md) | `tests/torch/test_member_streams.py::test_loss_function_reads_one_epoch_of_an_indexed_loader`<br>`tests/torch/test_member_streams.py::test_sample_count_ends_an_endless_loader_subclass_in_create_update` |
+| [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused`<br>`tests/torch/test_member_collectives.py::test_overload_of_a_collective_on_an_isolated_rank_is_refused` |
+| [Reordered copies with left padding counted as shards](left-padded-copies-count-as-shards.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
+| [Several ranks counted the data once per rank, or only rank 0's shard](ranks-count-copies-or-one-shard.md) | `tests/torch/test_member_shards.py::test_update_counts_each_sample_of_two_ranks_once`<br>`tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
+| [Copies in another order counted as shards](reordered-copies-get-no-noise.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
+| [The drift correction counted steps that early stopping had undone](restored-weights-keep-later-steps.md) | `tests/torch/test_member_restored_weights.py::test_steps_after_the_restored_weights_do_not_count` |
+| [Disjoint shards counted as one rank's](shards-taken-for-copies.md) | `tests/torch/test_member_shards.py::test_loaders_beyond_the_read_limit_count_each_sample_once`<br>`tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
+| [A batch of only unreadable samples ended `finish_round`](batch-of-unreadable-samples.md) | `tests/torch/test_short_batches.py::test_round_completes_if_the_sample_that_drop_last_omits_is_none`<br>`tests/torch/test_short_batches.py::test_update_skips_a_batch_whose_inputs_are_all_none` |
+| [A BatchNorm without running statistics got batches of one class](batch-norm-class-order.md) | `tests/torch/test_batch_statistics.py::test_personalized_accuracy_does_not_depend_on_the_dataset_order`<br>`tests/torch/test_batch_statistics.py::test_rare_class_mean_does_not_depend_on_the_importance_sample_count` |
+| [A BatchNorm without running statistics got a batch of one sample](batch-norm-single-sample.md) | `tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_a_remainder_of_one_sample`<br>`tests/torch/test_short_batches.py::test_personalization_without_running_statistics_accepts_one_held_out_sample` |
+| [The comparison of ranks gave `collate_fn` a short batch](short-batch-in-rank-comparison.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it`<br>`tests/torch/test_member_shards.py::test_round_on_one_rank_completes_if_collate_fn_requires_full_batches` |
+| [An unused generator made copies count as shards](unused-generator-shifts-seeds.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
+| [A `PeftModel` was called without `token_type_ids`](wrapper-drops-keyword-argument.md) | `tests/torch/test_member_arguments.py::test_dictionary_batch_reaches_a_wrapped_model_through_kwargs`<br>`tests/torch/test_member_arguments.py::test_argument_of_the_loop_that_changes_only_later_batches_is_refused` |
+| [Integer `classes` in another order were no longer renumbered](integer-classes-not-renumbered.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` |
 | [Rounding to 16 bits distorted the mean step and removed privacy noise](16-bit-rounding-of-changes.md) | `tests/merge/test_16_bit_changes.py::test_a_reduced_step_does_not_change_the_mean_step` |
 | [Abandoned long polls blocked their member](abandoned-long-polls.md) | `tests/api/test_rate_limits.py::test_abandoned_long_polls_do_not_count_as_in_progress` |
 | [An absent member blocked the first review](absent-member-blocks-first-review.md) | `tests/api/test_version_status.py::test_members_that_do_not_report_delay_the_first_review_only_until_the_seal` |
@@ -251,7 +251,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The first step did not check the loop's arguments](first-step-skips-argument-check.md) | `tests/torch/test_member_arguments.py::test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_first_step` |
 | [A complete float16 checkpoint was refused](float16-checkpoint-refused.md) | `tests/torch/test_member_checkpoints.py::test_16_bit_checkpoint_may_round_a_parameter_to_its_starting_value` |
 | [The guide's remedy for `etcd_cluster_differs` was refused](force-quorum-beside-second-cluster.md) | None; only the guide changed. |
-| [Equal seeds made rejection sampling loop forever](generators-share-one-seed.md) | `tests/torch/test_member_shards.py::test_fixed_seeds_give_each_generator_a_distinct_sequence` |
+| [Equal seeds made rejection sampling loop forever](generators-share-one-seed.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [A group named `classes/<another group>` got honest inputs rejected](group-name-collides-with-result-key.md) | `tests/merge/test_group_names.py::test_a_group_may_be_named_like_a_result_key_of_another_group` |
 | [A call to etcd timed out in the client's own handshake queue](handshake-queue-counts-toward-timeout.md) | `tests/metadata/test_etcd_faults.py::test_call_does_not_time_out_while_the_handshake_queue_advances` |
 | [`cluster nodes --wait` counted replicas that were truncated on a running node](health-counts-truncated-replicas.md) | `tests/storage/test_replica_counts.py::test_health_counts_a_file_that_is_truncated_after_its_first_check` |
@@ -298,7 +298,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A merge that replaced several pruned merges got no noise](noise-after-several-pruned-merges.md) | `tests/rounds/test_disclosure.py::test_several_pruned_merges_without_noise_need_as_much_noise_as_one` |
 | [A repeated merge got no noise if its changes were not sampled](noise-for-unsampled-changes.md) | `tests/rounds/test_disclosure.py::test_unknown_changes_of_the_same_members_need_noise` |
 | [The noise of a repeated merge ignored a classifier with named classes](noise-ignores-named-rows.md) | `tests/end_to_end/test_differencing.py::test_named_classifier_rows_decide_the_noise_in_any_row_order` |
-| [Shards of one-hot features counted as copies](one-hot-shards-count-as-copies.md) | `tests/torch/test_member_shards.py::test_one_hot_samples_of_two_ranks_count_once` |
+| [Shards of one-hot features counted as copies](one-hot-shards-count-as-copies.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [OpenSSL refused nodes with IPv4 addresses under `dashboard-ca.crt`](openssl-refuses-dashboard-ca.md) | `tests/cluster/test_provisioning.py::test_openssl_accepts_each_node_under_the_dashboard_ca` |
 | [An erasure after a restore was complete one pass too early](orphan-outlives-complete.md) | `tests/storage/test_collection.py::test_orphan_whose_tombstone_a_peer_writes_meanwhile_is_deleted_in_the_same_pass` |
 | [A request to a starting node could hang for 120 s](orphaned-connection-at-start.md) | `tests/api/test_listener_closing.py::test_closing_ends_connections_at_every_stage_of_their_admission` |
@@ -373,7 +373,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A stopped fork server stalled a round](stopped-fork-server-stalls-a-round.md) | `tests/node/test_fork_timeouts.py::test_round_publishes_although_all_fork_servers_are_stopped` |
 | [No update could name a stored class that is not in NFC](stored-catalog-not-in-nfc.md) | `tests/end_to_end/test_unusual_documents.py::test_update_can_name_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd` |
 | [A corrupt input was reported as `merge_failed`](task-error-loses-its-code.md) | `tests/node/test_coordinator_faults.py::test_input_that_a_task_finds_corrupt_is_the_delay_reason` |
-| [A transient read error doubled a member's weight](transient-error-pads-one-rank.md) | `tests/torch/test_member_shards.py::test_copies_count_once_after_a_transient_error_in_the_short_batch` |
+| [A transient read error doubled a member's weight](transient-error-pads-one-rank.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [`cluster nodes --wait` missed one truncated replica among many](truncated-replica-among-many.md) | `tests/storage/test_chunk_store.py::test_check_compares_all_sizes_while_time_remains` |
 | [Two restores removed a webhook that had replaced another](two-restores-remove-a-replaced-webhook.md) | `tests/cluster/test_restored_webhooks.py::test_restores_remove_exactly_the_removed_webhooks` |
 | [A cluster with two voters raised no alert](two-voters-raise-no-alert.md) | `tests/cluster/test_voter_redundancy.py::test_alert_fires_while_the_cluster_has_two_voters` |
@@ -385,7 +385,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [An `unpack_batch` that modified its batch normalised it twice](unpack-batch-runs-twice.md) | `tests/torch/test_member_arguments.py::test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one` |
 | [An upload was rejected while a stopped node had its intact replica](unrecorded-replica-counts-as-absent.md) | `tests/storage/test_replica_counts.py::test_absence_is_confirmed_only_after_every_member_has_answered` |
 | [Every update of a `loralib` model was refused](untrained-adapter-spec.md) | `tests/torch/test_model_isolation.py::test_folding_adapter_has_the_same_spec_before_and_after_training` |
-| [With `loss_function`, an unused string made copies count once per rank](unused-strings-distinguish-ranks.md) | `tests/torch/test_member_shards.py::test_strings_distinguish_ranks_only_if_loss_function_reads_them` |
+| [With `loss_function`, an unused string made copies count once per rank](unused-strings-distinguish-ranks.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [A full disk under standard output gave a traceback](unwritable-standard-output.md) | `tests/cli/test_frame.py::test_unwritable_standard_output_gives_no_traceback` |
 | [The output check misread safetensors headers](update-check-misreads-headers.md) | `tests/cli/test_local_files.py::test_update_of_another_writer_is_not_replaced` |
 | [`load_version` crashed if only some ranks had a `validation_loader`](validation-loader-on-one-rank.md) | `tests/torch/test_member_ranks.py::test_load_version_needs_a_validation_loader_on_no_more_than_one_rank` |
@@ -399,7 +399,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Withdrawing an unused version replaced the best one](withdrawal-replaces-unrelated-best.md) | `tests/api/test_version_status.py::test_withdrawal_of_a_successor_without_a_refitted_classifier_keeps_the_best_version` |
 | [A coordinator sent tasks to workers with another task graph](workers-of-another-release.md) | `tests/node/test_task_graph_version.py::test_worker_refuses_the_channel_of_an_earlier_release` |
 | [The drift correction was wrong after an aligned merge](drift-correction-after-alignment.md) | `tests/torch/test_member.py::test_aligned_merge_resets_the_corrections` |
-| [Validation labels were renumbered although `classes` held the labels](classes-attribute-holds-labels.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` (one case xfail) |
+| [Validation labels were renumbered although `classes` held the labels](classes-attribute-holds-labels.md) | `tests/torch/test_member_stacks.py::test_integer_classes_are_renumbered_unless_they_are_the_labels` |
 | [A voter with an unreadable revocation list raised no alert](no-alert-for-unreadable-revocation-list.md) | `tests/monitoring/test_health.py::test_voter_with_an_unreadable_revocation_list_raises_an_alert` |
 | [The refitted classifier omitted the classifier's aliases](refitted-classifier-omits-aliases.md) | `tests/torch/test_member_aliases.py::test_round_publishes_if_the_classifier_has_two_names` |
 | [The guide's rolling restart blocked after the certificates had expired](restart-after-expired-certificates.md) | None; only the guide changed. |
