@@ -137,8 +137,6 @@ def list_expected_tensors(spec: ModelSpec, importance: ImportanceKind) -> dict[s
     expected = {
         WEIGHT_PREFIX + tensor.name: ExpectedTensor(tensor.shape, (tensor.dtype,)) for tensor in spec.tensors
     }
-    if spec.classifier is not None:
-        expected.update(_list_dense_statistics(spec.class_count, spec.feature_count))
     factored_names: set[str] = set()
     if importance == "kronecker":
         expected.update(_list_kronecker_tensors(spec))
@@ -169,6 +167,8 @@ def _list_kronecker_tensors(spec: ModelSpec) -> Iterator[tuple[str, ExpectedTens
         yield keys.output_diagonal, ExpectedTensor((output_count,), output_dtypes)
         gradient = ExpectedTensor((_RANK, output_count + input_count + 1), ("BF16", "F32"), is_required=False)
         yield get_base_gradient_key(layer.name), gradient
+        if layer.name == spec.classifier:
+            yield from _list_dense_statistics(output_count, input_count)
 
 
 def _list_dense_statistics(class_count: int, feature_count: int) -> Iterator[tuple[str, ExpectedTensor]]:

@@ -229,15 +229,16 @@ def _create_tensors(
     Unit rows are stored with the median norm of ``stored_weight``, which sets their effective learning rate.
     """
     head, (weight, bias), tensors = inputs.plan.spec.classifier_head, discriminant, {}
-    if head.bias is None:
-        absorb_bias(weight, bias, classes, parameters)
-    elif inputs.is_frozen(head.bias):
+    has_free_bias = head.bias is not None and not inputs.is_frozen(head.bias)
+    if head.bias is not None and has_free_bias:
+        tensors[head.bias] = np.zeros_like(bias) if head.has_unit_rows else bias / bias_scale
+    elif head.bias is not None:
         tensors[head.bias] = inputs.read_aligned(0, head.bias).astype(np.float64)
-        absorb_bias(weight, bias - bias_scale * tensors[head.bias], classes, parameters)
-    else:
-        tensors[head.bias] = bias / bias_scale
+        bias = bias - bias_scale * tensors[head.bias]
     if head.has_unit_rows:
         norm = float(np.median(compute_row_norms(sample_evenly(stored_weight, parameters.large_sample_size))))
         weight = normalize_rows(fit_unit_rows(weight, classes, parameters), norm)
+    elif not has_free_bias:
+        absorb_bias(weight, bias, classes, parameters)
     tensors[head.weight] = weight
     return {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}

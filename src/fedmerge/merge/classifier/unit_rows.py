@@ -5,8 +5,6 @@ are turned toward the directions in which neighbours differ until they reach the
 journal/design/classifier-heads.md compares the alternatives.
 """
 
-import math
-
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
@@ -37,7 +35,7 @@ def fit_unit_rows(weight: Array, classes: GaussianClasses, parameters: Classifie
     between = multiply_by_transpose(offsets[sample]) / np.float32(sample.size)
     directions = normalize_rows(offsets + classes.center)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
-    deviation = pairs.measure_margin(weight).deviation
+    deviation, separation = pairs.measure_margin(weight)
     for between_weight in _BETWEEN_CLASS_WEIGHTS:
         damping = (
             (_DAMPING + _DAMPING_PER_WEIGHT * between_weight) * sum_floats(within.diagonal()) / len(within)
@@ -47,23 +45,29 @@ def fit_unit_rows(weight: Array, classes: GaussianClasses, parameters: Classifie
         scale = deviation / (pairs.measure_margin(rows).deviation or 1.0)
         if scale <= 1:
             break
+    # Near a class's mean, a larger cosine acts as the bias that the discriminant gives to an uncertain mean.
+    errors = np.minimum(classes.errors, dot_rows(classes.means, classes.means))
+    biases = parameters.uncertainty_bias * (errors - np.median(errors[sample]))
+    biases *= pairs.measure_margin(rows).deviation / max(separation, 1)
+    feature_norm = float(np.median(compute_row_norms(offsets[sample] + classes.center)))
+    rows = _equalize_cosines(rows, directions, sample, biases[:, None] / feature_norm)
     rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
     rows *= np.float32(min(scale, _MAX_NORM / compute_row_norms(rows).max()))
     moment = multiply_by_transpose(classes.center[None], add_to=within + between)
     return equalize_row_norms(rows, _find_unused_axis(moment))
 
 
-def _equalize_cosines(rows: Array, directions: Array, sample: Array) -> Array:
-    """Return unit ``rows`` with the same cosine to each class's mean direction, which replaces a bias."""
+def _equalize_cosines(rows: Array, directions: Array, sample: Array, offsets: Array | float = 0.0) -> Array:
+    """Return unit ``rows`` whose cosines with their classes' ``directions`` are equal, up to ``offsets``."""
     norms = compute_row_norms(rows) * rows.any(axis=1, keepdims=True)
     lengths = np.minimum(norms / (_MIN_RELATIVE_NORM * float(np.median(norms[sample])) or 1.0), 1)
     rows = normalize_rows(rows)
     cosines = dot_rows(rows, directions)
-    cosine = min(max(sum_floats(cosines[sample]) / sample.size, 0), 1)
-    rows = normalize_rows(
-        rows - cosines.astype(np.float32)[:, None] * directions, math.sqrt(1 - cosine * cosine)
+    targets = np.clip(sum_floats(cosines[sample]) / sample.size + offsets, 0, _MAX_NORM).astype(np.float32)
+    rows -= cosines.astype(np.float32)[:, None] * directions
+    return normalize_rows(
+        normalize_rows(rows, np.sqrt(1 - targets * targets)) + targets * directions, lengths
     )
-    return normalize_rows(rows + np.float32(cosine) * directions, lengths)
 
 
 def _find_unused_axis(moment: Array) -> Array:

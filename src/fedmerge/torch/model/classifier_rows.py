@@ -20,7 +20,7 @@ _CLASS_COUNT_ATTRIBUTE = re.compile(r"out_features|out_channels|(n|num)_?class(e
 
 def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
     if arrays.class_names is not None:
-        setattr(root, _ATTRIBUTE, (arrays.class_names, arrays.class_tensor_names))
+        setattr(root, _ATTRIBUTE, (arrays.class_names, (*arrays.class_tensor_names,)))
         head = arrays.class_tensor_names.head
         setattr(root, _HEAD_ATTRIBUTE, head and head.model_dump_json())
         _update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
