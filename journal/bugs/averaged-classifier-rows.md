@@ -28,3 +28,6 @@ where it no longer always beat the mean member. Label smoothing of 0.02 alone di
 also without an absence. A loop that does not use `Member.compute_loss` keeps the gradient.
 
 **Test.** tests/torch/test_averaged_classifiers.py, with an expected failure for the remaining loss.
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.

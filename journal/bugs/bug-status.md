@@ -128,7 +128,7 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
-| [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned` (xfail)<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` (xfail) |
+| [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned`<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` |
 | [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_correction_of_bfloat16_parameters_depends_only_on_the_saved_progress` (xfail) |
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` |
@@ -140,7 +140,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/cluster/test_unknown_revocation_records.py::test_record_of_an_abandoned_restore_revokes_no_token` (xfail) |
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
 | [Uploads wait for minutes on a node whose large peer packets are dropped (open)](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
-| [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` (one case xfail) |
+| [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` |
 | [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` (one case xfail) |
 
 ### Partly fixed
@@ -175,7 +175,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
 | [Members erased an absent member's classes in a classifier without a discriminant](averaged-classifier-rows.md) | `tests/torch/test_cosine_head.py`<br>`tests/torch/test_averaged_classifiers.py` |
-| [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members`<br>`tests/torch/test_untrained_classes.py::test_untrained_classes_lose_less_than_ten_points_with_three_members` (xfail) |
+| [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members` |
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
 | [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
 | [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) |
@@ -288,7 +288,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [`merge_failing` ended at each change of coordinator](merge-error-lost-at-takeover.md) | `tests/node/test_coordinator_faults.py::test_successor_reports_the_last_error_until_its_own_merge_ends` |
 | [A mixture of SDKs spoiled the classifier](mixed-sdks-classifier.md) | `tests/merge/test_trained_networks.py::test_no_mixture_of_sdks_is_worse_than_the_earlier_sdk_alone` |
 | [One mixup batch deleted all recorded samples](mixup-deletes-samples.md) | `tests/torch/test_member_streams.py::test_one_mixed_batch_keeps_the_other_samples` |
-| [The round momentum continued the restoration of a retired class](momentum-after-a-restored-class.md) | `tests/torch/test_recipe.py::test_extrapolation_keeps_the_rows_that_either_model_has_retired` |
+| [The round momentum continued the restoration of a retired class](momentum-after-a-restored-class.md) | `tests/torch/test_recipe.py::test_extrapolation_keeps_the_rows_of_a_classifier_with_class_names` |
 | [The round momentum corrupted a frozen weight](momentum-with-folded-adapter.md) | `tests/torch/test_model_isolation.py::test_round_momentum_keeps_the_frozen_weight_of_an_adapter_that_is_folded` |
 | [The copy of a named tuple lacked its instance attributes](named-tuple-copy-lacks-attributes.md) | `tests/torch/test_member_arguments.py::test_copy_of_a_named_tuple_has_its_instance_attributes` |
 | [A round of honest updates failed with `merge_overflow`](nearly-equal-class-means.md) | `tests/properties/test_honest_federations.py::test_a_base_with_nearly_constant_features_gives_a_finite_classifier` |

@@ -35,3 +35,6 @@ and 51% to 26% with a convolution (one seed). Those classifiers keep their drift
 `weight_norm` with SGD still fell to 21% by version 15.
 
 **Test.** tests/torch/test_skewed_convergence.py.
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.

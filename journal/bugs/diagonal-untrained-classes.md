@@ -10,4 +10,7 @@
 
 [Excluding absent classes from the softmax](detached-logits-diverge.md) lowered the loss to 21 points (mean of eight seeds of the test).
 
-**Test.** `test_untrained_classes_keep_most_of_their_accuracy_with_three_members` and `test_untrained_classes_lose_less_than_ten_points_with_three_members` (xfail).
+**Test.** `test_untrained_classes_keep_most_of_their_accuracy_with_three_members`.
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.

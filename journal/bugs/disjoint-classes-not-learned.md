@@ -30,3 +30,6 @@ Version 6 in process, seed 0, in percent, on all classes / on one such member's 
 | 10 of 10 | AdamW | 7 / 0 | 95 / 82 | 88 / 75 |
 
 **Test.** tests/torch/test_disjoint_classes.py (`xfail`).
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.

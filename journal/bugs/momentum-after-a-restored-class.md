@@ -8,4 +8,4 @@
 
 **Fix.** A row that either version has retired gets no momentum. `load_model` records the retired classes on the model for this.
 
-**Test.** `test_extrapolation_keeps_the_rows_that_either_model_has_retired` in tests/torch/test_recipe.py.
+**Test.** `test_extrapolation_keeps_the_rows_of_a_classifier_with_class_names` in tests/torch/test_recipe.py.

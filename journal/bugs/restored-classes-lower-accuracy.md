@@ -9,3 +9,6 @@
 **Tried.** Resetting the two biases to the active mean before training. Version 4 then had 88.5% instead of 70.9%, in one run. The change was not adopted, because it was not validated.
 
 **Test.** `test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` in tests/torch/test_restored_classes.py. The case with two retired classes loses 20 to 23 points (three seeds), and is marked `xfail`. The case without a catalog change loses under 1 point.
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.

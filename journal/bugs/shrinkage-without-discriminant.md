@@ -28,3 +28,6 @@ A pretrained transformer with such a classifier was not measured; with a fitted 
 
 **Costs that an independent test measured.** On skewed regression data, an MLP's mean R² over 12 seeds changed by +0.09, -0.07, -0.05 and -0.03
 in versions 1 to 4. A `weight_norm` MLP with 100 classes lost 3 to 8 points in versions 2 and 3, and gained from version 4 on (two seeds).
+
+**Algorithm 4.** These heads and diagonal importance now get a [fitted classifier](../design/classifier-heads.md), and the
+tests that were marked `xfail` pass.
