@@ -55,8 +55,14 @@ groups:
         expr: max by (job, subject, severity) (fedmerge_alert{alert="under_replicated"})
         for: 10m
         annotations:
-          summary: "Chunks have only one reachable replica, or etcd has fewer than three voters."
+          summary: "Chunks have too few reachable replicas, or etcd has fewer than three voters."
           runbook: under_replicated
+      - alert: FedmergeFaultToleranceReduced
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="fault_tolerance_reduced"})
+        for: 10m
+        annotations:
+          summary: "The cluster survives fewer failures of hosts or zones than it is configured for."
+          runbook: fault_tolerance_reduced
       - alert: FedmergeDataUnavailable
         expr: max by (job, subject, severity) (fedmerge_alert{alert="data_unavailable"})
         for: 1m

@@ -1,4 +1,4 @@
-# Uploads wait for minutes on a node whose large peer packets are dropped (open)
+# Uploads wait for minutes on a node whose large peer packets are dropped
 
 **Found by.** An independent test of the core.
 
@@ -16,4 +16,8 @@ the sender's output hook, five of eight uploads had no receipt after 80 s. The r
 builds its task graph. The coordinator's `TransferTracker` sees no progress while a socket's buffer drains or the receiver
 writes to its disk, so it would fail uploads on slow links and disks.
 
-**Test.** `tests/storage/test_peer_links.py` (`xfail`).
+**Fix.** A write without an answer starts a probe of one jumbo frame, which needs no disk and little bandwidth. If it times out
+while heartbeats pass, writes on that link fail at once until a probe passes. Padding every heartbeat instead would cost each of
+16 nodes 350 kB/s in each direction.
+
+**Test.** `tests/storage/test_peer_links.py`.

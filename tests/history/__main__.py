@@ -26,6 +26,8 @@ from tests.history.member import run_concurrently
 from tests.history.operator_actions import assign_roles, drain_node, reopen_rounds
 from tests.history.record import History
 from tests.history.trials import sleep_until
+from tests.history.zone_trials import LargeModel, choose_two_machines, run_destruction_trial
+from tests.history.zoned_cluster import ZonedCluster
 
 _UNDO_SECONDS = 8  # From a scheduled fault to the start of the next trial.
 # A scheduler injects a fault up to this much later than planned.
@@ -35,7 +37,7 @@ _RELEASE_DELAY_SECONDS = 2.5
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("mode", choices=("matrix", "random", "check"), help="check: only read the saved histories")
+    add("mode", choices=("matrix", "random", "zones", "check"), help="check: only read the saved histories")
     add("--output-directory", type=Path, required=True, help="for the histories, and a local cluster")
     add("--seed", type=int, default=1)
     add(
@@ -47,6 +49,7 @@ def parse_arguments():
     add("--faults", type=lambda text: text.split(","), default=list(FAULTS), help="matrix: default all")
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
+    add("--round-trip", type=float, default=30, help="zones: milliseconds between two zones")
     add("--config", type=Path, help="operator.toml of an existing cluster, into which you inject the faults")
     add("--seconds", type=float, default=0, help="random with --config: the least duration")
     add("--first-fault-time", type=float, help="matrix with --config: a Unix time")
@@ -112,6 +115,20 @@ def run_on_local_cluster(arguments):
         return campaign.check_histories()
 
 
+def run_on_zoned_cluster(arguments):
+    """Destroy each of three zones in turn, and then two pairs of machines."""
+    directory, zones = arguments.output_directory, "abc"
+    with ZonedCluster(directory / "cluster", arguments.nodes, zones, arguments.round_trip) as cluster:
+        campaign = trials.Campaign(cluster.operator_config_path, directory, arguments.seed, arguments.width)
+        injector, model = Injector(cluster, random.Random(arguments.seed)), LargeModel(cluster, directory)
+        choices = {f"zone {zone}": partial(cluster.list_zone_nodes, zone) for zone in zones}
+        choices["coordinator and voter"] = partial(choose_two_machines, injector)
+        choices["random pair"] = partial(injector.generator.sample, sorted(cluster.nodes), 2)
+        for label, choose_names in choices.items():
+            print(f"{label}: {run_destruction_trial(campaign, injector, model, choose_names)}", flush=True)
+        return campaign.check_histories()
+
+
 def summarize_histories(histories):
     events = [event for history in histories for event in history.events]
     rounds = Counter()
@@ -136,7 +153,9 @@ def summarize_histories(histories):
 def main():
     logging.getLogger("fedmerge").setLevel(logging.ERROR)  # The SDK warns of every missed round.
     arguments = parse_arguments()
-    if arguments.mode != "check":
+    if arguments.mode == "zones":
+        run_on_zoned_cluster(arguments)
+    elif arguments.mode != "check":
         (run_on_existing_cluster if arguments.config else run_on_local_cluster)(arguments)
     histories = [History.load(path) for path in sorted(arguments.output_directory.glob("*.json.gz"))]
     violations = [violation for history in histories for violation in check_history(history)]

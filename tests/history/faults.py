@@ -37,6 +37,9 @@ class Injector:
     def find_coordinator(self):
         return wait_until(lambda: self.operator.get_cluster_status().coordinator, "a coordinator")
 
+    def list_nodes(self):
+        return self.operator.transport.fetch_document("list_nodes", NodeList)
+
     def choose_node(self):
         return self.generator.choice(sorted(self.cluster.nodes))
 
@@ -57,7 +60,7 @@ class Injector:
         self.cluster.wait_until_ready()
 
         def is_repaired():
-            health = self.operator.transport.fetch_document("list_nodes", NodeList)
+            health = self.list_nodes()
             counts = self.cluster.count_replicas(self.list_corrupt_paths())
             return (
                 all(node.is_voting for node in health.nodes if node.etcd_url)

@@ -16,18 +16,22 @@ from tests.support.etcd import find_leader
 
 
 class InstrumentedCluster(FaultCluster):
-    def __init__(self, data_directory, node_count=3, environment=None):
+    def __init__(self, data_directory, node_count=3, environment=None, **options):
         paths = [str(Path(__file__).parents[2]), *filter(None, [os.environ.get("PYTHONPATH")])]
         environment = {"PYTHONPATH": ":".join(paths), **(environment or {})}
-        super().__init__(data_directory, node_count, "etcd", environment=environment)
+        super().__init__(data_directory, node_count, "etcd", environment=environment, **options)
         self.control_directory = self.data_directory / "control"
 
     def prepare(self):
         super().prepare()
         self.control_directory.mkdir(exist_ok=True)
-        self.network = Network([node.config.api_port for node in self.nodes.values()])
         for node in self.nodes.values():
             node.command[:3] = sys.executable, "-m", "tests.history.instrumented_node", self.control_directory
+        self.connect_nodes()
+
+    def connect_nodes(self):
+        self.network = Network([node.config.api_port for node in self.nodes.values()])
+        for node in self.nodes.values():
             config = NodeConfig.read_unresolved(node.config_path)
             config.model_copy(update={"bind_address": BIND_ADDRESS}).save(node.config_path)
 

@@ -92,7 +92,7 @@ def run_loads(loads):
         future.result()
 
 
-def run_local_trial(campaign, injector, fault):
+def run_local_trial(campaign, injector, fault, inject_fault=None):
     release_time = time.time() + 3 * DEFAULT_TIMEOUT_SECONDS
     phase_loads = campaign.create_trial(fault, release_time, injector.cluster.control_directory)
     overdue_load = campaign.create_overdue_burst(phase_loads[PHASES.index("burst")])
@@ -108,7 +108,7 @@ def run_local_trial(campaign, injector, fault):
                 lambda: overdue_load.hold.is_entered() or overdue_load.round_number > HOLD_ROUND,
                 "the overdue burst to be held, or to end with uploads that missed the previous round",
             )
-            with FAULTS[fault](injector):
+            with (inject_fault or FAULTS[fault])(injector):
                 if fault == "pause_and_reopen":  # The stale transactions must find the rounds reopened.
                     time.sleep(DURATION_SECONDS)
                     _release_holds(loads)

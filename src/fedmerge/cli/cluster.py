@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmerge.cli import recovery
+from fedmerge.cli import recovery, storage
 from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.nodes import DEFAULT_PORT, NodeConfigOption, PortOption, commands
 from fedmerge.cli.options import ConfigOption, JsonOption, split_names
@@ -18,6 +18,7 @@ from fedmerge.errors import FedmergeError
 app = typer.Typer()
 cluster_app = typer.Typer(no_args_is_help=True, help="Create, inspect and change a cluster.")
 cluster_app.add_typer(commands)
+cluster_app.add_typer(storage.commands)
 cluster_app.add_typer(recovery.commands)
 app.add_typer(cluster_app, name="cluster")
 
@@ -143,7 +144,7 @@ def initialize_cluster(
 
 @cluster_app.command("status")
 def show_cluster_status(config_path: ConfigOption, as_json: JsonOption = False) -> None:
-    """Show the coordinator and the state of each node."""
+    """Show the coordinator, the state of each node, and the failures that the cluster survives now."""
     status = create_operator_client(config_path).get_cluster_status()
     delete_permits(config_path)
     print_result(status.model_dump(mode="json"), as_json)

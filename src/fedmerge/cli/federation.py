@@ -18,6 +18,7 @@ from fedmerge.cli.options import (
     split_names,
 )
 from fedmerge.cli.output import print_document, print_result, show_progress
+from fedmerge.cli.retention import KeepInputsOption, KeepVersionsOption, parse_retention
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 
@@ -89,12 +90,15 @@ def create_federation(
     ] = DEFAULT_IMPORTANCE,
     max_rounds_per_week: Annotated[int, typer.Option(metavar="N", help="Round limit for any 7 days.")] = 4,
     realignment_count: RealignmentOption = None,
+    keep_inputs: KeepInputsOption = None,
+    keep_versions: KeepVersionsOption = None,
     allow_small_quorum: SmallQuorumOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Create a federation, open round 1 and write one credentials file per member."""
     from fedmerge.formats.spec import ModelSpec
 
+    policy = parse_retention(keep_inputs, keep_versions)
     with show_progress("Creating the federation", in_bytes=True) as on_progress:
         paths = create_operator_client(config).create_federation(
             name,
@@ -111,6 +115,8 @@ def create_federation(
             allow_small_quorum=allow_small_quorum,
         )
     delete_permits(config)
+    if policy:
+        create_operator_client(config, name).change_retention(**policy.model_dump())
     credentials = [{"member": member, "path": str(path)} for member, path in paths.items()]
     print_result({"federation": name, "importance": importance, "credentials": credentials}, as_json)
 
@@ -136,15 +142,23 @@ def change_federation(
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New length of a round, {_DURATION_HELP}")
     ] = None,
+    keep_inputs: KeepInputsOption = None,
+    keep_versions: KeepVersionsOption = None,
     allow_small_quorum: SmallQuorumOption = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the quorum or the deadline of the rounds that open from now on."""
-    deadline_seconds = _parse_new_deadline(quorum, deadline)
+    """Change the quorum or the deadline of the rounds that open from now on, or the retention policy."""
+    policy = parse_retention(keep_inputs, keep_versions)
+    changes_limits = policy is None or quorum is not None or deadline is not None
+    deadline_seconds = _parse_new_deadline(quorum, deadline) if changes_limits else None
     client = create_operator_client(config, federation)
-    info = client.change_federation(quorum, deadline_seconds, allow_small_quorum=allow_small_quorum)
-    print_document(info, as_json)
+    if changes_limits:
+        info = client.change_federation(quorum, deadline_seconds, allow_small_quorum=allow_small_quorum)
+    else:
+        info = client.get_federation()
+    retention = client.change_retention(**policy.model_dump()).model_dump() if policy else {}
+    print_result(info.model_dump(mode="json") | retention, as_json)
 
 
 federation_app.command("delete")(deletion.delete_federation)

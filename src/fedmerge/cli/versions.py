@@ -19,6 +19,7 @@ _TABLE_FIELDS = (
     "carried_input_count",
     "restores_version",
 )
+_LOSS_FIELDS = ("unavailable_files", "unavailable_inputs")
 
 NumberOption = Annotated[int, typer.Option("--version", min=0, metavar="N", help="Version number.")]
 
@@ -30,7 +31,9 @@ def list_versions(
     """List the versions with their status: unreviewed, approved or withdrawn."""
     versions = [item.model_dump(mode="json") for item in create_client(config, federation).list_versions()]
     if not as_json:
-        versions = [{field: version[field] for field in _TABLE_FIELDS} for version in versions]
+        loss_fields = [name for name in _LOSS_FIELDS if any(version[name] for version in versions)]
+        fields = [*_TABLE_FIELDS, *loss_fields]
+        versions = [{field: version[field] for field in fields} for version in versions]
     print_result({"versions": versions}, as_json)
 
 

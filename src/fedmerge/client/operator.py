@@ -26,6 +26,7 @@ from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
 from fedmerge.protocol.deletion_messages import DeletionList, DeletionStatus, EraseMember, Erasure
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, VersionInfo, VersionStatus
+from fedmerge.protocol.retention_messages import KeptCount, RetentionPolicy
 
 if TYPE_CHECKING:
     from fedmerge.formats.export import ExportDirectory
@@ -184,6 +185,19 @@ class OperatorClient(BaseClient):
             allow_small_quorum=allow_small_quorum,
         )
         return self._fetch("change_federation", FederationInfo, request)
+
+    def get_retention(self) -> RetentionPolicy:
+        return self._fetch("get_retention", RetentionPolicy)
+
+    def change_retention(
+        self, *, keep_inputs: KeptCount | None = None, keep_versions: KeptCount | None = None
+    ) -> RetentionPolicy:
+        """Keep the inputs of the last ``keep_inputs`` merges, and the last ``keep_versions`` versions.
+
+        ``"all"`` ends a limit. Versions that are deployed, or that a merge needs, stay too.
+        """
+        request = _create_request(RetentionPolicy, keep_inputs=keep_inputs, keep_versions=keep_versions)
+        return self._fetch("change_retention", RetentionPolicy, request)
 
     def add_classes(self, class_names: Sequence[str]) -> CatalogChange:
         """Append new classes, and restore retired ones. Updates may hold them at once."""

@@ -1,5 +1,6 @@
 """Uploads of updates, which resume, and of initial models. Both send the caller's memory without a copy."""
 
+import mmap
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -17,7 +18,7 @@ from fedmerge.formats.initial_model import serialize_initial_model
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
-from fedmerge.formats.tensor_file import serialize_tensors
+from fedmerge.formats.tensor_file import parse_header_size, serialize_tensors
 from fedmerge.formats.update import Update, build_update_metadata
 from fedmerge.formats.update_schema import CLASS_NAMES_KEY
 from fedmerge.protocol.messages import (
@@ -27,6 +28,7 @@ from fedmerge.protocol.messages import (
     Receipt,
     UploadStatus,
 )
+from fedmerge.protocol.node_messages import FileRepair
 from fedmerge.protocol.operator_messages import StagedModel
 
 _MAX_RESTART_COUNT = 20
@@ -178,6 +180,16 @@ def _send_chunks(
         completed_amount=sum(chunk.size for chunk in status.chunks if chunk.is_stored),
         total_amount=sum(chunk.size for chunk in status.chunks),
         max_stream_count=_MAX_STREAM_COUNT,
+    )
+
+
+def upload_repair_file(transport: Transport, path: Path, on_progress: ProgressCallback | None) -> FileRepair:
+    """Send a copy of a model, a side output or an update, from which the cluster restores lost chunks."""
+    with path.open("rb") as file:
+        parse_header_size(file.read(9), f"The file {path}")
+        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    return parse_response(
+        _send_file(transport, "repair_from_file", {}, [content], on_progress)[0], FileRepair
     )
 
 

@@ -235,6 +235,9 @@ class LocalCluster:
         else:
             create_database(self.data_directory / "metadata.sqlite")
             sqlite = SqliteConfig(path=Path("../../metadata.sqlite"))
+        self.bundles.provision(self._create_locations(), sqlite, self._replica_count)
+
+    def _create_locations(self) -> list[NodeLocation]:
         locations = []
         for index in range(self._node_count or DEFAULT_NODE_COUNT):
             ports = reserve_free_ports()
@@ -243,7 +246,7 @@ class LocalCluster:
             locations.append(
                 NodeLocation(f"node-{index + 1}", LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, ports.port, zone)
             )
-        self.bundles.provision(locations, sqlite, self._replica_count)
+        return locations
 
     def _resume_bundles(self) -> None:
         configs = [NodeConfig.load(path) for path in self.bundles.list_config_paths()]

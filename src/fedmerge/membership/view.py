@@ -7,7 +7,6 @@ Liveness uses only local timeouts, so clocks need not agree.
 import asyncio
 import logging
 import os
-import shutil
 import time
 import uuid
 from collections.abc import Mapping
@@ -21,6 +20,7 @@ from pydantic import BaseModel, ValidationError
 
 from fedmerge.concurrency import cancel_tasks, repeat_step
 from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.membership.disk import read_volume_usages
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import (
     NODE_PREFIX,
@@ -52,6 +52,8 @@ class Heartbeat(BaseModel):
     memory_bytes: int
     free_bytes: int
     total_bytes: int
+    data_free_bytes: int | None = None  # Of the data directory, if the replicas have another volume.
+    data_total_bytes: int | None = None
     certificate_expires_at: datetime | None = None
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
@@ -228,7 +230,8 @@ class Membership:
             serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))
             disk_ids = {*stored.replaced_disk_ids, stored.disk_id} - {record.disk_id, ""}
             changes |= {"certificate_serials": serials, "replaced_disk_ids": tuple(sorted(disk_ids))}
-            changes |= stored.model_dump(include={"zone", "required_replica_count"}, exclude_none=True)
+            if stored.required_replica_count:  # Otherwise an earlier release has created the record.
+                changes |= stored.model_dump(include={"zone", "required_replica_count"})
             if record.zone not in (None, changes["zone"]):
                 logger.warning("The node is in zone %s; zone in node.toml is ignored", stored.zone)
             record = stored.model_copy(update=changes)
@@ -295,14 +298,16 @@ class Membership:
         raise TimeoutError
 
     def _create_heartbeat(self) -> Heartbeat:
-        usage = shutil.disk_usage(self._data_directory)
+        usage, data_usage = read_volume_usages(self._data_directory)
         return Heartbeat(
             disk_id=self._local_node.disk_id,
             pid=os.getpid(),
             process_id=self.process_id,
             memory_bytes=self.get_memory_share(),
-            free_bytes=usage.free,
-            total_bytes=usage.total,
+            free_bytes=usage.free_bytes,
+            total_bytes=usage.total_bytes,
+            data_free_bytes=data_usage.free_bytes if data_usage else None,
+            data_total_bytes=data_usage.total_bytes if data_usage else None,
             certificate_expires_at=self._certificate_expires_at,
             collected_revision=self.collected_revision,
             logged_revision=self.logged_revision,

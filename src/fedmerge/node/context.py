@@ -17,6 +17,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.batching import BatchingStore
 from fedmerge.node.activity import ClusterActivity
+from fedmerge.node.availability import VersionAvailability
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
@@ -30,6 +31,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.versions import read_version
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.cache import SizeBoundedCache
@@ -73,6 +75,7 @@ class NodeContext:
             peers,
             partial(cleanup.list_upload_ids, self.repository),
         )
+        self.availability = VersionAvailability(self.repository, self.storage)
         self.spool_directory = config.data_directory / "spool"
         self.executor = ClusterExecutor(
             config.name, self.membership, peers, self.storage, config.thread_count, self.spool_directory
@@ -142,6 +145,7 @@ class NodeContext:
 
     async def _read_file_object(self, federation_name: str, number: int, kind: FileKind) -> StoredObject:
         version = await self.get_version(federation_name, number)
+        (await read_retention(self.repository, federation_name)).check_not_removed(number)
         if kind == "model" and version.model_layout is not None:
             return await self.storage.get_composed_object(version.model_layout)
         object_id = version.object_ids.get(kind)

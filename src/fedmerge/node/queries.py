@@ -5,9 +5,12 @@ from collections.abc import Mapping
 from datetime import UTC, datetime
 
 from fedmerge.errors import NotFoundError
+from fedmerge.membership.fault_tolerance import assess_fault_tolerance
+from fedmerge.membership.topology import compute_configured_redundancy
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import RoundStatus
+from fedmerge.protocol.node_messages import FaultTolerance
 from fedmerge.protocol.operator_messages import (
     CancelledRound,
     CatalogOverview,
@@ -25,6 +28,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
 from fedmerge.rounds.review import evaluations
 from fedmerge.rounds.review.refits import find_deployed_refit
+from fedmerge.storage.health import StorageHealth
 
 _LISTED_CLASS_COUNT = 12
 _LISTED_CANCELLATION_COUNT = 5
@@ -58,7 +62,7 @@ async def is_best_refitted(node: NodeContext, federation: Federation) -> bool:
     return await find_deployed_refit(node.repository, node.get_version, federation, number) is not None
 
 
-async def read_cluster_status(node: NodeContext) -> ClusterStatus:
+async def read_cluster_status(node: NodeContext, health: StorageHealth | None = None) -> ClusterStatus:
     membership = node.membership
     lease, _ = await asyncio.gather(read_lease(node.repository), membership.refresh())
     nodes = []
@@ -66,21 +70,37 @@ async def read_cluster_status(node: NodeContext) -> ClusterStatus:
         heartbeat = membership.get_heartbeat(record.name)
         state = "unreachable" if record.is_member and heartbeat is None else record.state.value
         reported = heartbeat.model_dump(include=set(NodeStatus.model_fields)) if heartbeat else {"pid": None}
-        nodes.append(NodeStatus(name=record.name, url=record.url, state=state, **reported))
+        nodes.append(NodeStatus(name=record.name, url=record.url, state=state, zone=record.zone, **reported))
     # A live node does not renew its lease while it is not eligible, nor that of its previous process.
     is_renewed = node.clock.get_time() - lease.time <= _MAX_LEASE_AGE_SECONDS
     coordinator = lease.node if is_renewed and lease.node and membership.is_live(lease.node) else None
-    return ClusterStatus(coordinator=coordinator, nodes=tuple(nodes))
+    return ClusterStatus(
+        coordinator=coordinator,
+        nodes=tuple(nodes),
+        replicas=compute_configured_redundancy(membership.list_nodes()).host_count,
+        fault_tolerance=_assess_cluster(node, health or await node.storage.get_recorded_health()),
+    )
+
+
+def _assess_cluster(node: NodeContext, health: StorageHealth) -> tuple[FaultTolerance, ...]:
+    heartbeats = {name: node.membership.get_heartbeat(name) for name in node.membership.get_nodes_by_name()}
+    return assess_fault_tolerance(
+        node.membership.list_nodes(),
+        writable_names=[record.name for record in node.storage.list_accepting_nodes()],
+        voting_names=[name for name, item in heartbeats.items() if item and not item.is_voter_failing],
+        min_host_count=health.min_host_count,
+        min_zone_count=health.min_zone_count,
+    )
 
 
 async def read_overview(node: NodeContext) -> Overview:
     """Return everything that the operator monitors."""
-    names, cluster, health = await asyncio.gather(
+    names, health = await asyncio.gather(
         node.repository.list_federation_names(),
-        read_cluster_status(node),
         node.storage.get_health(max_check_age_seconds=10),
     )
-    overviews = await asyncio.gather(*(_find_federation_overview(node, name) for name in names))
+    cluster = await read_cluster_status(node, health)
+    overviews = await asyncio.gather(*(_find_federation_overview(node, name, health) for name in names))
     return Overview(
         time=datetime.fromtimestamp(node.clock.get_time(), UTC),
         cluster=cluster,
@@ -89,9 +109,13 @@ async def read_overview(node: NodeContext) -> Overview:
     )
 
 
-async def _find_federation_overview(node: NodeContext, name: str) -> FederationOverview | None:
+async def _find_federation_overview(
+    node: NodeContext, name: str, health: StorageHealth
+) -> FederationOverview | None:
     try:
-        return await _read_federation_overview(node, name)
+        overview = await _read_federation_overview(node, name)
+        versions = await node.availability.mark_versions(name, overview.versions, health)
+        return overview.model_copy(update={"versions": versions})
     except NotFoundError:
         if await node.repository.find_federation(name) is not None:
             raise

@@ -16,6 +16,7 @@ class DeletionStatus(Schema):
 
     ``purging``: the coordinator deletes the records. ``held``: a backup keeps the chunks until it finishes.
     ``collecting``: ``pending_nodes`` have not confirmed that their disks are free of the chunks.
+    Of those, ``absent_volume_nodes`` had another disk, which must return or be confirmed as erased.
     """
 
     id: Digest
@@ -23,6 +24,7 @@ class DeletionStatus(Schema):
     member: Identifier | None
     state: Literal["purging", "held", "collecting", "complete"]
     pending_nodes: tuple[str, ...] = ()
+    absent_volume_nodes: tuple[str, ...] = ()
 
 
 class DeletionList(Schema):

@@ -21,6 +21,7 @@ AlertName = Literal[
     "metadata_filling",
     "commit_log_failing",
     "under_replicated",
+    "fault_tolerance_reduced",
     "data_unavailable",
     "node_unreachable",
     "no_coordinator",

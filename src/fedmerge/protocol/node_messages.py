@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 from pydantic import AfterValidator, Field, StringConstraints
 
 from fedmerge.formats.credentials import Endpoint
-from fedmerge.formats.schema import Identifier, Schema
+from fedmerge.formats.schema import Digest, Identifier, Schema
 
 NodeStateName = Literal["active", "draining", "lost", "removed"]
 
@@ -89,6 +89,24 @@ class FaultTolerance(Schema):
     survivable_count: int
     lossless_count: int
     limited_by: tuple[str, ...]
+
+
+class RepairedObject(Schema):
+    """``kind`` is ``update`` for the upload of ``member`` in ``round``, or else a file of ``version``."""
+
+    federation: Identifier
+    kind: str
+    version: int | None = None
+    round: int | None = None
+    member: Identifier | None = None
+    restored_chunk_count: int
+
+
+class FileRepair(Schema):
+    """``objects`` all have the file's ``digest``, which for an update is the one in its receipt."""
+
+    digest: Digest
+    objects: tuple[RepairedObject, ...]
 
 
 class NodeListQuery(Schema):

@@ -19,6 +19,7 @@ from fedmerge.protocol.messages import (
     RoundStatus,
     VersionStatus,
 )
+from fedmerge.protocol.node_messages import FaultTolerance
 
 MAX_MEMBER_COUNT = 2000
 MIN_PRIVATE_QUORUM = 3
@@ -171,6 +172,8 @@ class NodeStatus(Schema):
     """``state`` is ``active``, ``unreachable``, ``draining``, ``lost`` or ``removed``.
 
     ``release`` is that of the node's last start, and null before 0.4.0.
+    ``free_bytes`` and ``total_bytes`` are those of the replicas' volume. The ``data_`` fields are those of
+    the data directory, if that is on another volume.
     """
 
     name: str
@@ -178,20 +181,27 @@ class NodeStatus(Schema):
     pid: int | None
     state: str
     release: str | None = None
+    zone: str | None = None
     free_bytes: int | None = None
     total_bytes: int | None = None
+    data_free_bytes: int | None = Field(default=None, exclude_if=lambda value: value is None)
+    data_total_bytes: int | None = Field(default=None, exclude_if=lambda value: value is None)
     certificate_expires_at: AwareDatetime | None = None
     commit_log_error: str | None = Field(default=None, exclude_if=lambda value: not value)
     is_voter_failing: bool = Field(default=False, exclude_if=lambda value: not value)
 
 
 class ClusterStatus(Schema):
+    """``replicas`` is the number of hosts that have a chunk before its receipt."""
+
     coordinator: str | None
     nodes: tuple[NodeStatus, ...]
+    replicas: int = 2
+    fault_tolerance: tuple[FaultTolerance, ...] = ()
 
 
 class StorageSummary(Schema):
-    """A chunk is under-replicated with one reachable host, and unavailable with none."""
+    """A chunk is under-replicated on too few reachable hosts or zones, and unavailable on none."""
 
     object_count: int
     stored_bytes: int
@@ -231,7 +241,8 @@ class VersionOverview(Schema):
     ``refitted_version`` is the base, if this version's merge refitted its classifier.
 
     Only the operator gets ``review``, ``status_time`` and ``status_reason``, which is null if the reports on
-    this version set its status.
+    this version set its status. Only the operator's ``unavailable_files`` and ``unavailable_inputs`` list the
+    kinds of files, and the members' updates, of which a chunk has no reachable replica.
     """
 
     version: int
@@ -252,6 +263,8 @@ class VersionOverview(Schema):
     status_time: AwareDatetime | None = None
     status_reason: str | None = None
     review: Review | None = None
+    unavailable_files: tuple[str, ...] = ()
+    unavailable_inputs: tuple[str, ...] = ()
 
 
 class VersionList(Schema):

@@ -7,6 +7,7 @@ from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Reader
+from fedmerge.rounds.retention import read_retention
 
 
 async def identify_base(
@@ -17,6 +18,7 @@ async def identify_base(
     if federation.is_lost_version(number):
         number = await _find_republished_base(reader, federation, descriptor)
     lifecycle.check_base_version(federation, descriptor.base_version, now, descriptor.is_base_omitted)
+    await _check_retained(reader, federation, number)
     if descriptor.base_digest is None:
         return number
     expected_digest = await _read_model_digest(reader, federation, number)
@@ -34,6 +36,18 @@ async def identify_base(
             f"{expected_digest}. Download version {federation.latest_version.number} and train from it.",
         )
     return number
+
+
+async def _check_retained(reader: Reader, federation: Federation, number: int) -> None:
+    """Also refuse a version that is only due for removal, which an upload could not prevent in time."""
+    if federation.latest_version is not None and number < federation.latest_version.number:
+        oldest = (await read_retention(reader, federation.name)).find_oldest_recent_version(federation)
+        if number < oldest:
+            raise UploadRejectedError(
+                "base_version_too_old",
+                f"base_version {number} is older than {oldest}, the oldest that the retention policy keeps. "
+                "Train from the latest version.",
+            )
 
 
 async def _find_republished_base(reader: Reader, federation: Federation, descriptor: UpdateDescriptor) -> int:

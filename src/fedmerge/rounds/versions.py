@@ -8,6 +8,7 @@ from fedmerge.rounds.records import (
     Version,
 )
 from fedmerge.rounds.repository import Reader
+from fedmerge.rounds.retention import list_base_versions, read_retention
 
 
 async def read_version(reader: Reader, federation_name: str, number: int) -> Version:
@@ -24,6 +25,13 @@ async def read_merged_version(reader: Reader, federation_name: str, number: int)
         raise ConflictError("version_not_merged", f"Version {number} is the initial model and has no inputs.")
     federation = await reader.read_federation(federation_name)
     check_not_pruned(federation, manifest.version)
+    retention = await read_retention(reader, federation_name)
+    retention.check_not_removed(manifest.version, manifest.base_version)
+    if retention.oldest_kept_version and (
+        digest := (await read_version(reader, federation_name, manifest.version)).request_digest
+    ):
+        request = await reader.read_record(FederationKeys(federation_name).get_request_key(digest))
+        retention.check_not_removed(*(list_base_versions(request) if request else ()))
     for item in (*manifest.inputs, *manifest.carried_inputs):
         check_not_erased(federation, item.member, manifest.round)
     return manifest

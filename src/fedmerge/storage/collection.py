@@ -15,6 +15,7 @@ from fedmerge.storage.object_index import (
     CatalogMirror,
     build_deletion,
 )
+from fedmerge.storage.volume_registry import VolumeRegistrar
 
 ListUploadIds = Callable[[], Awaitable[set[str]]]
 """Returns at least the pending uploads. Each has a record from before its first chunk is written."""
@@ -46,6 +47,7 @@ class GarbageCollector:
         self._uncommitted_lifetime_seconds = uncommitted_lifetime_seconds
         self._uncommitted_since: dict[str, float] = {}
         self._orphan_deletion_revision = 0
+        self._volumes = VolumeRegistrar(store, membership, chunk_store.directories)
         self._hold_expirer = HoldExpirer(store)
 
     async def collect_garbage(self) -> None:
@@ -53,7 +55,10 @@ class GarbageCollector:
         await self._mirror.refresh()
         # Copied first, so each hold and each orphan deletion that precedes this revision is seen.
         mirror_revision = self._mirror.revision
-        hold_revision = await self._apply_tombstones()
+        try:
+            await self._volumes.register_volume()
+        finally:  # Also without a volume, the tombstones must apply to later writes.
+            hold_revision = await self._apply_tombstones()
         request = await self._store.get(ORPHAN_DELETION_KEY)
         request_revision = 0 if request is None else request.revision
         if request_revision > self._orphan_deletion_revision and await self._delete_orphans():

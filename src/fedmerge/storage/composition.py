@@ -1,7 +1,7 @@
 """Presents a file whose bytes lie in several objects as one object. Pure functions."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from fedmerge.formats.byte_ranges import locate_range
@@ -79,6 +79,17 @@ def list_source_chunks(composed: StoredObject, index: int) -> list[tuple[StoredO
     for source_index, chunk_index, part in list_chunk_parts(composed, index):
         sizes[source_index, chunk_index] += part.stop - part.start
     return [(composed.sources[key[0]], key[1]) for key, _ in sizes.most_common()]
+
+
+def needs_any_chunk(stored_object: StoredObject, chunks: Mapping[str, Set[int]]) -> bool:
+    """Return whether a read of the whole object needs one of ``chunks``: indices, by object id."""
+    if not stored_object.sources:
+        return bool(chunks.get(stored_object.object_id))
+    return any(
+        source_index in chunks.get(source.object_id, ())
+        for index in range(len(stored_object.chunks))
+        for source, source_index in list_source_chunks(stored_object, index)
+    )
 
 
 def _slice_extents(extents: Sequence[FileExtent], offset: int, size: int) -> list[FileExtent]:

@@ -74,6 +74,15 @@ async def read_entry(store: MetadataStore, object_id: str) -> CatalogEntry:
     return _parse_entry(entry)
 
 
+def is_tombstone(entry: Entry | None) -> bool:
+    return entry is not None and entry.value == _TOMBSTONE
+
+
+def find_replacement_id(entry: Entry | None) -> str | None:
+    """Return the ``replacement_id`` of an object's record, unless that is absent or a tombstone."""
+    return _parse_entry(entry).stored_object.replacement_id if entry and entry.value != _TOMBSTONE else None
+
+
 def _parse_entry(entry: Entry) -> CatalogEntry:
     return CatalogEntry(StoredObject.decode_stored(entry.value), entry.revision)
 

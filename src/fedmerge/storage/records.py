@@ -48,6 +48,7 @@ class StoredObject(StoredRecord):
     of a chunk with its primary node, if that does not hold it yet. ``generations`` has the nodes' nonzero
     ``NodeRecord.generation``, which tells a retired node from a later one with its name.
     ``replaced_disk_indices`` lists the chunks that were found nowhere, but can be on a holder's earlier disk.
+    ``replacement_id`` names an object with the whole file whose ``FileLayout`` starts in this one.
 
     An object with ``sources`` and ``extents`` is *composed* from a ``FileLayout``. It has neither a record
     nor replicas of its own, and a read assembles its chunks from those of the sources.
@@ -61,6 +62,7 @@ class StoredObject(StoredRecord):
     replaced_disk_indices: tuple[int, ...] = Field(default=(), exclude_if=operator.not_)
     displaced_chunks: tuple[tuple[int, str], ...] = Field(default=(), exclude_if=operator.not_)
     generations: dict[str, int] = Field(default={}, exclude_if=operator.not_)
+    replacement_id: ObjectId | None = Field(default=None, exclude_if=operator.not_)
     sources: tuple["StoredObject", ...] = Field(default=(), exclude_if=operator.not_)
     extents: tuple[FileExtent, ...] = Field(default=(), exclude_if=operator.not_)
 

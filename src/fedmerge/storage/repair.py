@@ -61,6 +61,7 @@ def build_repaired_record(
         object_id=recorded.object_id,
         chunks=recorded.chunks,
         replicas=tuple(replicas),
+        replacement_id=recorded.replacement_id,
         disk_ids={name: disk_ids[name] for name in kept_names},
         generations={name: generations[name] for name in kept_names if name in generations},
         missing_indices=tuple(
@@ -139,13 +140,25 @@ class Repairer:
             self.copied_chunk_count += is_copied
 
         await run_for_each(copy_chunk, locations.list_deficient_indices(redundancy), _COPY_CONCURRENCY)
+        is_recorded = await self._write_record(entry, locations, nodes)
+        return is_recorded and not locations.list_deficient_indices(redundancy)
+
+    async def record_replicas(self, entry: CatalogEntry) -> bool:
+        """Record the replicas that the nodes have now. Return false if the record or a node has changed."""
+        await self._membership.refresh()
+        nodes, recorded = self._membership.get_nodes_by_name(), entry.stored_object
+        locations = await self._replicator.locate_chunks(recorded.object_id, recorded.chunks)
+        return await self._write_record(entry, locations, nodes)
+
+    async def _write_record(
+        self, entry: CatalogEntry, locations: Locations, nodes: Mapping[str, NodeRecord]
+    ) -> bool:
+        recorded = entry.stored_object
         repaired = build_repaired_record(
             recorded, locations, nodes, self._targets.get_configured_redundancy()
         )
-        if repaired != recorded:
-            key = OBJECT_PREFIX + recorded.object_id
-            guards: list[Guard] = [KeyUnchanged(key, entry.revision)]
-            guards += [require_active_node(*item) for item in locations.create_record().disk_ids.items()]
-            if await self._store.commit(guards, build_object_writes(repaired)) is None:
-                return False
-        return not locations.list_deficient_indices(redundancy)
+        if repaired == recorded:
+            return True
+        guards: list[Guard] = [KeyUnchanged(OBJECT_PREFIX + recorded.object_id, entry.revision)]
+        guards += [require_active_node(*item) for item in locations.create_record().disk_ids.items()]
+        return await self._store.commit(guards, build_object_writes(repaired)) is not None

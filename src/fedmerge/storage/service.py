@@ -9,7 +9,9 @@ from aiohttp import web
 
 from fedmerge.concurrency import BoundedThreadPool
 from fedmerge.errors import UnavailableError
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.peers import PeerClient
+from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
@@ -24,6 +26,7 @@ from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.object_index import CatalogMirror, read_entry
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, FileLayout, StoredObject
+from fedmerge.storage.reimport import Reimporter
 from fedmerge.storage.repair import Repairer
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replica_file import ChunkFile
@@ -56,7 +59,8 @@ class StorageService:
     ) -> None:
         self._metadata = metadata
         self._membership = membership
-        self._targets = targets = TargetSelector(membership, settings)
+        self._reserved_disk_bytes = settings.reserved_disk_bytes
+        targets = TargetSelector(membership, settings)
         budget = MemoryBudget(settings.upload_buffer_bytes, settings.queue_timeout_seconds)
         self._chunk_store = ChunkStore(directory, settings.reserved_disk_bytes, settings.read_stall_seconds)
         self._access = ReplicaAccess(self._chunk_store, membership, peers, settings)
@@ -124,6 +128,9 @@ class StorageService:
         self.store_bytes = files.store_bytes
         self.store_parts = files.store_parts
         self.store_chunk = files.store_chunk
+        self.reimporter = Reimporter(
+            metadata, self._access, targets, writer, self._replicator, self._repairer
+        )
         losses = LossDetector(membership, self._access, self._replicator)
         self.confirm_loss = losses.confirm_loss
         self.confirm_absence = losses.confirm_absence
@@ -180,7 +187,10 @@ class StorageService:
 
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""
-        return compose_object(layout, await asyncio.gather(*map(self.get_object, layout.source_ids)))
+        sources = await asyncio.gather(*map(self.get_object, layout.source_ids))
+        if replacement_id := sources[0].replacement_id:
+            return await self.get_object(replacement_id)
+        return compose_object(layout, sources)
 
     async def open_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         """Return the verified, read-only bytes of a chunk, or raise ``UnavailableError``."""
@@ -230,6 +240,16 @@ class StorageService:
         if self._cached_health is None or self._cached_health[0] != inputs:
             self._cached_health = inputs, await self._access.run_in_thread(compute_health, *inputs)
         return self._cached_health[1]
+
+    def list_accepting_nodes(self) -> list[NodeRecord]:
+        """Return the writable nodes whose disks work and have room for a chunk."""
+        return [
+            node
+            for node in self._membership.list_writable_nodes()
+            if (heartbeat := self._membership.get_heartbeat(node.name))
+            and heartbeat.free_bytes >= self._reserved_disk_bytes + MAX_CHUNK_BYTES
+            and not heartbeat.is_disk_failing
+        ]
 
     def get_counters(self) -> dict[str, int]:
         """Return this node's totals since it started."""

@@ -1,7 +1,7 @@
 """Stores a model without the tensors that it shares with its base. See journal/design/shared-tensors.md.
 
-The layout refers to objects of earlier versions without a reference count. That is safe because a version's
-objects are deleted only together with all others of its federation.
+The layout refers to objects of earlier versions without a reference count. That is safe because retention
+keeps each object that the layout of a remaining version names.
 """
 
 import asyncio

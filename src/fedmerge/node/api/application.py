@@ -21,6 +21,7 @@ from fedmerge.node.api import (
     monitoring,
     nodes,
     signatures,
+    storage,
     uploads,
     versions,
 )
@@ -49,6 +50,7 @@ _HANDLER_MODULES = (
     monitoring,
     nodes,
     signatures,
+    storage,
     uploads,
     versions,
 )

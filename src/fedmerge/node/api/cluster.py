@@ -3,7 +3,6 @@
 from aiohttp import web
 
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.topology import compute_coverage, compute_required_redundancy
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node import queries
@@ -13,7 +12,6 @@ from fedmerge.protocol.messages import Health
 from fedmerge.protocol.openapi import render_openapi_document
 from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
 from fedmerge.protocol.request_ids import NewRequestId
-from fedmerge.storage.settings import StorageSettings
 
 
 async def get_health(call: Call) -> Health:
@@ -25,13 +23,7 @@ async def get_readiness(call: Call) -> Health:
     await read_lease(call.node.repository)
     if not membership.local_node.is_member:
         raise UnavailableError("node_retired", f"The node is {membership.local_node.state}.")
-    coverage = compute_coverage(
-        node
-        for node in membership.list_writable_nodes()
-        if (heartbeat := membership.get_heartbeat(node.name))
-        and heartbeat.free_bytes >= StorageSettings.reserved_disk_bytes + MAX_CHUNK_BYTES
-        and not heartbeat.is_disk_failing
-    )
+    coverage = compute_coverage(call.node.storage.list_accepting_nodes())
     live_names = {node.name for node in membership.list_live_nodes()}
     required = compute_required_redundancy(membership.list_nodes(), live_names)
     if not required.is_met_by(coverage):

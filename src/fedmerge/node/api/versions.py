@@ -71,7 +71,11 @@ async def get_best_version(call: Call) -> BestVersion:
 
 
 async def list_versions(call: Call) -> VersionList:
-    return VersionList(versions=await queries.read_versions(call.node, call.federation, call.member))
+    versions = await queries.read_versions(call.node, call.federation, call.member)
+    if call.member is None:
+        health = await call.node.storage.get_recorded_health()
+        versions = await call.node.availability.mark_versions(call.federation.name, versions, health)
+    return VersionList(versions=versions)
 
 
 async def get_version(call: Call) -> VersionInfo:

@@ -33,6 +33,7 @@ from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
 from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.retention import list_base_versions, read_retention
 from fedmerge.rounds.versions import read_version
 from fedmerge.storage.records import StoredObject
 
@@ -50,6 +51,11 @@ async def measure_noise_variance(node: NodeContext, federation: Federation, requ
         if number is None
         else await merge_requests.read_version_request(node.repository, federation, number)
         for number in merge_requests.list_replaced_merges(federation)
+    ]
+    is_removed = (await read_retention(node.repository, federation.name)).is_removed
+    replaced_requests = [  # Without its bases, a merge cannot be sampled, and counts as a lost one.
+        None if item is None or any(map(is_removed, list_base_versions(item))) else item
+        for item in replaced_requests
     ]
     spec = await node.get_spec(federation.name, request.spec_digest)
     descriptors, *replaced_descriptors = [

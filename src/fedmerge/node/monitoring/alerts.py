@@ -8,6 +8,7 @@ from datetime import timedelta
 
 from fedmerge.membership.transitions import MIN_VOTER_COUNT, has_too_few_voters
 from fedmerge.metadata.store import CRITICAL_USAGE_FRACTION
+from fedmerge.node.monitoring import storage_alerts
 from fedmerge.protocol.messages import EvaluationSummary, RoundStatus
 from fedmerge.protocol.monitoring_messages import Alert, MetadataUsage, MonitoringReport, Severity
 from fedmerge.protocol.operator_messages import FederationOverview, NodeStatus, Review
@@ -35,6 +36,7 @@ def evaluate_alerts(report: MonitoringReport, voter_count: int = 0) -> tuple[Ale
     """Return the alerts that fire, the critical ones first."""
     alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
     alerts += _check_voter_count(voter_count)
+    alerts += storage_alerts.check_fault_tolerance(report.cluster)
     for node in report.cluster.nodes:
         alerts += _check_liveness(node)
         alerts += _check_commit_log(node)
@@ -42,6 +44,7 @@ def evaluate_alerts(report: MonitoringReport, voter_count: int = 0) -> tuple[Ale
         alerts += _check_certificate(node, report)
     for federation in report.federations:
         alerts += _check_round(federation.status)
+        alerts += storage_alerts.check_versions(federation)
         alerts += _check_withdrawals(federation)
         alerts += _check_approvals(federation)
         alerts += _check_gain_share(federation)
@@ -56,7 +59,7 @@ def _check_cluster(report: MonitoringReport) -> Iterator[Alert]:
         message = f"Chunks with no reachable replica: {chunk_count:,}."
         yield Alert(name="data_unavailable", severity="critical", subject="cluster", message=message)
     if chunk_count := report.storage.under_replicated_chunk_count:
-        message = f"Chunks with only one reachable host: {chunk_count:,}."
+        message = f"Chunks on too few reachable hosts or zones: {chunk_count:,}."
         yield Alert(name="under_replicated", severity="warning", subject="cluster", message=message)
 
 
@@ -115,8 +118,12 @@ def _check_disk(node: NodeStatus, round_bytes: int) -> Iterator[Alert]:
                 f"({node.free_bytes / node.total_bytes:.0%}) are free, "
                 f"and one round adds about {round_bytes / 1e6:,.1f} MB."
             )
-            yield Alert(name="disk_filling", severity=severity, subject=node.name, message=message)
-            return
+        elif (node.data_free_bytes or 0) < free_fraction * (node.data_total_bytes or 0):
+            message = f"Less than {free_fraction:.0%} of the volume of the data directory is free."
+        else:
+            continue
+        yield Alert(name="disk_filling", severity=severity, subject=node.name, message=message)
+        return
 
 
 def _check_certificate(node: NodeStatus, report: MonitoringReport) -> Iterator[Alert]:

@@ -4,7 +4,6 @@ Every node exports the cluster's state, so that it stays visible whichever nodes
 """
 
 import asyncio
-import shutil
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from datetime import datetime
@@ -15,6 +14,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from fedmerge.errors import UnavailableError
+from fedmerge.membership.disk import read_volume_usages
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.context import NodeContext
 from fedmerge.node.monitoring.counters import NodeCounters
@@ -122,9 +122,9 @@ def render_startup_metrics(config: NodeConfig, counters: NodeCounters, expires_a
 
 def _collect_node_metrics(config: NodeConfig, expires_at: datetime, is_metadata_up: bool) -> Iterator[Metric]:
     yield _create_gauge("metadata_up", "Whether this node read the metadata store.", is_metadata_up)
-    usage = shutil.disk_usage(config.data_directory)
-    yield _create_gauge("disk_free_bytes", "Free space of the data directory's disk.", usage.free)
-    yield _create_gauge("disk_size_bytes", "Size of the data directory's disk.", usage.total)
+    usage, _ = read_volume_usages(config.data_directory)
+    yield _create_gauge("disk_free_bytes", "Free space of the replicas' volume.", usage.free_bytes)
+    yield _create_gauge("disk_size_bytes", "Size of the replicas' volume.", usage.total_bytes)
     yield _create_gauge(
         "certificate_expiry_timestamp_seconds", "Expiry of the certificate in use.", expires_at
     )
@@ -138,6 +138,9 @@ def _collect_storage_metrics(node: NodeContext) -> Iterator[Metric]:
 
 def _collect_cluster_metrics(report: MonitoringReport) -> Iterator[Metric]:
     storage, cluster = report.storage, report.cluster
+    for item in cluster.fault_tolerance:
+        description = f"How many {item.failure}s can fail now without a loss or an outage."
+        yield _create_gauge(f"survivable_{item.failure}_failures", description, item.survivable_count)
     yield _create_gauge(
         "coordinator", "Whether this node is the coordinator.", cluster.coordinator == report.node
     )

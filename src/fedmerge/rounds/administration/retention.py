@@ -1,7 +1,16 @@
 """Decides which inputs stay on the nodes' disks."""
 
+from fedmerge.protocol.retention_messages import RetentionPolicy
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.retention import get_retention_key, read_retention
 from fedmerge.rounds.versions import read_version
+
+
+async def change_policy(transaction: Transaction, name: str, policy: RetentionPolicy) -> None:
+    await transaction.read_federation(name)  # No write may follow its deletion.
+    retention, changes = await read_retention(transaction, name), policy.model_dump(exclude_none=True)
+    transaction.put_record(get_retention_key(name), retention.model_copy(update=changes))
+    transaction.add_audit_entry("retention_changed", name, **changes)
 
 
 async def prune_inputs(transaction: Transaction, name: str, through_version: int) -> int:

@@ -13,6 +13,7 @@ from fedmerge.rounds.records import (
     Version,
 )
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.review import version_status
 from fedmerge.rounds.versions import read_version
 
@@ -72,6 +73,7 @@ async def restore_version(
     if keeps_round := keeps_unused_round and acceptance_time is None:
         round_number -= 1
     restored = await read_version(transaction, name, number)
+    (await read_retention(transaction, name)).check_not_removed(number)
     manifest = lifecycle.create_manifest(
         federation,
         restored.manifest.model_digest,

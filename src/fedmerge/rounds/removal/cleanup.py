@@ -5,6 +5,7 @@ from functools import partial
 from fedmerge.rounds import uploads
 from fedmerge.rounds.keys import STAGED_MODEL_PREFIX, FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import CleanupCursor, Federation
+from fedmerge.rounds.removal.expiry import apply_retention
 from fedmerge.rounds.removal.pruning import delete_pruned_inputs
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.object_index import build_deletion
@@ -15,6 +16,8 @@ STAGED_MODEL_LIFETIME_SECONDS = 86400
 async def clean_up_federation(repository: Repository, name: str) -> None:
     if (federation := await repository.find_federation(name)) is None:
         return
+    await apply_retention(repository, name)
+    federation = await repository.read_federation(name)
     cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
     for number in range(cursor.round + 1, federation.round.number):
         await _clean_up_round(repository, federation, number)

@@ -17,10 +17,12 @@ from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_k
 from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
 from fedmerge.rounds.recovery.continuation import has_lost_metadata
 from fedmerge.rounds.removal import cleanup
+from fedmerge.rounds.removal.confirmations import get_cleared_key, read_confirmations
+from fedmerge.rounds.removal.version_files import delete_version_file
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.holds import find_oldest_hold
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX
 
 Item = TypeVar("Item")
 
@@ -34,9 +36,8 @@ async def advance_deletions(repository: Repository, membership: Membership) -> N
         if deletion.state == "purging":
             await (_purge_member if deletion.member else _purge_federation)(repository, deletion)
             await _purge_unrecorded_objects(repository, deletion_id)
-        elif (
-            deletion.state == "complete"
-            or (await read_deletion_status(repository, membership, deletion_id)).pending_nodes
+        elif deletion.state == "complete" or not await _record_confirmations(
+            repository, membership, deletion_id
         ):
             return
         await repository.run_transaction(partial(_leave_state, deletion_id=deletion_id, state=deletion.state))
@@ -67,21 +68,19 @@ async def read_deletion_status(
     )
     if deletion.state != "collecting":
         return status
-    pending = _list_pending_nodes(membership, entry.revision)
-    is_held = await find_oldest_hold(repository.store) < entry.revision
-    return status.model_copy(update={"state": "held" if is_held else "collecting", "pending_nodes": pending})
+    pending, absent, _ = await read_confirmations(repository, membership, deletion_id, entry.revision)
+    state = "held" if await find_oldest_hold(repository.store) < entry.revision else "collecting"
+    return status.model_copy(update={"state": state, "pending_nodes": pending, "absent_volume_nodes": absent})
 
 
-def _list_pending_nodes(membership: Membership, revision: int) -> tuple[str, ...]:
-    """Return the nodes that have not confirmed the deletions up to ``revision``."""
-    heartbeats = {
-        node.name: membership.get_heartbeat(node.name) for node in membership.list_nodes() if node.is_member
-    }
-    return tuple(
-        name
-        for name, heartbeat in heartbeats.items()
-        if heartbeat is None or not heartbeat.has_erased(revision)
-    )
+async def _record_confirmations(repository: Repository, membership: Membership, deletion_id: str) -> bool:
+    """Return whether all nodes and volumes have confirmed the deletion."""
+    entry, key = await repository.read_entry(get_deletion_key(deletion_id).path), get_cleared_key(deletion_id)
+    assert entry is not None
+    pending, _, cleared = await read_confirmations(repository, membership, deletion_id, entry.revision)
+    if pending and cleared.volume_ids and cleared != await repository.read_record(key):
+        await repository.store.commit([], [Put(key.path, cleared.model_dump_json().encode())])
+    return not pending
 
 
 async def _leave_state(
@@ -93,6 +92,7 @@ async def _leave_state(
         next_state = "collecting" if state == "purging" else "complete"
         transaction.put_record(key, deletion.model_copy(update={"state": next_state}))
         if next_state == "complete":
+            transaction.delete_record(get_cleared_key(deletion_id))
             transaction.add_audit_entry("deletion_completed", deletion.federation, deletion_id=deletion_id)
 
 
@@ -119,7 +119,7 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
         elif entry.key.startswith(keys.version_prefix):
             version = Version.decode_stored(entry.value)
             for object_id in version.object_ids.values():
-                transaction.include_operations(*build_deletion(object_id))
+                await delete_version_file(transaction, object_id)
         transaction.include_operations([], [Delete(entry.key)])
 
     if initial_version := await repository.read_record(keys.get_version_key(0)):

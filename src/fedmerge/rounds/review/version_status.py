@@ -12,6 +12,7 @@ from fedmerge.protocol.operator_messages import ChangeVersionStatus, Review
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.review.refits import ReadVersion, find_deployed_refit
 
 _TIME_INCREMENT_SECONDS = 0.001  # Above the resolution of ``published_at``.
@@ -144,6 +145,8 @@ async def change_status(
             changed = changed.replace_best_origin(None)
         else:
             changed = assign_best_origin(changed, changed.get_origin(successor))
+    retention = await read_retention(transaction, name)
+    retention.check_not_removed(changed.get_best_number(), changed.get_reference_number())
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()
     )

@@ -42,6 +42,7 @@ export function renderCluster({ cluster, storage, alerts, round_bytes_per_node: 
       : "–";
   const columns = [
     ["Node", describeName],
+    ...(cluster.nodes.some((node) => node.zone) ? [["Zone", (node) => node.zone ?? "–"]] : []),
     ["State", (node) => createText(`badge ${NODE_STATE_CLASSES[node.state] ?? "neutral"}`, node.state)],
     ["Disk", describeDisk],
     ["Replicas", (node) => formatCount(storage.replica_count_by_node[node.name] ?? 0), "number"],
@@ -59,8 +60,11 @@ export function renderCluster({ cluster, storage, alerts, round_bytes_per_node: 
       {},
       createStatistic("Stored", formatBytes(storage.stored_bytes), formatCount(storage.object_count, "object")),
       createStatistic("Next round", formatBytes(roundBytes), "per node, estimated"),
-      createStatistic("Under-replicated", formatCount(storage.under_replicated_chunk_count), "chunks on one host"),
+      createStatistic("Under-replicated", formatCount(storage.under_replicated_chunk_count), "chunks with too few replicas"),
       createStatistic("Unavailable", formatCount(storage.unavailable_chunk_count), "chunks on no host"),
+      ...cluster.fault_tolerance.map((item) =>
+        createStatistic("Survives the loss of", formatCount(item.survivable_count, item.failure), `configured: ${item.configured_count}`),
+      ),
     ),
     createTable("Nodes", columns, cluster.nodes),
   );

@@ -1,0 +1,108 @@
+"""Finds the versions and uploads that have the digest of a file, and restores their chunks from it."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from fedmerge.errors import InvalidInputError, NotFoundError
+from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.update import Update
+from fedmerge.node.context import NodeContext
+from fedmerge.protocol.node_messages import FileRepair, RepairedObject
+from fedmerge.rounds.keys import FederationKeys, get_deletion_key
+from fedmerge.rounds.records import Federation, Upload, Version
+from fedmerge.rounds.retention import read_retention
+from fedmerge.storage.composition import needs_any_chunk
+from fedmerge.storage.records import StoredObject
+from fedmerge.storage.service import StorageService, owner_deletion_key
+from fedmerge.storage.upload_plan import UploadPlan
+
+
+async def repair_objects(node: NodeContext, path: Path) -> FileRepair:
+    """A deleted object has no record, so no file brings it back."""
+    names = await node.repository.list_federation_names()
+    federations = list(filter(None, await asyncio.gather(*map(node.repository.find_federation, names))))
+    digest = await asyncio.to_thread(compute_file_digest, path)
+    objects = [item for f in federations async for item in _repair_versions(node, f, path, digest)]
+    if not objects and (update := await asyncio.to_thread(_load_update, path)):
+        digest = update.digest
+        objects = [item for f in federations async for item in _repair_uploads(node, f, update)]
+    if not objects:
+        message = f"No stored model, side output or accepted update has the file's digest {digest}."
+        raise NotFoundError("unknown_file", message)
+    return FileRepair(digest=digest, objects=tuple(objects))
+
+
+def _load_update(path: Path) -> Update | None:
+    with suppress(InvalidInputError):
+        update = Update.load(path)
+        update.describe()  # Hashes the tensors in this thread, and keeps the result.
+        return update
+    return None
+
+
+async def _repair_versions(
+    node: NodeContext, federation: Federation, path: Path, digest: str
+) -> AsyncIterator[RepairedObject]:
+    versions = await node.repository.list_records(FederationKeys(federation.name).version_prefix, Version)
+    is_removed = (await read_retention(node.repository, federation.name)).is_removed
+    for number, version in sorted((int(k), item) for k, item in versions.items() if not is_removed(int(k))):
+        for kind in (kind for kind in version.object_ids if version.manifest.get_file_digest(kind) == digest):
+            token = owner_deletion_key.set(get_deletion_key(federation.id).path)
+            try:
+                record = await node.get_file_object(federation.name, number, kind)
+                count = await _restore_file(node.storage, record, np.memmap(path, np.uint8, "r").data)
+            except NotFoundError:
+                continue
+            finally:
+                owner_deletion_key.reset(token)
+            node.get_file_object.cache_clear()
+            yield RepairedObject(
+                federation=federation.public_name, kind=kind, version=number, restored_chunk_count=count
+            )
+
+
+async def _restore_file(storage: StorageService, record: StoredObject, content: memoryview) -> int:
+    if not record.sources:
+        return await storage.reimporter.restore_chunks(
+            record.object_id, lambda index: content[index * MAX_CHUNK_BYTES :][:MAX_CHUNK_BYTES]
+        )
+    missing = {
+        source.object_id: set(await storage.reimporter.find_missing_chunks(source))
+        for source in record.sources
+    }
+    if not needs_any_chunk(record, missing):
+        return 0
+    # A shared chunk also has bytes that only an earlier version uses, so this file cannot restore it.
+    replacement = await storage.store_parts([content], retry_key="replacement")
+    await storage.reimporter.replace_composed_file(record.sources[0].object_id, replacement)
+    return len(replacement.chunks)
+
+
+async def _repair_uploads(
+    node: NodeContext, federation: Federation, update: Update
+) -> AsyncIterator[RepairedObject]:
+    def read_payload(plan: UploadPlan, index: int) -> memoryview:
+        return memoryview(b"".join(block.get_bytes(update.arrays) for block in plan.layouts[index].blocks))
+
+    uploads = await node.repository.list_records(FederationKeys(federation.name).upload_prefix, Upload)
+    for upload in (upload for upload in uploads.values() if upload.digest == update.digest):
+        try:
+            plan = await node.get_upload_plan(federation.name, upload.upload_id)
+            count = await node.storage.reimporter.restore_chunks(
+                upload.upload_id, partial(read_payload, plan)
+            )
+        except NotFoundError:
+            continue
+        yield RepairedObject(
+            federation=federation.public_name,
+            kind="update",
+            round=upload.round,
+            member=upload.member,
+            restored_chunk_count=count,
+        )

@@ -1,0 +1,70 @@
+"""``--keep-inputs`` and ``--keep-versions`` bound the disks, and remove nothing that is still needed."""
+
+from functools import cache
+
+import pytest
+
+from fedmerge import read_model
+from fedmerge.errors import FedmergeError
+from tests.end_to_end.test_deletion import list_stored_ids
+from tests.history.workload import FederationSettings
+from tests.support.commands import assert_command_fails, run_json_command
+from tests.support.federations import start_federation
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+
+FINE_TUNING = FederationSettings("fine-tuning", seed=4)  # Its versions share tensors with earlier ones.
+
+
+def run_fine_tuning_round(federation):
+    base = federation.operator.get_status().latest_version
+    load_model = cache(lambda number: read_model(federation.operator.download_model(number)))
+    return federation.run_round(
+        [FINE_TUNING.create_update(10 * (base or 0) + i, base, load_model) for i in range(2)]
+    )
+
+
+def list_removed_versions(federation):
+    entries = [item for item in federation.operator.list_audit_entries() if item.action == "versions_removed"]
+    return sorted(number for entry in entries for number in entry.details["versions"])
+
+
+def test_disks_stop_growing_and_keep_the_deployed_version_and_late_bases(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, max_rounds_per_week=100)
+    operator, (late, other) = federation.operator, federation.clients.values()
+    for _ in range(9):
+        federation.run_round()
+    operator.approve_version(1)
+    receipt = late.upload(federation.create_update(1, base_version=3))
+    change = ("federation", "change", "--config", cluster.operator_config_path)
+    assert_command_fails("invalid_arguments", "keep_inputs", *change, "--keep-inputs", 0)
+    run_json_command(*change, "--keep-inputs", 1, "--keep-versions", 5)
+    assert wait_until(lambda: list_removed_versions(federation)) == [2, 4]
+    for refused_call in (operator.get_version, operator.approve_version, operator.roll_back):
+        with pytest.raises(FedmergeError, match="version_removed"):
+            refused_call(2)
+    with pytest.raises(FedmergeError, match="base_version_too_old"):
+        other.upload(federation.create_update(2, base_version=4))
+    other.upload(federation.create_update(3, base_version=9))
+    assert late.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number == 10
+    run_json_command("replay", "--version", 10, "--config", cluster.operator_config_path)
+
+    for _ in range(2):
+        federation.run_round()
+        # Five recent models, the deployed one, and the two inputs of the last merge.
+        wait_until(lambda: len(list_stored_ids(cluster)) == 8, "the removal of older objects")
+    assert other.download_model(1).exists()
+
+
+def test_versions_keep_the_tensors_that_they_share_with_removed_ones(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec, max_rounds_per_week=100)
+    for _ in range(9):
+        run_fine_tuning_round(federation)
+    object_ids = list_stored_ids(cluster)
+    federation.operator.change_retention(keep_versions=1)
+    wait_until(lambda: list_stored_ids(cluster) < object_ids, "the removal of unshared objects")
+    assert list_removed_versions(federation) == [1, 2, 3, 4]
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+    run_fine_tuning_round(federation)
+    assert all(federation.clients["member-01"].download_model(number).exists() for number in range(5, 11))
