@@ -232,3 +232,8 @@ def test_member_sees_its_own_scores_and_the_share_that_gains(create_federation):
     (summary,) = run_json_command("evaluation", "list", "--config", path)["evaluations"]
     assert summary["gain_share"] == pytest.approx(3 / 5)
     assert (summary["own"], summary["mean_own_score"]) == ({"published_score": 0.8, "own_score": 0.6}, None)
+
+
+def test_cluster_status_shows_each_nodes_release():
+    release = run_command("--version").stdout.split()[1]
+    assert {node["release"] for node in run_json_command("cluster", "status")["nodes"]} == {release}

@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -249,6 +250,22 @@ def test_unverified_bytes_never_reach_the_output_file(
 
     assert error.value.code == code
     assert not (tmp_path / "output").exists()
+
+
+def test_upload_continues_on_its_connections_after_an_outage(create_federation, link):
+    federation = create_federation(spec=SPEC)
+    update, outage_seconds = federation.create_update(0), [35]
+
+    def stall_once(link, is_response):
+        if link.request_byte_count > 2 * MIB and outage_seconds:
+            time.sleep(outage_seconds.pop())  # The link relays nothing meanwhile.
+        return False
+
+    link.should_drop, amounts = stall_once, []
+    connect_through(link, federation).upload(update, on_progress=lambda amount, _: amounts.append(amount))
+
+    assert not outage_seconds and amounts == sorted(set(amounts))
+    assert link.request_byte_count < count_bytes(update) + MIB / 2
 
 
 @pytest.mark.parametrize("error_number", [errno.ENOLCK, errno.ENOSYS])

@@ -86,7 +86,7 @@ async def test_a_truncated_or_altered_chunk_is_refused_and_harms_no_stored_repli
 
 
 async def test_a_stalled_stream_times_out(start_cluster):
-    cluster = await start_cluster(node_count=2, stall_timeout_seconds=0.05)
+    cluster = await start_cluster(node_count=2, upload_stall_timeout_seconds=0.05)
     with pytest.raises(UnavailableError) as raised:
         await cluster.get_storage("node0").receive_chunk(
             Upload(create_update()).plan, 0, asyncio.StreamReader(), owner="member"
@@ -95,7 +95,9 @@ async def test_a_stalled_stream_times_out(start_cluster):
 
 
 async def test_a_member_with_many_stalled_streams_does_not_block_another(start_cluster):
-    cluster = await start_cluster(node_count=2, upload_buffer_bytes=32 * 2**20, stall_timeout_seconds=3600)
+    cluster = await start_cluster(
+        node_count=2, upload_buffer_bytes=32 * 2**20, upload_stall_timeout_seconds=3600
+    )
     storage, stalled, upload = cluster.get_storage("node0"), Upload(create_update()), Upload(create_update())
     tasks = [
         asyncio.create_task(storage.receive_chunk(stalled.plan, 0, asyncio.StreamReader(), owner="greedy"))

@@ -21,6 +21,7 @@ class StreamCountController:
         self._max_limit = self._max_unmeasured_limit = max_stream_count
         self._goodputs: dict[int, float] = {}  # Bytes per second, by stream count.
         self._window_start_time, self._window_bytes, self._stream_seconds = now, 0, 0.0
+        self._is_steady = False
         self._interruption_time = -math.inf
         self._is_recovering = False  # No part has completed since the last interruption.
 
@@ -34,6 +35,10 @@ class StreamCountController:
         self._stream_seconds += now - start_time
         seconds = self._stream_seconds / self.limit
         if seconds < _MIN_WINDOW_SECONDS or self._window_bytes < _MIN_WINDOW_BYTES_PER_STREAM * self.limit:
+            return
+        if not self._is_steady:  # The first slices of a new stream only fill the sockets' buffers.
+            self._set_limit(self.limit, now)
+            self._is_steady = True
             return
         goodput = self._goodputs[self.limit] = self._window_bytes / seconds
         if self._is_recovering:
@@ -64,5 +69,5 @@ class StreamCountController:
         self._max_unmeasured_limit //= 2
 
     def _set_limit(self, limit: int, now: float) -> None:
-        self.limit = min(limit, self._max_limit)
+        self.limit, self._is_steady = min(limit, self._max_limit), False
         self._window_start_time, self._window_bytes, self._stream_seconds = now, 0, 0.0

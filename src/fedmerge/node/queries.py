@@ -70,7 +70,16 @@ async def read_cluster_status(node: NodeContext, health: StorageHealth | None = 
         heartbeat = membership.get_heartbeat(record.name)
         state = "unreachable" if record.is_member and heartbeat is None else record.state.value
         reported = heartbeat.model_dump(include=set(NodeStatus.model_fields)) if heartbeat else {"pid": None}
-        nodes.append(NodeStatus(name=record.name, url=record.url, state=state, zone=record.zone, **reported))
+        nodes.append(
+            NodeStatus(
+                name=record.name,
+                url=record.url,
+                state=state,
+                release=record.release,
+                zone=record.zone,
+                **reported,
+            )
+        )
     # A live node does not renew its lease while it is not eligible, nor that of its previous process.
     is_renewed = node.clock.get_time() - lease.time <= _MAX_LEASE_AGE_SECONDS
     coordinator = lease.node if is_renewed and lease.node and membership.is_live(lease.node) else None

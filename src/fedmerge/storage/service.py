@@ -113,7 +113,7 @@ class StorageService:
             settings,
         )
         confirmer = ReplicaConfirmer(membership, targets, self._replicator)
-        streams = StreamScheduler(settings.stall_timeout_seconds)
+        streams = StreamScheduler(settings.upload_stall_timeout_seconds)
         uploads = UploadReceiver(
             membership, self._access, targets, writer, self._replicator, confirmer, budget, streams
         )

@@ -43,6 +43,7 @@ export function createBar(className, label, fraction, markerFraction) {
   const [fill, marker] = [createText("fill"), markerFraction !== undefined && createText("marker")];
   fill.style.width = `${100 * fraction}%`; // The CSP forbids style attributes, but not the CSSOM.
   if (marker) marker.style.left = `${100 * markerFraction}%`;
+  if (markerFraction < 0.2) marker.classList.add("low");
   const attributes = { role: "progressbar", "aria-label": label, "aria-valuenow": Math.round(100 * fraction) };
   return createElement("div", { class: `bar ${className}`, ...attributes }, fill, marker);
 }
