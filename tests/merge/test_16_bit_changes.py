@@ -4,14 +4,13 @@ import numpy as np
 import pytest
 
 from fedmerge import Update, create_mlp_spec, merge_updates
+from fedmerge.client.blinding import blind_update, compute_max_explained_share
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY
 from fedmerge.merge.api import OldBase
 from tests.support.federations import IMPORTANCE_KINDS, create_random_update
 from tests.support.mean_steps import FLAG
 from tests.support.recovery import MAX_EXPLAINED_SHARE, WEIGHT, compute_explained_shares
-
-NOISE_VARIANCE = 2
 
 
 class Members:
@@ -51,13 +50,13 @@ def members(request):
     return Members(request.param)
 
 
-def test_a_reduced_step_does_not_change_the_mean_step(members):
+def test_a_reduced_step_does_not_change_the_mean_step(members, monkeypatch):
+    monkeypatch.setattr("fedmerge.merge.outliers.tasks.compute_step", lambda *_: 0.25)
     updates = [members.create_update(seed, gain=0.0) for seed in range(4)]
-    mean_step = members.compute_mean_step(updates, noise_variance=NOISE_VARIANCE)
     expected = np.mean([members.compute_change(update) for update in updates], axis=0)
-    assert np.vdot(mean_step, expected) / np.vdot(expected, expected) == pytest.approx(1, abs=0.05)
-    noise_ratio = np.square(mean_step - expected).sum() / np.square(expected).sum()
-    assert noise_ratio == pytest.approx(NOISE_VARIANCE / 3, rel=0.15)
+    np.testing.assert_allclose(
+        members.compute_mean_step(updates), expected, atol=np.abs(expected).max() / 200
+    )
 
 
 def test_a_late_input_adds_a_third_of_its_change_at_age_two(members):
@@ -70,10 +69,13 @@ def test_a_late_input_adds_a_third_of_its_change_at_age_two(members):
 
 def test_the_noise_of_a_repeated_merge_hides_an_absent_member(members):
     updates = [members.create_update(seed) for seed in range(16)]
+    variances = {WEIGHT: 1 / compute_max_explained_share(len(updates), 1) - 1}
+    blinded = [blind_update(members.spec, update, members.base, variances, 0) for update in updates[:-1]]
     known = [
+        members.compute_change(blinded[0]),
         members.compute_change(updates[0]),
         members.compute_mean_step(updates),
-        members.compute_mean_step(updates[:-1], noise_variance=NOISE_VARIANCE),
+        members.compute_mean_step(blinded),
     ]
     assert compute_explained_shares(known, [members.compute_change(updates[-1])]) < MAX_EXPLAINED_SHARE
 

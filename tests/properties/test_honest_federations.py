@@ -7,6 +7,7 @@ import pytest
 import torch
 
 from fedmerge import Update
+from fedmerge.client.blinding import blind_update, compute_max_explained_share
 from fedmerge.rounds.in_memory import merge_round
 from tests.properties.checks import check_seed
 from tests.properties.federation import Federation
@@ -76,14 +77,22 @@ def federation():
 
 
 def measure_noise_cost(plan, base_version):
-    """Return the accuracy that the successor of ``base_version`` loses at a ``noise_variance`` of 3."""
+    """Return the accuracy that the successor of ``base_version`` loses if it repeats an undone merge."""
     federation = Federation(plan)
     for _ in range(base_version):
         federation.publish_round(federation.merge_updates(federation.train_members()))
-    arguments = (federation.spec, federation.train_members(), base_version, federation.models, {})
+    spec, updates = federation.spec, federation.train_members()
+    variance = 1 / compute_max_explained_share(len(updates), 1) - 1
+    variances = {tensor.name: variance for tensor in spec.tensors if tensor.has_importance}
+    blinded = {
+        index: blind_update(spec, update, federation.models[update.base_version], variances, 0)
+        for index, update in updates.items()
+    }
     accuracy, expected = (
-        federation.compute_accuracy(merge_round(*arguments, noise_variance=variance).result.tensors)
-        for variance in (3, 0)
+        federation.compute_accuracy(
+            merge_round(spec, inputs, base_version, federation.models, {}).result.tensors
+        )
+        for inputs in (blinded, updates)
     )
     return expected - accuracy
 

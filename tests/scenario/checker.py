@@ -133,20 +133,9 @@ def _check_missing_members(history):
 
 
 def _check_noise_variances(history):
-    """The reference merge uses the manifest's variance. A depth counts the merges in a version's ancestry."""
-    depths, lost_depths = {0: 0}, set()
-    for number, manifest in sorted(list_manifests(history).items()):
-        if lost_number := manifest.get("first_lost_version"):
-            lost_depths.add(depths[lost_number - 1] + 1)
-        if not manifest["inputs"]:
-            depths[number] = depths[manifest["restores_version"] or 0]
-            continue
-        depth, variance = depths[manifest["base_version"]] + 1, manifest.get("noise_variance")
-        if variance and depth not in {*depths.values(), *lost_depths}:
-            yield f"Version {number} has the noise_variance {variance} although it repeats no merge"
-        if not variance and depth in lost_depths - {*depths.values()} and len(manifest["inputs"]) >= 3:
-            yield f"Version {number} has no noise although it repeats a lost merge"
-        depths[number] = depth
+    for number, manifest in list_manifests(history).items():
+        if variance := manifest.get("noise_variance"):
+            yield f"The server added noise of the variance {variance} to the inputs of version {number}"
 
 
 def _check_privacy(history):

@@ -99,7 +99,6 @@ class ReferenceChain:
             self._models,
             {},
             thread_count=1,
-            noise_variance=manifest.get("noise_variance", 0.0),
         ).result
         exposed_names = _find_exposed_tensors(result, updates, self._models.values())
         self._history.record_fact(

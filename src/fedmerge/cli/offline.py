@@ -83,10 +83,6 @@ def merge_files(
         Path | None,
         typer.Option(metavar="FILE", help="Also write --base-model with its refitted classifier here."),
     ] = None,
-    noise_variance: Annotated[
-        float,
-        typer.Option(metavar="X", help="The manifest's value, for a merge that replaces an undone one."),
-    ] = 0.0,
     thread_count: ThreadsOption = None,
     realignment_count: RealignmentOption = None,
     as_json: JsonOption = False,
@@ -114,7 +110,6 @@ def merge_files(
             update_paths,
             base_model=base_model,
             old_bases=old_bases_by_version,
-            noise_variance=noise_variance,
             thread_count=thread_count,
             realignment_count=realignment_count,
             on_progress=on_progress,

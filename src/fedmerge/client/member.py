@@ -25,6 +25,8 @@ from fedmerge.errors import (
 )
 from fedmerge.formats.manifest import Manifest
 from fedmerge.protocol.messages import (
+    BLINDED_HEADER,
+    REPEATED_MERGE_CODE,
     Evaluation,
     Receipt,
     RoundStatus,
@@ -56,10 +58,14 @@ class Client(BaseClient):
 
         A repeated call resumes the transfer, or returns the original receipt. Between two rounds the call
         raises ``ConflictError`` with the code ``round_not_open``, or with ``wait`` waits for the next round.
+
+        If the update repeats a change that an undone version published, the call adds noise to it, and the
+        receipt has the digest of the result.
         """
-        from fedmerge.client.upload import upload_small_update, upload_update
+        from fedmerge.client.repeated_changes import RepeatedChanges
         from fedmerge.formats.tensor_file import CREATE_UPDATE_HINT
         from fedmerge.formats.update import Update
+        from fedmerge.formats.update_schema import CLASS_NAMES_KEY
 
         if isinstance(update, str | os.PathLike):
             update = Update.load(update)
@@ -68,17 +74,42 @@ class Client(BaseClient):
                 "not_an_update",
                 f"update is a {type(update).__name__}; expected an Update or its path. {CREATE_UPDATE_HINT}",
             )
+        changes = RepeatedChanges(self)
+        class_tensor_names = self.get_spec().class_tensor_names if CLASS_NAMES_KEY in update.arrays else ()
+        try:
+            receipt = self._send_update(changes.restore_blinding(update), wait, on_progress, {})
+        except ConflictError as error:
+            if error.code != REPEATED_MERGE_CODE:
+                raise
+            versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
+            blinded = changes.blind_update(update, [version.manifest for version in reversed(versions)])
+            receipt = self._send_update(blinded, wait, on_progress, {BLINDED_HEADER: "true"})
+        changes.save_sketch(update, class_tensor_names)
+        return receipt
+
+    def get_uploaded_digest(self, update_digest: str) -> str:
+        """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
+        from fedmerge.client.repeated_changes import RepeatedChanges
+
+        blinding = RepeatedChanges(self).read_blinding(update_digest)
+        return blinding.digest if blinding else update_digest
+
+    def _send_update(
+        self, update: "Update", wait: bool, on_progress: ProgressCallback | None, headers: dict[str, str]
+    ) -> Receipt:
+        from fedmerge.client.upload import upload_small_update, upload_update
+
         is_small = sum(array.nbytes for array in update.arrays.values()) < self._max_single_request_bytes
         refused_round_number = signed = None
         while True:
             try:
                 if is_small:
                     receipt, signed = upload_small_update(
-                        self.transport, self.federation, update, on_progress
+                        self.transport, self.federation, update, on_progress, headers
                     )
                 else:
                     receipt = upload_update(
-                        self.transport, self.federation, self.get_spec, update, on_progress
+                        self.transport, self.federation, self.get_spec, update, on_progress, headers
                     )
                 break
             except InvalidInputError as error:
@@ -342,7 +373,8 @@ class Client(BaseClient):
         return UploadRejectedError(code, message or default_message)
 
     def _check_inclusion(self, receipt: Receipt, version: Version) -> None:
-        if all(item.digest != receipt.digest for item in version.manifest.inputs):
+        digest = self.get_uploaded_digest(receipt.digest)
+        if all(item.digest not in (digest, receipt.digest) for item in version.manifest.inputs):
             raise IntegrityError(
                 "update_not_included",
                 f"The manifest of version {version.number} does not list the update {receipt.digest}.",

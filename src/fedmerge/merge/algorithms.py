@@ -72,7 +72,6 @@ ALGORITHMS = {
             MergeRules(),
             algorithm_4.build_graph,
             accepts_old_bases=True,
-            blinds_repeated_merges=True,
             scores_models=True,
             retires_classes=True,
             accepts_reduced_updates=True,

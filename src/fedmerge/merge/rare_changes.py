@@ -14,9 +14,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.buffers import is_discrete
-from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
-from fedmerge.merge.blinding import BlindingParameters, blind_changes
 from fedmerge.merge.graph import BASE_INDEX, Rows, TensorReference, select_rows
 from fedmerge.merge.kernels.floats import dot_all, dot_rows
 from fedmerge.merge.parallel import list_row_blocks
@@ -34,8 +32,6 @@ def hide_rare_changes(
     """
     if not inputs.plan.has_base or len(inputs.indices) < MIN_CONTRIBUTOR_COUNT:
         return inputs
-    if inputs.plan.noise_variance:
-        return blind_changes(inputs, Component("", (), tuple(names)), BlindingParameters())
     withheld, rounded, buffers = {}, {}, dict[TensorReference, Array]()
     for tensor in map(inputs.get_tensor_spec, names):
         if is_discrete(tensor) or not tensor.element_count:

@@ -18,6 +18,10 @@ MISSED_ROUND_HEADER = "Fedmerge-Missed-Round"
 DISCOUNT_HEADER = "Fedmerge-Discount"
 """Set on each response to a member whose update the last published round discounted: ``ROUND FACTOR``."""
 
+REPEATED_MERGE_CODE = "repeated_merge"
+BLINDED_HEADER = "Fedmerge-Blinded"
+"""An upload's answer to that refusal: its change repeats none of the member's in an undone merge."""
+
 SIGNED_RECEIPT_HEADER = "Fedmerge-Signed-Receipt"
 """On the response to ``upload_file``: the JSON that ``get_signed_receipt`` returns."""
 

@@ -47,13 +47,11 @@ def merge_round(
     *,
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     thread_count: int | None = None,
-    noise_variance: float = 0.0,
 ) -> MergedRound:
     """Merge the members' valid ``updates`` into the successor of ``base_version``.
 
     ``models`` holds that version and the bases of ``updates``, by version. If the algorithm carries
     updates, an absent member contributes its entry of ``merged_updates``.
-    ``noise_variance`` is the argument of ``merge_updates``.
     """
     algorithm = get_algorithm(algorithm_version)
     if not algorithm.accepts_old_bases:
@@ -78,7 +76,6 @@ def merge_round(
             base_model=bases.get(base_version),
             thread_count=thread_count,
             algorithm_version=algorithm_version,
-            noise_variance=noise_variance,
             carried_updates=carried,
             old_bases={old: OldBase(base_version - old, bases.get(old)) for old in old_versions},
         )

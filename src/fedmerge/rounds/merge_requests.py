@@ -4,7 +4,6 @@ Only the federation's record and the participations can change, so the other rea
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
@@ -13,8 +12,12 @@ from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.rounds import lifecycle, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, Upload
+from fedmerge.rounds.repeated_merges import list_replaced_merges
 from fedmerge.rounds.repository import Reader, Repository
 from fedmerge.rounds.versions import read_version
+
+_UPGRADE_NOISE_VARIANCE = 3.0
+"""Algorithm 3 runs only during a rolling upgrade, while some nodes still accept unblinded repetitions."""
 
 
 def select_algorithm_version(nodes: Iterable[NodeRecord]) -> int:
@@ -33,6 +36,7 @@ async def create_request(
     numbers = {item.base_version for item in inputs if item.age and algorithm.accepts_old_bases}
     old_bases = await _read_models(repository, federation.name, sorted(numbers))
     bases = await _read_models(repository, federation.name, [] if base_version is None else [base_version])
+    needs_noise = algorithm.blinds_repeated_merges and list_replaced_merges(federation)
     return MergeRequest(
         algorithm_version=algorithm_version,
         spec_digest=federation.spec_digest,
@@ -40,29 +44,8 @@ async def create_request(
         base=bases[0] if bases else None,
         old_bases=tuple(model for model in old_bases if model.model_digest not in excluded),
         inputs=tuple(sorted(inputs, key=lambda item: item.member)),
+        noise_variance=_UPGRADE_NOISE_VARIANCE if needs_noise else 0.0,
     )
-
-
-def list_replaced_merges(federation: Federation) -> list[int | None]:
-    """Return the undone versions that the next merge replaces, with None for those that a restore lost.
-
-    A version's depth counts the merges in its ancestry. After a rollback over n merges, the next n reach
-    depths that were published before. A range of lost versions counts as one merge.
-    """
-    depths, depth = {0: 0}, 0
-    numbers_by_depth: dict[int, list[int | None]] = defaultdict(list)
-    for number in federation.list_version_numbers():
-        origin = federation.get_origin(number)
-        depth = depths[number] = depths.get(origin, depth + 1)
-        if origin == number:
-            numbers_by_depth[depth].append(number)
-        if federation.is_lost_version(number + 1):
-            numbers_by_depth[depth + 1].append(None)
-    return numbers_by_depth[depth + 1]
-
-
-def may_need_noise(federation: Federation, algorithm_version: int) -> bool:
-    return get_algorithm(algorithm_version).blinds_repeated_merges and bool(list_replaced_merges(federation))
 
 
 async def read_request(reader: Reader, federation_name: str, digest: str) -> MergeRequest:

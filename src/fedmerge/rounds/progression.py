@@ -41,33 +41,23 @@ async def seal_round(
         return
     inputs = await _read_inputs(repository, federation_name, accepted)
     sealed = lifecycle.seal_round(federation, uuid.uuid4().hex, len(inputs))
-    if merge_requests.may_need_noise(sealed, algorithm_version):
-        transaction.put_federation(federation, sealed)  # write_request follows; it reads chunks.
-    else:
-        request = await merge_requests.create_request(repository, sealed, inputs, algorithm_version)
-        _put_request(transaction, sealed, request)
+    request = await merge_requests.create_request(repository, sealed, inputs, algorithm_version)
+    _put_request(transaction, sealed, request)
     transaction.add_event(
         "round_sealed", federation_name, round=federation.round.number, input_count=len(inputs)
     )
 
 
 async def write_request(
-    transaction: Transaction,
-    repository: Repository,
-    federation_name: str,
-    algorithm_version: int,
-    measure_noise_variance: Callable[[Federation, MergeRequest], Awaitable[float]],
+    transaction: Transaction, repository: Repository, federation_name: str, algorithm_version: int
 ) -> None:
-    """Give a replaced seal, or that of a repeated merge, its merge request."""
+    """Give a replaced seal its merge request."""
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id is not None and federation.round.request_digest is None:
         inputs = await merge_requests.read_accepted_uploads(
             repository, federation_name, federation.round.number
         )
         request = await merge_requests.create_request(repository, federation, inputs, algorithm_version)
-        if merge_requests.may_need_noise(federation, algorithm_version):
-            variance = await measure_noise_variance(federation, request)
-            request = request.model_copy(update={"noise_variance": variance})
         _put_request(transaction, federation, request)
 
 

@@ -13,6 +13,7 @@ from fedmerge.rounds import lifecycle
 from fedmerge.rounds.bases import identify_base
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
+from fedmerge.rounds.repeated_merges import check_unblinded_upload
 from fedmerge.rounds.repository import Reader, Transaction
 from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
@@ -94,6 +95,7 @@ async def start_upload(
     member: str,
     descriptor: UpdateDescriptor,
     spec_digest: str,
+    is_blinded: bool = False,
 ) -> tuple[UploadStatus, bool]:
     """Return the upload of an update that fits the spec ``spec_digest``, and whether it is new."""
     keys = FederationKeys(federation_name)
@@ -123,6 +125,8 @@ async def start_upload(
             upload = await read_upload(transaction, federation_name, reference.upload_id)
             return await resolve_upload(transaction, federation, upload), False
     base_version = await identify_base(transaction, federation, descriptor, transaction.now)
+    if not is_blinded:
+        await check_unblinded_upload(transaction, federation, member)
     if participation.upload_count >= MAX_UPLOAD_COUNT:
         raise ConflictError(
             "too_many_uploads",

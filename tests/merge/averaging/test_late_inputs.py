@@ -23,13 +23,13 @@ def merge_late_members(members, late_count, base, old_base, **options):
 
 
 @pytest.mark.parametrize("name", [tensor.name for tensor in SPEC.tensors])
-@pytest.mark.parametrize(("late_count", "noise_variance"), [(1, 0), (3, 0), (0, 2)])
-def test_tensor_that_all_inputs_share_is_published_bit_for_bit(importance, name, late_count, noise_variance):
+@pytest.mark.parametrize("late_count", [1, 3])
+def test_tensor_that_all_inputs_share_is_published_bit_for_bit(importance, name, late_count):
     members, base = create_round(SPEC, importance)
     for member in members:
         member[f"weight/{name}"] = members[0][f"weight/{name}"]
     old_base = {key: 0.95 * array for key, array in base.items()}
-    tensors = merge_late_members(members, late_count, base, old_base, noise_variance=noise_variance)
+    tensors = merge_late_members(members, late_count, base, old_base)
     assert tensors[name].tobytes() == members[0][f"weight/{name}"].tobytes()
 
 

@@ -115,7 +115,7 @@ def _weigh_inputs(
     if not factors.any():
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
-    step = compute_step(measured, factors, plan.noise_variance, parameters)
+    step = compute_step(measured, factors, parameters)
     return {"weight_factors": factors, "faults": faults, "step": np.array(step)}
 
 

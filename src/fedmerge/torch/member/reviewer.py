@@ -76,7 +76,8 @@ class VersionReviewer:
         score_model = partial(
             self._score_model, spec, self.validation_loader, self.compute_prior, metric_suffix=suffix
         )
-        if own_update and any(item.digest == own_update.digest for item in version.manifest.inputs):
+        own_digest = own_update and self._client.get_uploaded_digest(own_update.digest)
+        if own_update and any(item.digest == own_digest for item in version.manifest.inputs):
             tensors = own_update.tensors
             if own_update.omitted_names:
                 base_path = self.client.download_model(own_update.base_version)

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from fedmerge.client.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
 from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES
-from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
 
 
 @pytest.mark.parametrize("nonzero_index", [np.s_[:], np.s_[-2:], np.s_[:, 7], np.s_[::100, :64]])

@@ -1,4 +1,4 @@
-"""Secret noise hides a change that is not merged with two other new changes."""
+"""The merge hides a change that it would not mix with two others."""
 
 import numpy as np
 import pytest
@@ -42,12 +42,12 @@ def test_rows_that_fewer_than_three_inputs_changed_keep_the_base(contributor_cou
     np.testing.assert_allclose(np.delete(downloads[0] - changes.mean(axis=0), rows, axis=0), 0, atol=1e-6)
 
 
-def test_rows_that_three_inputs_changed_and_unchanged_tensors_get_no_noise():
+def test_rows_that_three_inputs_changed_and_unchanged_tensors_are_exact():
     changes = np.array([create_change(member) * (member >= 3) for member in range(6)])
     np.testing.assert_allclose(list_downloads(merge_changes(changes))[0], changes.mean(axis=0), atol=1e-6)
-    blinded = merge_changes(changes, noise_variance=4)
+    result = merge_changes(changes)
     for name in BASE.keys() - {WEIGHT}:
-        np.testing.assert_array_equal(blinded.tensors[name], BASE[name])
+        np.testing.assert_array_equal(result.tensors[name], BASE[name])
 
 
 def test_class_of_one_member_is_hidden_as_by_a_third_input_of_the_least_weight():
@@ -137,29 +137,13 @@ def test_rows_that_only_a_permuted_late_input_changed_keep_the_base():
     np.testing.assert_allclose(list_downloads(result)[0], changes.mean(axis=0), atol=2e-6)
 
 
-def test_noise_of_all_inputs_has_the_requested_variance_and_full_rank():
-    changes = np.array([create_change(member) for member in range(9)])
-    noise = 9 * list_downloads(merge_changes(changes, noise_variance=2))[0] - changes.sum(axis=0)
-    assert np.square(noise).sum() == pytest.approx(2 * np.square(changes).sum() / 8, rel=0.1)
-    assert np.linalg.cond(noise) < 100
-
-
-def test_each_repetition_of_the_same_changes_gets_independent_noise():
-    changes = np.array([create_change(member) for member in range(4)])
-    first, second = (
-        list_downloads(merge_changes(changes, base_version, noise_variance=2))[0] - changes.mean(axis=0)
-        for base_version in (2, 4)
-    )
-    assert compute_explained_shares([first], [second]) < 0.01
-
-
-def test_merge_of_a_small_quorum_gets_no_noise():
+def test_merge_of_a_small_quorum_is_exact():
     changes = [create_change(0), 0 * create_change(1)]
-    (download,) = list_downloads(merge_changes(changes, noise_variance=2))
+    (download,) = list_downloads(merge_changes(changes))
     np.testing.assert_allclose(download, changes[0] / 2, atol=1e-6)
 
 
-@pytest.mark.parametrize("noise_variance", [-1, np.nan, np.inf])
-def test_invalid_noise_variance_is_refused(noise_variance):
+@pytest.mark.parametrize("noise_variance", [-1, np.nan, np.inf, 2])
+def test_noise_variance_is_refused(noise_variance):
     with pytest.raises(InvalidInputError, match="noise_variance"):
         merge_changes([create_change(0)], noise_variance=noise_variance)

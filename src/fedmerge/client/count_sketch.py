@@ -1,0 +1,51 @@
+"""Reduces an array to a CountSketch: each bucket is a sum of elements with pseudorandom signs.
+
+The sketch is linear. It keeps inner products to about 2% of the product of the norms, also those of sparse
+arrays, which a subset of the elements does not.
+"""
+
+import hashlib
+import zlib
+from collections.abc import Sequence
+from functools import cache
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+
+MAX_BUCKET_COUNT = 4099
+"""Element i is in bucket i % MAX_BUCKET_COUNT. A prime also spreads a matrix's column over the buckets."""
+
+_BLOCK_SIZE = 64 * MAX_BUCKET_COUNT
+_ROW_GROUP_COUNT = 251
+
+
+@cache
+def _draw_signs() -> Array:
+    """Sketches are stored, so this uses a stream that never changes, unlike NumPy's."""
+    bits = np.frombuffer(hashlib.shake_128().digest(2 * _BLOCK_SIZE), np.uint8) & 1
+    return np.asarray(2 * bits.astype(np.float32) - 1)
+
+
+def compute_count_sketch(array: Array) -> Array:
+    """Return the float64 sketch of the floating-point ``array``."""
+    values = array.reshape(-1)
+    sketch = np.zeros(min(values.size, MAX_BUCKET_COUNT))
+    for index, start in enumerate(range(0, values.size, _BLOCK_SIZE)):
+        block = values[start : start + _BLOCK_SIZE]
+        signed = block * _draw_signs()[index : index + block.size]
+        stop = signed.size - signed.size % sketch.size
+        sketch += signed[:stop].reshape(-1, sketch.size).sum(axis=0, dtype=np.float64)
+        sketch[: signed.size - stop] += signed[stop:]
+    return sketch
+
+
+def sketch_named_rows(rows: Array, names: Sequence[str | None]) -> Array:
+    """Return a sketch that depends neither on the order of ``rows`` nor on further rows of zeros."""
+    hashes = np.array([zlib.crc32(str(name).encode()) for name in names])
+    signs, groups = (2 * (hashes >> 31) - 1).astype(np.float32), hashes % _ROW_GROUP_COUNT
+    matrix = rows.reshape(len(names), -1)
+    sums = np.zeros((_ROW_GROUP_COUNT, matrix.shape[1]), np.promote_types(rows.dtype, np.float32))
+    for group in np.unique(groups):
+        sums[group] = (signs[groups == group, None] * matrix[groups == group]).sum(axis=0)
+    return compute_count_sketch(sums)

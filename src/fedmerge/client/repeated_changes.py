@@ -1,0 +1,167 @@
+"""Remembers a member's last uploads, and blinds an update for a merge that replaces an undone one.
+
+``uploads/<digest>.sketch`` describes the weights of an accepted update. ``uploads/<digest>.json`` holds the
+noise that an update was sent with, so that a repeated call sends the same bytes, and never the original.
+"""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from fedmerge.client.blinding import (
+    Sketches,
+    blind_update,
+    choose_noise_variances,
+    compute_max_explained_share,
+    sketch_tensors,
+)
+from fedmerge.client.files import translate_state_errors
+from fedmerge.client.transport import logger
+from fedmerge.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.files import create_directory, replace_file
+from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.schema import Digest, StoredRecord
+from fedmerge.formats.tensor_file import TensorFile, serialize_tensors
+from fedmerge.formats.update import Update, decode_row_names
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY
+
+if TYPE_CHECKING:
+    from fedmerge.client.base import BaseClient
+
+_MAX_SKETCH_COUNT = 16
+_SKETCH_PREFIX = "sketch/"
+
+
+class Blinding(StoredRecord):
+    """``digest`` is that of the update with its noise."""
+
+    variances: dict[str, float]
+    salt: int
+    digest: Digest
+
+
+def list_replaced_manifests(chain: Sequence[Manifest]) -> list[Manifest | None]:
+    """Return the merges that the successor of the ascending ``chain`` replaces, with None for a lost one."""
+    depths, depth = {0: 0}, 0
+    merges: list[tuple[int, Manifest | None]] = []
+    for manifest in chain:
+        if manifest.first_lost_version:
+            merges.append((depth + 1, None))
+        depth = depths[manifest.version] = (
+            depth + 1 if manifest.inputs else depths[manifest.restores_version or 0]
+        )
+        if manifest.inputs:
+            merges.append((depth, manifest))
+    return [manifest for merge_depth, manifest in merges if merge_depth == depth + 1]
+
+
+class RepeatedChanges:
+    def __init__(self, client: "BaseClient") -> None:
+        self._client = client
+
+    def _get_path(self, digest: str, suffix: str) -> Path:
+        return self._client.get_state_path("uploads") / (digest + suffix)
+
+    @translate_state_errors()
+    def save_sketch(self, update: Update, class_tensor_names: tuple[str, ...]) -> None:
+        """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
+        path = self._get_path(update.digest, ".sketch")
+        with np.errstate(all="ignore"):  # An exploded update can overflow.
+            sketches = sketch_tensors(ModelArrays(update.tensors, update.class_names, class_tensor_names))
+        arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
+        arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
+        create_directory(path.parent)
+        with replace_file(path, 0o600) as file:
+            file.writelines(serialize_tensors(arrays, {"base_version": str(update.base_version)}))
+        for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
+            outdated.unlink(missing_ok=True)
+
+    @translate_state_errors()
+    def read_blinding(self, digest: str) -> Blinding | None:
+        if not (path := self._get_path(digest, ".json")).exists():
+            return None
+        return Blinding.parse_document(path.read_bytes(), "invalid_state_file", str(path), is_stored=True)
+
+    def restore_blinding(self, update: Update) -> Update:
+        """Return ``update`` as it was last sent."""
+        if (blinding := self.read_blinding(update.digest)) is None:
+            return update
+        base = self._read_base(update.base_version, update.class_names)
+        return blind_update(self._client.get_spec(), update, base, blinding.variances, blinding.salt)
+
+    def blind_update(self, update: Update, chain: Sequence[Manifest]) -> Update:
+        """Return ``update`` with the noise that the merge after the ascending ``chain`` needs, if any."""
+        replaced, spec = list_replaced_manifests(chain), self._client.get_spec()
+        if not replaced or update.base_version not in {manifest.version for manifest in chain}:
+            return update  # Without a base, as after an independent start, it has no known change.
+        base = self._read_base(update.base_version, update.class_names)
+        model = ModelArrays(update.tensors, update.class_names, spec.class_tensor_names)
+        change = self._subtract_base(sketch_tensors(model), base)
+        quorum = self._client.get_status().quorum
+        input_count = min(len(manifest.inputs) if manifest else quorum for manifest in replaced)
+        variances = choose_noise_variances(
+            change,
+            [earlier or change for earlier in self._read_replaced_changes(chain, replaced)],
+            compute_max_explained_share(input_count, len(replaced)),
+        )
+        if not variances:
+            return self.restore_blinding(update)
+        logger.warning(
+            "The update repeats a change that an undone version published, so %d of its tensors get noise. "
+            "Training with a new seed avoids most of it.",
+            len(variances),
+        )
+        blinded = blind_update(spec, update, base, variances, chain[-1].version)
+        record = Blinding(variances=variances, salt=chain[-1].version, digest=blinded.digest)
+        with translate_state_errors():
+            create_directory((path := self._get_path(update.digest, ".json")).parent)
+            with replace_file(path, 0o600) as file:
+                file.write(record.model_dump_json().encode())
+        return blinded
+
+    def _read_replaced_changes(
+        self, chain: Sequence[Manifest], replaced: Sequence[Manifest | None]
+    ) -> list[Sketches | None]:
+        """Return the member's changes in the ``replaced`` merges, with None for an unknown one."""
+
+        def list_digests(manifests: Sequence[Manifest | None]) -> set[str]:
+            inputs = (item for manifest in manifests if manifest for item in manifest.inputs)
+            return {item.digest for item in inputs if item.member == self._client.credentials.member}
+
+        changes: dict[str, Sketches | None] = dict.fromkeys(list_digests(replaced))
+        merged_digests = list_digests(chain)
+        for path in self._client.get_state_path("uploads").glob("*.sketch"):
+            digest = blinding.digest if (blinding := self.read_blinding(path.stem)) else path.stem
+            if digest in changes or (None in replaced and digest not in merged_digests):
+                try:
+                    changes[digest] = self._read_change(TensorFile.load(path))
+                except (IntegrityError, InvalidInputError, NotFoundError):  # It is damaged, or its base lost.
+                    changes[digest] = None
+        return list(changes.values())
+
+    def _read_change(self, file: TensorFile) -> Sketches:
+        class_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None
+        sketches = {key.removeprefix(_SKETCH_PREFIX): a for key, a in file.items() if key != CLASS_NAMES_KEY}
+        return self._subtract_base(sketches, self._read_base(int(file.metadata["base_version"]), class_names))
+
+    def _read_base(self, version: int, class_names: RowNames | None) -> ModelArrays:
+        model = ModelArrays.load(self._client.download_model(version))
+        if class_names is None:
+            return ModelArrays(dict(model))
+        return model.apply_catalog(self._client.get_spec()).select_classes(class_names)
+
+    def _subtract_base(self, sketches: Sketches, base: ModelArrays) -> Sketches:
+        """Remove every multiple of the base, which all members know, and so also a common weight decay."""
+        bases, tensors = sketch_tensors(base), self._client.get_spec().tensors_by_name
+        changes = {
+            name: sketch - bases[name] for name, sketch in sketches.items() if tensors[name].has_importance
+        }
+        return {
+            name: change - bases[name] * (change @ bases[name]) / (bases[name] @ bases[name] or 1)
+            for name, change in changes.items()
+        }
