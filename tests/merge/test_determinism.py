@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedmerge import create_mlp_spec, merge_updates
+from fedmerge.merge.signed_zeros import copy_zero_signs
 from tests.merge.alignment_support import create_general_spec, create_model, create_update, run_alignment
 from tests.merge.averaging.support import (
     create_linear_spec,
@@ -66,13 +67,17 @@ def test_other_cpu_target_gives_the_same_result():
     assert run_on_other_target(compute_merge_summary, CASES) == list(map(compute_merge_summary, CASES))
 
 
-def summarize_signed_zero_buffer(dtype, algorithm_version=4):
-    """Return the model's digest, and how many zeros of its buffer are negative."""
+def merge_signed_zero_buffer(dtype, algorithm_version):
     spec = create_linear_spec(extra_tensors=[create_tensor_spec("levels", (64, 64), "buffer", dtype)])
     members = create_members(spec, "diagonal", member_count=5)
     for member in members:
         member["weight/levels"] = np.rint(member["weight/levels"])
-    result = merge_members(spec, members, [100] * 5, algorithm_version=algorithm_version)
+    return merge_members(spec, members, [100] * 5, algorithm_version=algorithm_version)
+
+
+def summarize_signed_zero_buffer(dtype):
+    """Return the model's digest, and how many zeros of its buffer are negative."""
+    result = merge_signed_zero_buffer(dtype, 4)
     levels = result.tensors["levels"]
     return [result.model_digest, int(np.signbit(levels[levels == 0]).sum())]
 
@@ -85,13 +90,16 @@ def test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target():
 
 
 def summarize_released_signed_zero_buffer(dtype):
-    return summarize_signed_zero_buffer(dtype, algorithm_version=2)
+    result = merge_signed_zero_buffer(dtype, 2)
+    return [result.model_digest, result.tensors["levels"].tolist()]
 
 
-@pytest.mark.xfail(reason="Algorithm 2 votes with a sort that differs on AVX-512.", strict=False)
 def test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target():
-    expected = [summarize_released_signed_zero_buffer("F16")]
-    assert run_on_other_target(summarize_released_signed_zero_buffer, ["F16"]) == expected
+    ((digest, levels),) = run_on_other_target(summarize_released_signed_zero_buffer, ["F16"])
+    result, published = merge_signed_zero_buffer("F16", 2), np.array(levels, np.float16)
+    assert copy_zero_signs(result, {"levels": published}).model_digest == digest
+    flipped = copy_zero_signs(result, {"levels": -published}).tensors["levels"]
+    assert flipped.tobytes() == np.where(published == 0, -published, published).tobytes()
 
 
 def test_no_kernel_is_left_to_compile_after_compile_kernels():

@@ -203,9 +203,9 @@ class MemberProgram:
     def _create_client(self):
         client = Client(self.job.config_path, retry_timeout_seconds=DEFAULT_TIMEOUT_SECONDS)
         record_requests(client, self._history, self._name)
-        upload, fetch_document = client.upload, client.transport.fetch_document
+        upload, fetch_document = client._send_update, client.transport.fetch_document
 
-        def copy_and_upload(update, **options):
+        def copy_and_upload(update, *arguments):
             update.save(self.job.update_directory / update.digest)
             self._history.record_fact(
                 self._name,
@@ -217,7 +217,7 @@ class MemberProgram:
                 member_index=self.job.profile.index,
             )
             self._crash_at("before_upload")
-            send = partial(upload, update, **options)
+            send = partial(upload, update, *arguments)
             return self._history.trace_call(self._name, "sdk_upload", send, digest=update.digest)
 
         def fetch_or_crash(route_name, *arguments, **options):
@@ -229,5 +229,5 @@ class MemberProgram:
             return document
 
         client._max_single_request_bytes = 0  # The crash points need a separate commit request.
-        client.upload, client.transport.fetch_document = copy_and_upload, fetch_or_crash
+        client._send_update, client.transport.fetch_document = copy_and_upload, fetch_or_crash
         return client

@@ -38,7 +38,16 @@ def _export_version(client: "OperatorClient", version: int, output_directory: Pa
 
 
 def _recompute_digest(export: "ExportDirectory", thread_count: int | None) -> str:
-    return _merge_export(export, thread_count).verify_replay(export.load_merge_manifest())
+    from fedmerge.formats.model_file import ModelArrays
+    from fedmerge.merge.signed_zeros import copy_zero_signs, list_ambiguous_tensors
+
+    result, manifest = _merge_export(export, thread_count), export.load_merge_manifest()
+    spec = export.load_specs(export.load_request(manifest))[manifest.spec_digest]
+    model, tensors = (
+        ModelArrays.load(export.model_path),
+        list_ambiguous_tensors(spec, manifest.algorithm_version),
+    )
+    return copy_zero_signs(result, {t.name: model[t.name] for t in tensors}).verify_replay(manifest)
 
 
 def _merge_export(

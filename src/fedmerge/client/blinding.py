@@ -17,7 +17,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import NOISE_VARIANCE_KEY, WEIGHT_PREFIX
 
 Sketches = Mapping[str, Array]
 
@@ -75,9 +75,15 @@ def blind_update(
     spec: ModelSpec, update: Update, base: Mapping[str, Array], variances: Mapping[str, float], salt: int
 ) -> Update:
     """Return ``update`` with noise. ``base`` has its rows, and each repetition needs another ``salt``."""
-    arrays = dict(update.arrays)
-    for name, variance in variances.items():
-        arrays[WEIGHT_PREFIX + name] = _blind_tensor(arrays[WEIGHT_PREFIX + name], base[name], variance, salt)
+    arrays, noise_norm, change_norm = dict(update.arrays), 0.0, 0.0
+    for name, array in sorted(update.tensors.items()):
+        if spec.tensors_by_name[name].has_importance:
+            squared_norm = float(np.square(np.subtract(array, base[name], dtype=np.float64)).sum())
+            noise_norm += variances.get(name, 0) * squared_norm
+            change_norm += squared_norm
+        if name in variances:
+            arrays[WEIGHT_PREFIX + name] = _blind_tensor(array, base[name], variances[name], salt)
+    arrays[NOISE_VARIANCE_KEY] = np.array(noise_norm / (change_norm or 1), np.float32)
     for tensor in spec.tensors:
         if tensor.tied_to in variances and WEIGHT_PREFIX + tensor.name in arrays:
             arrays[WEIGHT_PREFIX + tensor.name] = arrays[WEIGHT_PREFIX + tensor.tied_to]
@@ -85,9 +91,9 @@ def blind_update(
 
 
 def _blind_tensor(array: Array, base: Array, variance: float, salt: int) -> Array:
-    """Each row's change Δ becomes (Δ + noise) / √(1 + ``variance``), which keeps its norm.
+    """Add isotropic noise to each row, with ``variance`` times the squared norm of the row's change.
 
-    The noise is isotropic within the row. Its seed is a hash of ``array``, which no other member knows.
+    The seed is a hash of ``array``, which no other member knows.
     """
     generator = np.random.default_rng([int.from_bytes(hashlib.sha256(array.tobytes()).digest()), salt])
     shape = math.prod(array.shape[:1]), math.prod(array.shape[1:])
@@ -100,5 +106,5 @@ def _blind_tensor(array: Array, base: Array, variance: float, salt: int) -> Arra
         change += deviations * generator.standard_normal(change.shape)
         # Rounding to the nearest 16-bit value would remove small noise, so the rounding is stochastic.
         dither = (deviations > 0) * generator.uniform(-0.5, 0.5, change.shape) * np.spacing(blinded[rows])
-        blinded[rows] = np.clip(base[rows] + change / math.sqrt(1 + variance) + dither, -limit, limit)
+        blinded[rows] = np.clip(base[rows] + change + dither, -limit, limit)
     return blinded.reshape(array.shape)

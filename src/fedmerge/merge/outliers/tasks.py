@@ -11,6 +11,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import (
     ACCURACY_GAIN_KEY,
     LEARNING_RATE_KEY,
+    NOISE_VARIANCE_KEY,
     STEP_COUNT_KEY,
 )
 from fedmerge.merge.alignment import Alignment
@@ -73,7 +74,7 @@ def build_outlier_tasks(
     reads = tuple(
         TensorReference(index, key)
         for index, summary in enumerate(plan.inputs)
-        for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY)
+        for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY, NOISE_VARIANCE_KEY)
         if key in summary.keys
     )
     function = partial(_weigh_inputs, plan, parameters, keys)
@@ -115,8 +116,13 @@ def _weigh_inputs(
     if not factors.any():
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
-    step = compute_step(measured, factors, parameters)
+    step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
     return {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+
+
+def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
+    key, items = NOISE_VARIANCE_KEY, enumerate(plan.inputs)
+    return np.array([float(context.read_tensor(i, key)) if key in item.keys else 0.0 for i, item in items])
 
 
 def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
@@ -157,7 +163,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         # PyTorch's default initialisation gives each row the squared norm 1/3.
         standard_norm=math.sqrt(sum_floats(row_counts[~is_classifier]) / 3),
         squared_distances=divide_or_default(hidden[..., DISTANCE], row_fractions[is_hidden], 0.0)
-        / np.square(1 + ages),
+        / (np.square(1 + ages) * (1 + _read_noise_variances(plan, context))),
         squared_base_norms=hidden[..., BASE_NORM],
         base_scales=base_scales,
         matrix_base_norms=np.sqrt(base_squares),

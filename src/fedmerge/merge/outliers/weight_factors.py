@@ -177,12 +177,32 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     return factors, faults.astype(np.int8)
 
 
-def compute_step(measured: Measurements, factors: Array, parameters: OutlierParameters) -> float:
+def compute_step(
+    measured: Measurements, factors: Array, noise_variances: Array, parameters: OutlierParameters
+) -> float:
     """Return the fraction of the changes that the merge applies, a power of 2, for the weight ``factors``.
 
-    Shares are normalised, so a discount of every input has an effect only through this fraction.
+    Shares are normalised, so a discount of every input has an effect only through this fraction. If the
+    inputs gain little over the base, it is also the squared share of the signal in a blinded sum, unless
+    the base's running statistics are outdated: a fraction of their change would fit no weights.
     """
-    return float(factors.max()) if _is_majority(_find_damaging_inputs(measured, parameters)) else 1.0
+    step = float(factors.max()) if _is_majority(_find_damaging_inputs(measured, parameters)) else 1.0
+    gains = measured.accuracy_gains[factors > 0]
+    is_near_base = gains < parameters.significant_gain
+    is_near_base &= ~_find_outdated_statistics(measured, parameters)[factors > 0]
+    if gains.size >= MIN_CONTRIBUTOR_COUNT and _is_majority(is_near_base):
+        step *= float(_invert_to_power_of_two(np.square(1 + np.median(noise_variances[factors > 0]))))
+    return step
+
+
+def _find_outdated_statistics(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs in which a BatchNorm's activations differ from the base's by ``fault_ratio``.
+
+    Training also rescales activations, so a base with an accuracy of ``significant_gain`` is not outdated.
+    """
+    own, base = measured.magnitudes[measured.is_activation], measured.base_magnitudes[measured.is_activation]
+    is_outdated = (base > 0) & (np.maximum(own, base) > parameters.fault_ratio * np.minimum(own, base))
+    return np.asarray(is_outdated.any(axis=0) & (measured.base_accuracies < parameters.significant_gain))
 
 
 def _list_other_excesses(

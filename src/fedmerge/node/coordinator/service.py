@@ -3,13 +3,19 @@
 import asyncio
 from functools import partial
 
+import numpy as np
+
 from fedmerge.concurrency import TaskSet, repeat_step, run_for_each
 from fedmerge.errors import UnavailableError
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.manifest import Manifest
+from fedmerge.merge.signed_zeros import copy_zero_signs, list_ambiguous_tensors
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
+from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.node.voters import maintain_voters
 from fedmerge.rounds import replays
@@ -72,6 +78,7 @@ async def _run_replay(
                 federation = await node.repository.read_federation(name)
                 request = await read_version_request(node.repository, federation, manifest.version)
                 result, _ = await merge_on_cluster(node, name, request, activities, replay_id)
+                result = copy_zero_signs(result, await _read_ambiguous_tensors(node, manifest))
                 digest = await asyncio.to_thread(result.verify_replay, manifest)
                 outcome = {"state": "finished", "model_digest": digest}
                 break
@@ -88,3 +95,16 @@ async def _run_replay(
         await node.repository.run_transaction(
             partial(replays.finish_replay, name=name, version=version, replay_id=replay_id, outcome=outcome)
         )
+
+
+async def _read_ambiguous_tensors(node: NodeContext, manifest: Manifest) -> dict[str, Array]:
+    spec, arrays = await node.get_spec(manifest.federation, manifest.spec_digest), {}
+    if tensors := list_ambiguous_tensors(spec, manifest.algorithm_version):
+        model = await node.get_file_object(manifest.federation, manifest.version, "model")
+        offsets = await read_model_offsets(node.storage, model)
+        for tensor in tensors:
+            start, dtype = offsets[tensor.name], NUMPY_DTYPES[tensor.dtype]
+            pieces = node.storage.iterate_range(model, start, start + tensor.element_count * dtype.itemsize)
+            content = b"".join([piece async for piece in pieces])
+            arrays[tensor.name] = np.frombuffer(content, dtype).reshape(tensor.shape)
+    return arrays

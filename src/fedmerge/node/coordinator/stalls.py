@@ -56,31 +56,23 @@ class ResignationTimer:
 
 @asynccontextmanager
 async def resign_on_stall(
-    node: NodeContext,
-    activities: Activities,
-    activity_id: str,
-    resign_lease: ResignLease,
-    parent_activity_id: str | None = None,
+    node: NodeContext, activities: Activities, activity_id: str, resign_lease: ResignLease
 ) -> AsyncIterator[None]:
-    """Report each stall as the activity's error. The block continues, and its end removes the activity.
-
-    With ``parent_activity_id``, that activity gets the error instead, and the caller removes it.
-    """
-    reported_id = parent_activity_id or activity_id
+    """Report each stall as the activity's error. The block continues, and its end removes the activity."""
 
     def get_progress() -> MergeProgress | None:
-        return activities.get(reported_id, MergeActivity()).progress
+        return activities.get(activity_id, MergeActivity()).progress
 
     def report_and_resign(message: str) -> None:
         logger.warning("Merge %s is delayed: %s", activity_id, message)
         error = ErrorDetail(code="transfers_stalled", message=message)
-        activities[reported_id] = MergeActivity(progress=get_progress(), error=error)
+        activities[activity_id] = MergeActivity(progress=get_progress(), error=error)
         resign_lease(activity_id)
 
     async def check_links() -> None:
         while True:
             await asyncio.sleep(_LINK_CHECK_INTERVAL_SECONDS)
-            activity = activities.get(reported_id, MergeActivity())
+            activity = activities.get(activity_id, MergeActivity())
             if activity.progress or not activity.error:  # Otherwise it waits for its next attempt.
                 await node.executor.link_monitor.detect_slow_nodes()
                 if node.peers.transfers.is_slow(node.config.name):
