@@ -1,4 +1,4 @@
-"""The Flower example's task without Flower: ``python -m experiments.extrapolation.flower_rates SEEDS CASE...``
+"""The Flower example's task: ``python -m experiments.extrapolation.flower_rates SEEDS CASE...``
 
 A case is MEMBER_COUNT,RATE,EXTRAPOLATION_FACTOR,ROUND_MOMENTUM. See journal/design/auditable-objective.md.
 """

@@ -3,6 +3,7 @@
 Run it with the installed release whose newest algorithm it pins. It never replaces an archive.
 """
 
+import hashlib
 import json
 import tarfile
 import tempfile
@@ -78,7 +79,7 @@ def write_cases(directory, importance):
             base_path = base and directory / (base if version else case["old_base"])
             update = train_update(importance, base_path, version, prefix)
             if prefix:
-                digest = fedmerge.read_model(base_path).digest
+                digest = hashlib.sha256(base_path.read_bytes()).hexdigest()
                 update = fedmerge.Update(update.arrays, update.sample_count, version, digest)
                 update = update.omit_unchanged_tensors(spec, base_path)
                 assert update.omitted_names

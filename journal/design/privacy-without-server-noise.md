@@ -1,0 +1,37 @@
+# Privacy without noise from the server
+
+**Problem.** Algorithm 3 hid rare and repeated changes with [secret noise](cross-version-privacy.md), and minimised J for the noisy
+inputs. On the uploads, one such model had a J of 24.0 against 3.3 for their plain mean, while the manifest said 2.6. The fit that
+chose the noise took 560 lines, read old inputs at the seal, and had added noise for a discounted member and for a node that was down.
+
+## Repeated merges
+
+| Option | Assessment |
+| --- | --- |
+| Noise or coarse rounding on the merged model | The plain mean of the uploads then scores better, and the fit is still needed. Not built. |
+| Reject at the seal, unless the same members took part | Members would have to be online to send again, so a round can stall. The same members also reveal one who only corrects its learning rate. Not built. |
+| Every member always adds noise after a rollback | It needs no state, but costs accuracy even after training with new seeds. It is the fallback for a member without its sketches. |
+| **The member compares its change with its own undone one, and adds the least noise** | Chosen. The server merges exactly what was uploaded. |
+
+Let m unknown members repeat their changes while one is absent, and let each new change explain the share e of that member's old one.
+The absent change is then hidden behind a variance of m (1 - e), so a fit recovers 1 / (1 + m (1 - e)). That is at most 1/2 while the
+signal-to-noise ratios e / (1 - e) of all repetitions add up to at most m - 1. Each repetition takes two thirds of what remains, and at
+least a twelfth of the whole. The rule is local: a member needs its own changes and the input count of a public manifest.
+
+- The SDK keeps a CountSketch of each tensor of its last 16 uploads. It sketches the weights, not the change, so an ordinary upload
+  needs no base. Unlike the server's samples, it covers every element of every tensor.
+- A node refuses an unchecked upload from a member of a replaced merge, before the transfer of its chunks. So an earlier SDK cannot
+  reveal anyone, and its saved update is still valid after an upgrade.
+- **A wrong guess:** I scaled the noisy change back to its norm, in place of the merge's shorter step. A BatchNorm network of five
+  members then lost 50 points. The update now declares its variance, and the merge shortens the step as before.
+- **The cost:** a member cannot know who else will take part, so an exact repetition by the same members now gets noise too.
+
+`experiments/server-noise/` has the earlier fit. It ran against commit 0314fa8.
+
+## Rare changes
+
+A hidden row that fewer than three inputs changed keeps the base's value. The earlier entry measured that at 1.1 points for a block
+that one of four members trains, against 0.4 for noise. The rule would erase exclusive products, and a whole round of three inputs with
+one strong discount. There the bound is 16/17, which needs an error of 1/16 of the change. Rounding to multiples of the row's root
+mean square gives 1/12, and a fit recovered 0.923. The rounding is public, so J includes it. It hides little of a row whose change has
+few large elements, or elements of one magnitude.
