@@ -6,7 +6,7 @@ from torch import nn
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.torch import Member, create_update, derive_spec, load_model
 from tests.support.federations import start_federation
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 MEMBER_COUNT = 6
 CLASS_NAMES = ("apple", "bread", "cheese", "dates")
@@ -63,8 +63,7 @@ def fill_member_federation(cluster, directory, importance):
 
     def run_round(learning_rates, round_to_end=None):
         receipts = [train_member(clients[index], index, rate) for index, rate in enumerate(learning_rates)]
-        if round_to_end:  # A complete round is sealed until the merge has rejected an input.
-            wait_until(lambda: operator.get_status().state == "open", "an open round")
+        if round_to_end:
             operator.change_round(deadline_seconds=0.001, round_number=round_to_end)
         return clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS).manifest, receipts
 
@@ -73,7 +72,7 @@ def fill_member_federation(cluster, directory, importance):
     operator.add_classes(["eggs"])
     upload_late_update(clients[-1], 1, importance)
     run_round([0.05] * 5)
-    manifest, receipts = run_round([0.05] * 4 + [0.25, 10], round_to_end=4)
+    manifest, receipts = run_round([0.05] * 4 + [0.25, 10])
     assert manifest.rejected_uploads and manifest.mean_step_digest
     discount = clients[4].get_upload(receipts[4]).discount
     return federation, {

@@ -67,7 +67,8 @@ def _measure_share(names: Sequence[str], change: Sketches, earlier: Sketches) ->
     names = [name for name in names if name in earlier and earlier[name].shape == change[name].shape]
     first, second = (np.concatenate([[], *map(item.__getitem__, names)]) for item in (change, earlier))
     norms = float(first @ first) * float(second @ second)
-    share = float(first @ second) ** 2 / norms if norms else 0.0
+    product = float(first @ second)
+    share = product * product / norms if 0 < norms < math.inf else 0.0  # A merge rejects an exploded change.
     return share if share * np.count_nonzero(first) > 9 * (1 - share) else 0.0
 
 

@@ -94,6 +94,7 @@ class RepeatedChanges:
         base = self._read_base(update.base_version, update.class_names)
         return blind_update(self._client.get_spec(), update, base, blinding.variances, blinding.salt)
 
+    @np.errstate(all="ignore")
     def blind_update(self, update: Update, chain: Sequence[Manifest]) -> Update:
         """Return ``update`` with the noise that the merge after the ascending ``chain`` needs, if any."""
         replaced, spec = list_replaced_manifests(chain), self._client.get_spec()
