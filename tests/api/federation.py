@@ -11,6 +11,7 @@ from fedmerge import Client, Update
 from fedmerge.client import OperatorClient
 from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import create_mlp_spec
+from fedmerge.protocol.messages import BLINDED_HEADER
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from tests.support.waiting import wait_until
@@ -84,7 +85,7 @@ class Federation:
             route.method,
             self.urls[node] + route.format_path(**{"federation": self.name} | (parameters or path)) + query,
             body=json.dumps(body) if isinstance(body, dict) else body,
-            headers={"Authorization": f"Bearer {token}", **(headers or {})},
+            headers={"Authorization": f"Bearer {token}", BLINDED_HEADER: "true", **(headers or {})},
         )
 
     def start_upload(self, member, update, node=0):

@@ -1,9 +1,12 @@
 """A member tries to compute the others' changes from all of its downloads, over a random history."""
 
+import shutil
+
 import numpy as np
 import pytest
 
-from fedmerge import Update, create_mlp_spec, merge_updates, read_model
+from fedmerge import Client, ConflictError, Update, create_mlp_spec, merge_updates, read_model
+from fedmerge.client.repeated_changes import RepeatedChanges
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
 from tests.end_to_end.test_absent_members import list_replicas
@@ -17,6 +20,15 @@ from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 LATE_PROBABILITY = 0.1
 
 
+def read_upload(client, update):
+    """Return the tensors that ``client`` sent for ``update``."""
+    return RepeatedChanges(client).restore_blinding(update).tensors
+
+
+def has_blinded(client):
+    return any(client.get_state_path("uploads").glob("*.json"))
+
+
 class History:
     """``ancestry`` has the version number of each depth. Member 0 is never absent, and does the analysis."""
 
@@ -27,7 +39,7 @@ class History:
         self.operator, self.clients = self.federation.operator, list(self.federation.clients.values())
         self.generator, self.seed = np.random.default_rng(seed), seed
         self.ancestry, self.changes, self.absent_members = [0], {}, set()
-        self.upload_ids = []
+        self.upload_ids, self.own_uploads, self.is_blinded = [], [], False
 
     def run_random_round(self):
         """Exactly one member leaves or returns, which is the worst case for a difference of two rounds."""
@@ -37,7 +49,7 @@ class History:
         self.run_round(accepts_late_updates=bool(self.operator.get_version().manifest.inputs))
 
     def run_round(self, accepts_late_updates=False):
-        members = range(len(self.clients))
+        members, self.is_blinded = range(len(self.clients)), False
         for member in sorted(set(members) - self.absent_members, reverse=True):
             depth, is_late = (
                 len(self.ancestry),
@@ -46,7 +58,13 @@ class History:
             change = self.changes[member, depth] = recovery.create_change(self.seed, member, depth)
             base_version = self.ancestry[-2 if is_late else -1]
             base = read_model(self.operator.download_model(base_version))
-            receipt = self.clients[member].upload(recovery.create_update(base, change, base_version))
+            update = recovery.create_update(base, change, base_version)
+            receipt = self.clients[member].upload(update)
+            self.is_blinded |= receipt.digest != update.digest
+            if member == 0:
+                self.own_uploads.append(
+                    read_upload(self.clients[0], update)[recovery.WEIGHT] - base[recovery.WEIGHT]
+                )
             self.upload_ids.append(receipt.upload_id)
         if self.absent_members:
             self.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
@@ -67,10 +85,9 @@ class History:
     def compute_largest_share(self):
         own_changes = [change for (member, _), change in self.changes.items() if member == 0]
         other_changes = [change for (member, _), change in self.changes.items() if member != 0]
-        return recovery.compute_explained_shares([*self.list_downloads(), *own_changes], other_changes).max()
-
-    def get_noise_variance(self):
-        return self.clients[0].get_version().manifest.noise_variance
+        return recovery.compute_explained_shares(
+            [*self.list_downloads(), *own_changes, *self.own_uploads], other_changes
+        ).max()
 
 
 @pytest.mark.parametrize(("seed", "member_count"), [(0, 16), (1, 6), (2, 6)])
@@ -84,7 +101,7 @@ def test_no_combination_of_downloads_reveals_more_than_a_merge_of_three(
     for _ in range(undone_count + 1):
         history.run_random_round()
     assert 1 / member_count < history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
-    assert history.get_noise_variance() == 0
+    assert not history.is_blinded
 
 
 @pytest.mark.parametrize("is_pruned", [False, True])
@@ -101,18 +118,46 @@ def test_round_of_four_that_is_repeated_twice_hides_its_absent_members(shared_cl
             )
         history.absent_members = absent_members
         history.run_round()
-        assert (history.get_noise_variance() > 0) == (is_pruned or bool(absent_members))
+        assert history.is_blinded
     assert history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
 
     export = history.operator.export_version(history.ancestry[-1], tmp_path / "export")
     assert run_json_command("replay", "--from-export", export.path)["matches"]
-    updates = [
-        recovery.create_update(recovery.BASE, history.changes[m, 1], history.ancestry[0]) for m in (0, 1, 3)
-    ]
-    expected = merge_updates(
-        recovery.SPEC, updates, base_model=recovery.BASE, noise_variance=history.get_noise_variance()
-    )
+    assert run_json_command("objective", "--from-export", export.path)["matches"]
+    paths = [export.get_input_path(item.member) for item in export.load_manifest().inputs]
+    expected = merge_updates(recovery.SPEC, paths, base_model=recovery.BASE)
     assert expected.model_digest == history.operator.get_version().model_digest
+    update = recovery.create_update(recovery.BASE, history.changes[0, 1], history.ancestry[0])
+    assert history.clients[0].upload(update).upload_id == history.upload_ids[-1]
+
+
+def test_members_that_lost_their_sketches_still_hide_an_absent_member(shared_cluster, tmp_path):
+    history = History(shared_cluster, tmp_path, 0, member_count=4)
+    history.run_round()
+    history.undo_merges(1)
+    for client in history.clients:
+        shutil.rmtree(client.get_state_path("uploads"))
+    history.absent_members = {3}
+    history.run_round()
+    assert history.compute_largest_share() < recovery.MAX_EXPLAINED_SHARE
+
+
+@pytest.mark.parametrize("max_single_request_bytes", [0, 2**20], ids=["chunks", "file"])
+def test_repeated_merge_refuses_an_unchecked_update_of_an_earlier_contributor(
+    shared_cluster, tmp_path, monkeypatch, max_single_request_bytes
+):
+    """An SDK without blinding sends these requests."""
+    monkeypatch.setattr(Client, "_max_single_request_bytes", max_single_request_bytes)
+    history = History(shared_cluster, tmp_path, 0, member_count=4)
+    history.absent_members = {3}
+    history.run_round()
+    history.undo_merges(1)
+    update = recovery.create_update(recovery.BASE, history.changes[0, 1], history.ancestry[0])
+    with pytest.raises(ConflictError, match="Upgrade fedmerge") as error:
+        history.clients[0]._send_update(update, False, None, {})
+    assert error.value.code == "repeated_merge"
+    assert history.clients[3]._send_update(update, False, None, {}).digest == update.digest
+    assert history.clients[0].upload(update).digest != update.digest
 
 
 def test_repetition_with_new_changes_gets_no_noise(shared_cluster, tmp_path):
@@ -121,7 +166,7 @@ def test_repetition_with_new_changes_gets_no_noise(shared_cluster, tmp_path):
     history.undo_merges(1)
     history.seed, history.absent_members = 1, {3}
     history.run_round()
-    assert history.get_noise_variance() == 0
+    assert not history.is_blinded
 
 
 def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member(start_cluster, tmp_path):
@@ -186,7 +231,7 @@ def test_named_classifier_rows_decide_the_noise_in_any_row_order(
     known = [first_change, second_change, draw_change(classifier, 0, 0, 1)[1:]]
     share = recovery.compute_explained_shares(known, [draw_change(classifier, 3, 0, 1)[1:]])
     assert share < recovery.MAX_EXPLAINED_SHARE
-    assert (second.manifest.noise_variance > 0) == is_classifier_repeated
+    assert has_blinded(clients[0]) == is_classifier_repeated
 
 
 @pytest.mark.parametrize(
@@ -239,7 +284,7 @@ def test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one(
 @pytest.mark.parametrize("is_repeated", [False, True])
 @pytest.mark.parametrize("dense_scale", [0, 1], ids=["joint_fit", "tensor_fit"])
 @pytest.mark.parametrize(("widths", "sparse_index"), [((64, 16_000, 4), 0), ((64, 64, 16_000), 1)])
-def test_sparse_change_gets_noise_only_if_it_is_repeated_without_a_member(
+def test_sparse_change_gets_noise_only_if_it_is_repeated(
     shared_cluster, tmp_path, widths, sparse_index, dense_scale, is_repeated
 ):
     """Members train 8 of 16,000 rows, with weight decay. ``dense_scale`` scales the other layer's change."""
@@ -273,5 +318,5 @@ def test_sparse_change_gets_noise_only_if_it_is_repeated_without_a_member(
         return client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
 
     run_round(0, 4)
-    version = run_round(operator.roll_back(0).number, 3 if is_repeated else 4)
-    assert (version.manifest.noise_variance > 0) == is_repeated
+    run_round(operator.roll_back(0).number, 3 if is_repeated else 4)
+    assert has_blinded(clients[0]) == is_repeated

@@ -12,7 +12,7 @@ import time
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
-from fedmerge.protocol.messages import MISSED_ROUND_HEADER
+from fedmerge.protocol.messages import BLINDED_HEADER, MISSED_ROUND_HEADER
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from tests.history.record import Event
@@ -63,7 +63,11 @@ class HttpClient:
         path = route.format_path(**{"federation": self._history.settings["name"], **arguments})
         arguments["node"] = f"{connection.host}:{connection.port}"
         event = Event(self._actor, route_name, time.monotonic(), 0, arguments, 0, NO_ANSWER)
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Length": str(len(body or b""))}
+        headers = {
+            "Authorization": f"Bearer {self._token}",
+            BLINDED_HEADER: "true",
+            "Content-Length": str(len(body or b"")),
+        }
         with suppress(OSError, http.client.HTTPException):
             if route.subjects:
                 headers |= self._fetch_id_header(connection)

@@ -141,64 +141,6 @@ def test_coordinator_that_is_cut_off_from_an_old_base_resigns(start_cluster, tmp
     assert list_old_bases(federation, version, tmp_path) == [1]
 
 
-def test_partial_partition_does_not_change_the_noise_of_a_repeated_merge(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=5)
-    control, federation = (Federation(cluster, tmp_path, "abcdefgh", quorum=3) for _ in range(2))
-    holders = publish_on_two_followers(cluster, control, federation, round_count=2)
-
-    def repeat_merge(item):
-        receipts = item.upload("abcdefg", 20, item.operator.roll_back(1, round_number=3).number)
-        item.operator.change_round(deadline_seconds=0.001, round_number=4)
-        return wait_for_version(item, receipts).manifest.noise_variance
-
-    expected_variance = repeat_merge(control)
-    cut_off_coordinator(cluster, federation, holders)
-    assert repeat_merge(federation) == expected_variance
-
-
-def test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=5)
-    control, federation = (Federation(cluster, tmp_path, "abcdefgh", quorum=3) for _ in range(2))
-    holders = publish_on_two_followers(cluster, control, federation, round_count=2)
-    others = cluster.nodes.keys() - holders
-    control_receipts, receipts = (
-        item.upload("abcdefg", 20, item.operator.roll_back(1, round_number=3).number)
-        for item in (control, federation)
-    )
-    control.operator.change_round(deadline_seconds=0.001, round_number=4)
-    expected_variance = wait_for_version(control, control_receipts).manifest.noise_variance
-    cluster.kill(*cluster.nodes)  # The coordinator has cached the base.
-    cluster.restart(*others)
-    federation.operator.change_round(deadline_seconds=0.001, round_number=4)
-    wait_until(lambda: federation.operator.get_status().delay_reason, "a failed read")
-    cluster.restart(*holders)
-    assert wait_for_version(federation, receipts).manifest.noise_variance == expected_variance
-
-
-@pytest.mark.xfail(
-    reason="An input that is unreadable for the timeout counts as the worst case.", raises=AssertionError
-)
-def test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge(
-    start_cluster, tmp_path
-):
-    cluster = start_cluster(node_count=2)
-    control, federation = (Federation(cluster, tmp_path, "abcd", quorum=3) for _ in range(2))
-
-    def repeat_merge(item, is_unreadable):
-        item.publish_round()
-        receipts = item.upload("abcd", 10, base_version=1)
-        wait_for_version(item, receipts)
-        base_version = item.operator.roll_back(1, round_number=3).number
-        if is_unreadable:
-            cluster.kill(*cluster.nodes)
-            cluster.write_control("no-timeout")
-            cluster.write_control("read-fault", f"error {receipts['d'].upload_id}")
-            cluster.restart(*cluster.nodes)
-        return wait_for_version(item, item.upload("abcd", 10, base_version)).manifest.noise_variance
-
-    assert repeat_merge(control, False) == repeat_merge(federation, True)
-
-
 @pytest.mark.parametrize("is_holder_down", [False, True])
 def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
     start_cluster, tmp_path, is_holder_down
@@ -213,21 +155,6 @@ def test_round_publishes_without_an_old_base_whose_reachable_files_are_gone(
         path.unlink()
     cluster.restart(*cluster.nodes.keys() - holders[:is_holder_down])
     receipts = federation.upload("a", 20, base_version=1) | federation.upload("bc", 21, base_version=2)
-    assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == []
-
-
-def test_repeated_merge_does_not_wait_for_an_omitted_old_base(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=4)
-    federation = Federation(cluster, tmp_path)
-    holders = publish_on_two_followers(cluster, federation)
-    federation.publish_round(10)
-    federation.publish_round(20)
-    old_version = federation.operator.roll_back(1, round_number=4).number
-    base_version = wait_for_version(federation, federation.upload("abc", 30, old_version)).number
-    cluster.kill(*cluster.nodes)
-    cluster.write_control("no-timeout")
-    cluster.restart(*cluster.nodes.keys() - holders)
-    receipts = federation.upload("a", 40, old_version) | federation.upload("bc", 41, base_version)
     assert list_old_bases(federation, wait_for_version(federation, receipts), tmp_path) == []
 
 

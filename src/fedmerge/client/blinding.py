@@ -87,7 +87,7 @@ def blind_update(
     arrays[NOISE_VARIANCE_KEY] = np.array(noise_norm / (change_norm or 1), np.float32)
     for tensor in spec.tensors:
         if tensor.tied_to in variances and WEIGHT_PREFIX + tensor.name in arrays:
-            arrays[WEIGHT_PREFIX + tensor.name] = arrays[WEIGHT_PREFIX + tensor.tied_to]
+            arrays[WEIGHT_PREFIX + tensor.name] = arrays[WEIGHT_PREFIX + str(tensor.tied_to)]
     return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 

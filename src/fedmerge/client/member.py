@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import ProgressCallback
-from fedmerge.client.transport import logger, wait_for_result
+from fedmerge.client.transport import add_request_headers, logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
     ConflictError,
@@ -103,14 +103,15 @@ class Client(BaseClient):
         refused_round_number = signed = None
         while True:
             try:
-                if is_small:
+                if is_small and not headers:  # Another thread sends this request.
                     receipt, signed = upload_small_update(
-                        self.transport, self.federation, update, on_progress, headers
+                        self.transport, self.federation, update, on_progress
                     )
                 else:
-                    receipt = upload_update(
-                        self.transport, self.federation, self.get_spec, update, on_progress, headers
-                    )
+                    with add_request_headers(headers):
+                        receipt = upload_update(
+                            self.transport, self.federation, self.get_spec, update, on_progress
+                        )
                 break
             except InvalidInputError as error:
                 if not is_small or error.code != "digest_mismatch":

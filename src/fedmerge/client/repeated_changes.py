@@ -20,7 +20,7 @@ from fedmerge.client.blinding import (
 )
 from fedmerge.client.files import translate_state_errors
 from fedmerge.client.transport import logger
-from fedmerge.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedmerge.errors import FedmergeError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.files import create_directory, replace_file
 from fedmerge.formats.manifest import Manifest
@@ -141,7 +141,7 @@ class RepeatedChanges:
             if digest in changes or (None in replaced and digest not in merged_digests):
                 try:
                     changes[digest] = self._read_change(TensorFile.load(path))
-                except (IntegrityError, InvalidInputError, NotFoundError):  # It is damaged, or its base lost.
+                except FedmergeError:  # The file is damaged, or its base is lost or unavailable.
                     changes[digest] = None
         return list(changes.values())
 

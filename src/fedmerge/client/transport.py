@@ -122,6 +122,19 @@ def wait_for_result(poll: Callable[[float], Result | None], timeout: float | Non
         _wait_deadline.reset(token)
 
 
+_added_headers: ContextVar[tuple[tuple[str, str], ...]] = ContextVar("added_headers", default=())
+
+
+@contextmanager
+def add_request_headers(headers: Mapping[str, str]) -> Iterator[None]:
+    """Add ``headers`` to the requests that this thread sends within the block."""
+    token = _added_headers.set(tuple(headers.items()))
+    try:
+        yield
+    finally:
+        _added_headers.reset(token)
+
+
 class Transport:
     """Thread-safe access to the endpoints in ``credentials``. Only they and a proxy are contacted."""
 
@@ -245,6 +258,7 @@ class Transport:
                 raise ConnectionAbortedError(f"no response for {stalled_seconds:g} s")
 
         all_headers = {"Authorization": self._authorization, "User-Agent": "fedmerge", **(headers or {})}
+        all_headers.update(_added_headers.get())
         try:
             with endpoint.open_response(
                 route.method, path, all_headers, body, selector.get_connect_timeout(endpoint), check_stall

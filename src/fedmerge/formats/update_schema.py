@@ -28,6 +28,8 @@ ACCURACY_GAIN_KEY = "training/accuracy_gain"
 STEP_COUNT_KEY = "training/step_count"
 LEARNING_RATE_KEY = "training/mean_learning_rate"
 INPUT_SCALE_KEY = "training/input_scale"
+NOISE_VARIANCE_KEY = "training/noise_variance"
+"""The squared norm of the noise that blinds a repeated change, over that of the change."""
 DRIFT_CORRECTED_KEY = "training/drift_corrected"
 SCALES_LOGITS_KEY = "training/scales_logits"
 OVERCONFIDENCE_KEY = "training/base_overconfidence"
@@ -99,7 +101,15 @@ def get_kronecker_keys(layer_name: str) -> KroneckerKeys:
 def is_nonnegative_statistic(key: str) -> bool:
     """Whether ``key``, which is not that of a weight, holds a Fisher, variances or counts."""
     return key.startswith(FISHER_PREFIX) or key.endswith(
-        ("_diagonal", "counts", STEP_COUNT_KEY, LEARNING_RATE_KEY, INPUT_SCALE_KEY, BIAS_SCALES_KEY)
+        (
+            "_diagonal",
+            "counts",
+            STEP_COUNT_KEY,
+            LEARNING_RATE_KEY,
+            NOISE_VARIANCE_KEY,
+            INPUT_SCALE_KEY,
+            BIAS_SCALES_KEY,
+        )
     )
 
 
@@ -248,6 +258,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
         )
     expected[INPUT_SCALE_KEY] = ExpectedTensor((), is_required=False)
     expected[STEP_COUNT_KEY] = expected[LEARNING_RATE_KEY] = ExpectedTensor((), is_required=False)
+    expected[NOISE_VARIANCE_KEY] = ExpectedTensor((), is_required=False)
     expected[SCALES_LOGITS_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     expected[DRIFT_CORRECTED_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)
     expected[ACCURACY_GAIN_KEY] = ExpectedTensor((), is_required=False)

@@ -35,6 +35,7 @@ from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
 from fedmerge.node.capacity import check_merge_fits, compute_rank_factor
 from fedmerge.protocol.messages import (
+    BLINDED_HEADER,
     INCLUDING_VERSION_HEADER,
     SIGNED_RECEIPT_HEADER,
     ChunkTarget,
@@ -235,7 +236,12 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
         if not call.has_client_request_id:
             conflict = await describe_delay_conflict(transaction, name, call.get_member(), descriptor.digest)
         status, is_new = await uploads.start_upload(
-            transaction, name, call.get_member(), descriptor, spec.digest
+            transaction,
+            name,
+            call.get_member(),
+            descriptor,
+            spec.digest,
+            BLINDED_HEADER in call.request.headers,
         )
         if is_new and conflict:
             call.require_client_request_id(conflict)

@@ -17,10 +17,9 @@ from fedmerge.merge.outliers.tasks import convert_to_report
 from fedmerge.node.activity import IDLE_INTERVAL_SECONDS
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.early_merge import EarlyMerger
-from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
+from fedmerge.node.coordinator.election import Activities, ResignLease
 from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
-from fedmerge.node.coordinator.repetitions import measure_noise_variance
 from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES, ResignationTimer, resign_on_stall
 from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
@@ -49,7 +48,7 @@ class RoundDriver:
         self._resign_lease = resign_lease
         self._publications = TaskSet()
         self._early_merger = EarlyMerger(node)
-        self._delayed_seal_id: str | None = None  # The choice of its noise may have reported an error.
+
         self._counted_state: object = None
         self._reviewed_state: object = None
         self._checked_change_counts: dict[str, int] = {}
@@ -80,8 +79,6 @@ class RoundDriver:
         if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
             return
         current, now = federation.round, self._repository.get_time()
-        if self._delayed_seal_id and (current.request_digest or current.seal_id != self._delayed_seal_id):
-            self._replace_delayed_seal(None)
         due_times = (
             current.deadline,
             lifecycle.get_earliest_open_time(federation),
@@ -105,32 +102,11 @@ class RoundDriver:
             return
         await self._reject_lost_inputs(federation)
         if current.seal_id and not current.request_digest:
-            await self._create_request(
-                partial(progression.write_request, measure_noise_variance=self._measure_noise_variance)
-            )
+            await self._create_request(progression.write_request)
         state = (federation, last_acceptance, lifecycle.is_past_deadline(current, now))
         if current.is_open and state != self._counted_state and await self._try_sealing(federation, now):
             self._counted_state = state
         await self._early_merger.update_prediction(federation)
-
-    def _replace_delayed_seal(self, seal_id: str | None) -> None:
-        if self._delayed_seal_id and self._delayed_seal_id != seal_id:
-            self._activities.pop(self._delayed_seal_id, None)
-        self._delayed_seal_id = seal_id
-
-    async def _measure_noise_variance(self, federation: Federation, request: MergeRequest) -> float:
-        """An update that only this node cannot read would count as the worst case, and add noise."""
-        if await is_partially_partitioned(self._node) and self._resign_lease(request.digest):
-            await asyncio.Event().wait()  # The election cancels this task.
-        seal_id = str(federation.round.seal_id)
-        self._replace_delayed_seal(seal_id)
-        async with resign_on_stall(self._node, self._activities, request.digest, self._resign_lease, seal_id):
-            try:
-                return await measure_noise_variance(self._node, federation, request)
-            except UnavailableError as error:
-                self._activities[seal_id] = MergeActivity(error=describe_error(error))
-                await asyncio.sleep(_UNAVAILABLE_RETRY_SECONDS)
-                raise
 
     async def _try_sealing(self, federation: Federation, now: float) -> bool:
         """Return whether the round has to wait for an upload, the deadline or the operator."""

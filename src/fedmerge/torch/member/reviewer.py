@@ -76,7 +76,7 @@ class VersionReviewer:
         score_model = partial(
             self._score_model, spec, self.validation_loader, self.compute_prior, metric_suffix=suffix
         )
-        own_digest = own_update and self._client.get_uploaded_digest(own_update.digest)
+        own_digest = own_update and self.client.get_uploaded_digest(own_update.digest)
         if own_update and any(item.digest == own_digest for item in version.manifest.inputs):
             tensors = own_update.tensors
             if own_update.omitted_names:
