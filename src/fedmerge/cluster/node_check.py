@@ -48,13 +48,13 @@ def check_node(config: NodeConfig) -> list[str]:
 
 
 def check_lost_urls(config: NodeConfig, lost_urls: Iterable[str]) -> None:
-    """Refuse an ``--assume-lost`` that names no voter. A node that has never read the voters cannot tell."""
+    """Refuse an ``--assume-lost`` that names no voter. A node that has not seen itself vote cannot tell."""
     for url in lost_urls:
         voters = []
         if isinstance(config.metadata, EtcdConfig):
             known_voters = KnownVoters(config)
             voters, counts = known_voters.list_urls(), known_voters.get_change_counts()
-            if url in voters or url in counts or not counts:
+            if url in {*voters, *counts, *config.metadata.voters} or config.candidate_url not in counts:
                 continue
         message = f"--assume-lost names {url}; the voters are: {', '.join(voters) or 'none'}."
         raise InvalidInputError("unknown_voter", message)
