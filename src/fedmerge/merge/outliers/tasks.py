@@ -10,6 +10,7 @@ from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import (
     ACCURACY_GAIN_KEY,
+    INPUT_SCALE_KEY,
     LEARNING_RATE_KEY,
     NOISE_VARIANCE_KEY,
     STEP_COUNT_KEY,
@@ -23,6 +24,7 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 from fedmerge.merge.outliers.distances import BASE_NORM, DISTANCE, NORM, list_base_indices
+from fedmerge.merge.outliers.input_scales import compute_scale_ratios, pool_input_scales
 from fedmerge.merge.outliers.measurements import (
     list_class_measurement_reads,
     list_measurement_reads,
@@ -74,7 +76,7 @@ def build_outlier_tasks(
     reads = tuple(
         TensorReference(index, key)
         for index, summary in enumerate(plan.inputs)
-        for key in (ACCURACY_GAIN_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY, NOISE_VARIANCE_KEY)
+        for key in (ACCURACY_GAIN_KEY, INPUT_SCALE_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY, NOISE_VARIANCE_KEY)
         if key in summary.keys
     )
     function = partial(_weigh_inputs, plan, parameters, keys)
@@ -117,7 +119,8 @@ def _weigh_inputs(
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
     step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
-    return {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+    pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
+    return pooled_scale | {"weight_factors": factors, "faults": faults, "step": np.array(step)}
 
 
 def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
@@ -125,10 +128,13 @@ def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
     return np.array([float(context.read_tensor(i, key)) if key in item.keys else 0.0 for i, item in items])
 
 
+def _read_scalars(plan: MergePlan, context: TaskContext, key: str) -> Array:
+    items = enumerate(plan.inputs)
+    return np.array([float(context.read_tensor(i, key)) if key in s.keys else np.nan for i, s in items])
+
+
 def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
-    def read_scalars(key: str) -> Array:
-        items = enumerate(plan.inputs)
-        return np.array([float(context.read_tensor(i, key)) if key in s.keys else np.nan for i, s in items])
+    read_scalars = partial(_read_scalars, plan, context)
 
     def read_class_result(name: str, dtype: type) -> Array:
         return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), dtype))
@@ -172,6 +178,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         has_matching_classes=read_class_result("has_matching_classes", bool),
         has_single_class=read_class_result("has_single_class", bool),
         base_accuracies=np.fmax(read_class_result("base_accuracies", float), 0),
+        input_scale_ratios=compute_scale_ratios(read_scalars(INPUT_SCALE_KEY)),
         ages=ages,
         sample_counts=np.array([summary.sample_count for summary in plan.inputs], np.float64),
         step_counts=read_scalars(STEP_COUNT_KEY),

@@ -31,6 +31,7 @@ class Fault(IntEnum):
     RANDOM = 3
     DISTANCE = 4
     DIVERGENCE = 5
+    INPUTS = 6
 
 
 _MESSAGES = {
@@ -49,6 +50,10 @@ _MESSAGES = {
     Fault.DISTANCE: (
         "The update's weights are much further from its base model than those of the other inputs. Check the "
         "learning rate, and that training started from the declared base_version."
+    ),
+    Fault.INPUTS: (
+        "The scale of the member's training inputs is far from that of the other members. Check that they "
+        "are divided by 255 and normalised as the others' are, and only once."
     ),
     Fault.DIVERGENCE: (
         "Training diverged: the model is less accurate on the member's own samples than its base model. "
@@ -94,6 +99,8 @@ class Measurements:
     has_single_class: Array
     base_accuracies: Array
     """A lower bound of the base's accuracy on each input's classes."""
+    input_scale_ratios: Array
+    """The result of ``compute_scale_ratios``."""
     ages: Array
     sample_counts: Array
     step_counts: Array
@@ -140,7 +147,8 @@ def create_report(weight_factor: float, fault: int) -> InputReport:
 
 def compute_weight_factors(measured: Measurements, parameters: OutlierParameters) -> tuple[Array, Array]:
     """Return each input's float64 weight factor, and the ``Fault`` that set it as int8."""
-    is_exploded = _find_exploded_inputs(measured, parameters)
+    has_wrong_inputs = measured.input_scale_ratios > parameters.max_magnitude_ratio
+    is_exploded = _find_exploded_inputs(measured, parameters) | has_wrong_inputs
     typical_magnitudes = _compute_typical_magnitudes(~is_exploded, measured, parameters)
     max_ratios = parameters.max_magnitude_ratio * _compute_length_factors(~is_exploded, measured)
     # Honest inputs differ by any ratio in a layer that starts at 0 or is nearly dead.
@@ -156,7 +164,9 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
     is_valid &= ~(is_unrelated | (is_replaced & comparison.has_failed))
 
-    kinds = np.array([Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS, Fault.DIVERGENCE])
+    kinds = np.array(
+        [Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS, Fault.DIVERGENCE, Fault.INPUTS]
+    )
     by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
     factors, *other_factors = _invert_to_power_of_two(
         np.square(np.square(np.minimum(by_kind, _MAX_DISCOUNTED_EXCESS)))
@@ -170,8 +180,8 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     factors[has_label_conflict] = UNTRUSTED_WEIGHT_FACTOR
     factors[~is_valid] = 0
     faults = np.select(
-        [factors == 1, is_exploded, has_label_conflict, is_unrelated, is_diverged],
-        [Fault.NONE, Fault.NORM, Fault.LABELS, Fault.RANDOM, Fault.DIVERGENCE],
+        [factors == 1, has_wrong_inputs, is_exploded, has_label_conflict, is_unrelated, is_diverged],
+        [Fault.NONE, Fault.INPUTS, Fault.NORM, Fault.LABELS, Fault.RANDOM, Fault.DIVERGENCE],
         kinds[np.argmax(by_kind, axis=0)],
     )
     return factors, faults.astype(np.int8)
@@ -208,7 +218,7 @@ def _find_outdated_statistics(measured: Measurements, parameters: OutlierParamet
 def _list_other_excesses(
     measured: Measurements, typical_magnitudes: Array, comparison: _Comparison, parameters: OutlierParameters
 ) -> list[Array]:
-    """Return the excess of a change with evidence of a fault, of the magnitudes, labels and damage."""
+    """Return the excess of a change with evidence of a fault, of magnitudes, labels, damage and inputs."""
     is_suspect = comparison.has_high_rate | comparison.has_other_start
     excesses = is_suspect * divide_or_default(measured.changes, comparison.limits, 0.0)
     # If training moves far, another start is no further away, and only its base scale shows it.
@@ -229,6 +239,7 @@ def _list_other_excesses(
         np.fmax.reduce(ratios, initial=0) / max_ratios,
         np.square(measured.label_excesses),
         _compute_damage_excesses(measured, parameters),
+        np.square(measured.input_scale_ratios / parameters.fault_ratio),
     ]
 
 
