@@ -139,7 +139,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
 | [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/cluster/test_unknown_revocation_records.py::test_record_of_an_abandoned_restore_revokes_no_token` (xfail) |
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
-| [Uploads wait for minutes on a node whose large peer packets are dropped (open)](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
+| [Uploads wait for minutes on a node whose large peer packets are dropped](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 | [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` |
 | [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` (one case xfail) |
 

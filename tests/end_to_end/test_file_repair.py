@@ -24,6 +24,8 @@ def test_lost_files_are_named_and_taken_back_from_copies(start_cluster, tmp_path
     for node in cluster.nodes.values():
         cluster.delete_disk(node.name)
     cluster.restart(*cluster.nodes)
+    for name in cluster.nodes:
+        run_json_command("cluster", "confirm-erased", name, *config)
 
     def list_losses():
         return [

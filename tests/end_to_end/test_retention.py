@@ -1,6 +1,6 @@
 """``--keep-inputs`` and ``--keep-versions`` bound the disks, and remove nothing that is still needed."""
 
-from functools import cache
+from functools import cache, partial
 
 import pytest
 
@@ -40,7 +40,13 @@ def test_disks_stop_growing_and_keep_the_deployed_version_and_late_bases(start_c
     assert_command_fails("invalid_arguments", "keep_inputs", *change, "--keep-inputs", 0)
     run_json_command(*change, "--keep-inputs", 1, "--keep-versions", 5)
     assert wait_until(lambda: list_removed_versions(federation)) == [2, 4]
-    for refused_call in (operator.get_version, operator.approve_version, operator.roll_back):
+    assert [item.version for item in late.list_versions() if item.is_removed] == [2, 4]
+    assert late.get_version(2).manifest.round == 2
+    for refused_call in (
+        operator.download_model,
+        operator.approve_version,
+        partial(operator.roll_back, round_number=10),
+    ):
         with pytest.raises(FedmergeError, match="version_removed"):
             refused_call(2)
     with pytest.raises(FedmergeError, match="base_version_too_old"):

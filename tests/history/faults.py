@@ -28,6 +28,7 @@ class Injector:
         self.cluster = cluster
         self.generator = generator
         self.loads = []
+        self.destroyed_names = set()  # Nodes with a destroyed disk that the operator has not confirmed yet.
         self.corrupt_digests = defaultdict(set)  # By replica path.
         self.operator = OperatorClient(
             cluster.operator_config_path, retry_timeout_seconds=DEFAULT_TIMEOUT_SECONDS
@@ -58,6 +59,8 @@ class Injector:
         The disks are inspected, because the cluster's records lag behind a restored or corrupt disk.
         """
         self.cluster.wait_until_ready()
+        while self.destroyed_names:
+            self.operator.transport.send_request("forget_absent_volumes", node=self.destroyed_names.pop())
 
         def is_repaired():
             health = self.list_nodes()
@@ -146,7 +149,8 @@ def cut_all_power_supplies(injector):
 
 
 def destroy_disk(injector):
-    return _stop_nodes(injector, [injector.choose_node()], injector.cluster.delete_disk)
+    injector.destroyed_names.add(name := injector.choose_node())
+    return _stop_nodes(injector, [name], injector.cluster.delete_disk)
 
 
 @contextmanager

@@ -19,7 +19,7 @@ _TABLE_FIELDS = (
     "carried_input_count",
     "restores_version",
 )
-_LOSS_FIELDS = ("unavailable_files", "unavailable_inputs")
+_LOSS_FIELDS = ("is_removed", "unavailable_files", "unavailable_inputs")
 
 NumberOption = Annotated[int, typer.Option("--version", min=0, metavar="N", help="Version number.")]
 

@@ -12,7 +12,7 @@ from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
-from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
+from fedmerge.errors import ConflictError, IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.files import commit_file
 from fedmerge.formats.output_paths import prepare_output_path
@@ -43,6 +43,8 @@ class VersionFiles:
         output_path: OutputPath = None,
         on_progress: ProgressCallback | None = None,
     ) -> Path:
+        if not info.ranges:
+            raise ConflictError("version_removed", f"The cluster no longer keeps version {info.number}.")
         source_path = self._find_earlier_model(info, output_path) if kind == "model" else None
         write_file = partial(download_file, self.transport, info, kind, on_progress, source_path=source_path)
         if output_path:
@@ -54,7 +56,7 @@ class VersionFiles:
     def download_side_output(self, number: int, kind: SideOutputKind, output_path: OutputPath) -> Path | None:
         """Return None if the version has no such file, or, with a warning, if no node can serve it."""
         info = self.fetch_info(number)
-        if info.manifest.get_file_digest(kind) is None:
+        if info.manifest.get_file_digest(kind) is None or not info.ranges:
             return None
         try:
             return self.download_file(info, kind, output_path)

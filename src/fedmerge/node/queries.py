@@ -26,6 +26,7 @@ from fedmerge.protocol.operator_messages import (
 from fedmerge.rounds import status
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.review import evaluations
 from fedmerge.rounds.review.refits import find_deployed_refit
 from fedmerge.storage.health import StorageHealth
@@ -49,11 +50,11 @@ async def read_versions(
 ) -> tuple[VersionOverview, ...]:
     prefix = FederationKeys(federation.name).review_prefix
     reviews = await node.repository.list_records(prefix, Review) if viewer is None else {}
-    versions = []
+    versions, retention = [], await read_retention(node.repository, federation.name)
     for number in federation.list_version_numbers():
         overview = await node.get_version_overview(federation.name, number)
         changes = {"status": federation.get_version_status(number), "review": reviews.get(str(number))}
-        versions.append(overview.model_copy(update=changes))
+        versions.append(overview.model_copy(update={**changes, "is_removed": retention.is_removed(number)}))
     return status.add_status_reasons(versions) if viewer is None else tuple(versions)
 
 

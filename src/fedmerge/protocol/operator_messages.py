@@ -238,7 +238,8 @@ class Review(StoredRecord):
 class VersionOverview(Schema):
     """A manifest with counts in place of its lists, and the status.
 
-    ``refitted_version`` is the base, if this version's merge refitted its classifier.
+    ``refitted_version`` is the base, if this version's merge refitted its classifier. With ``is_removed``,
+    the retention policy has removed its files, and ``get_version`` returns no ranges.
 
     Only the operator gets ``review``, ``status_time`` and ``status_reason``, which is null if the reports on
     this version set its status. Only the operator's ``unavailable_files`` and ``unavailable_inputs`` list the
@@ -263,6 +264,7 @@ class VersionOverview(Schema):
     status_time: AwareDatetime | None = None
     status_reason: str | None = None
     review: Review | None = None
+    is_removed: bool = False
     unavailable_files: tuple[str, ...] = ()
     unavailable_inputs: tuple[str, ...] = ()
 

@@ -13,6 +13,13 @@ from fedmerge.rounds.repository import Reader
 _MIN_RECENT_VERSION_COUNT = 5
 
 
+class VersionRemovedError(ConflictError):
+    def __init__(self, number: int) -> None:
+        super().__init__(
+            "version_removed", f"The retention policy has removed the files of version {number}."
+        )
+
+
 class Retention(StoredRecord):
     """The versions before ``oldest_kept_version`` are removed, except ``spared_versions``.
 
@@ -31,8 +38,7 @@ class Retention(StoredRecord):
     def check_not_removed(self, *numbers: int | None) -> None:
         for number in numbers:
             if number is not None and self.is_removed(number):
-                message = f"The retention policy has removed the files of version {number}."
-                raise ConflictError("version_removed", message)
+                raise VersionRemovedError(number)
 
     def find_oldest_recent_version(self, federation: Federation) -> int:
         """Return the number from which the policy keeps every version."""

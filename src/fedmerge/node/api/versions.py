@@ -1,6 +1,7 @@
 """Handlers for published versions: download, evaluation, rollback, prune and replay."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 
 from aiohttp import web
@@ -38,6 +39,7 @@ from fedmerge.rounds.administration import retention, rollback
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.retention import VersionRemovedError
 from fedmerge.rounds.review import evaluations, reviews, version_status
 from fedmerge.rounds.review.refits import find_refitting_version
 from fedmerge.rounds.versions import read_merged_version
@@ -228,15 +230,17 @@ def _list_ranges(node: NodeContext, stored_object: StoredObject) -> tuple[ModelR
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
     version = await node.get_version(name, number)
-    files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
+    files = {}
+    with suppress(VersionRemovedError):  # A member that returns late still learns its upload's version.
+        files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
     manifest, ranges = version.manifest, {kind: _list_ranges(node, file) for kind, file in files.items()}
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),
         model_digest=manifest.model_digest,
-        model_size=files["model"].size,
+        model_size=files["model"].size if files else 0,
         manifest=manifest,
-        ranges=ranges["model"],
+        ranges=ranges.get("model", ()),
         mean_step_ranges=ranges.get("mean_step", ()),
         refitted_classifier_ranges=ranges.get("refitted_classifier", ()),
         refitted_by=await find_refitting_version(node.get_version, call.federation, number),

@@ -63,10 +63,11 @@ async def _find_required_versions(
     for participation in await repository.list_participations(name, federation.round.number):
         for reference in filter(None, (*participation.pending, participation.accepted)):
             required.add((await uploads.read_upload(repository, name, reference.upload_id)).base_version)
-    if retention.keep_inputs != "all":
-        for number in _list_merges(federation)[-retention.keep_inputs :]:
-            request = await merge_requests.read_version_request(repository, federation, number)
-            required.update(list_base_versions(request), [number])
+    # A member needs the base of its update to compare that with the latest version.
+    merge_count = 1 if retention.keep_inputs == "all" else retention.keep_inputs
+    for number in _list_merges(federation)[-merge_count:]:
+        request = await merge_requests.read_version_request(repository, federation, number)
+        required.update(list_base_versions(request), [number])
     return required
 
 

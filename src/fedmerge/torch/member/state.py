@@ -168,7 +168,8 @@ class MemberState:
                 number = resolve_base_number(versions, started.base_version, started.base_digest)
                 base = self._client.get_version(number)
                 is_replaced = base.model_digest != started.base_digest
-                is_mergeable = not (is_replaced or is_base_revoked(versions, base.number))
+                is_removed = any(item.is_removed for item in versions if item.version == number)
+                is_mergeable = not (is_replaced or is_removed or is_base_revoked(versions, base.number))
             if is_mergeable and bool(spec.class_names) == bool(self._client.get_spec().class_names):
                 return spec, base
         logger.warning(
