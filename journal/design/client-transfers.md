@@ -15,13 +15,42 @@ chunks of 16 MiB take 107 s at 10 Mbit/s, so none survives a drop every minute.
 | 8 streams | Not finished when it was stopped after 480 s |
 | Adaptive | 208 s, 255 MB sent; the link's limit is 161 s |
 
-The adaptive policy starts with 2 streams, doubles them after a part that took under 10 s, and removes one after
-a part that took over 20 s. An interruption resets it to one stream and halves the ceiling. Without the ceiling,
+That first policy started with 2 streams, doubled them after a part that took under 10 s, and removed one after
+a part that took over 20 s. An interruption reset it to one stream and halved the ceiling. Without the ceiling,
 a link that is fast but drops often would grow back to a count at which nothing finishes.
 
 The remaining 27% is the unfinished chunks of three drops. Resuming inside a chunk would need partial chunks on
 the nodes, which is not worth that state. A download does continue inside a range: the 134 MB model took 110 s,
 with 135 MB received, across two drops.
+
+## Streams on a link with loss
+
+That policy took a slow part for a saturated link. With delay and loss, TCP limits each connection instead, so it
+ended at one stream where eight were needed. And an outage of 30 s closed every connection, through the client's
+`TCP_USER_TIMEOUT` of 20 s and the node's stall timeout of 30 s, so no chunk ever completed.
+
+These figures are from a throwaway script, at a load average of 40 to 120. The kernel had no netem, so a relay limited
+each connection to 170 kB/s, with socket buffers of 128 KiB. For the outages, nftables dropped all packets for 30 s
+in every 90. The update has 100 MB, and its largest chunk alone needs 99 s. The runs overlapped instead of alternating.
+
+| Policy | No outage, seconds | Outages, seconds |
+| --- | --- | --- |
+| By a part's duration, short timeouts | 562, 560, 565 | Fails after 351, three times |
+| By goodput, stall timeouts of 120 s | 168, 174, 175 | 144, 324, 237 |
+| The same, without the first sample of each stream count (chosen) | 135, 135, 135 | 196, 224, 222 |
+
+The first column shows the gain of the stream count alone. With outages, no byte was sent twice.
+
+- Counting bytes per interval of time failed in the simulation of `tests/client/test_stream_count.py`: progress comes
+  in slices of 1 MiB, so the count oscillated, and uploads took 1.38 times the least time. The duration of each
+  slice has no such rounding.
+- A new stream first fills the socket buffers. Two streams measured 743 kB/s instead of 340, so four seemed useless.
+- Eight fixed streams would save the time of the ramp, but never finish on the link of the previous section.
+- After an outage, another node can answer a probe first, which looks like a paused node. Requests now get 20 s more.
+- The cost: an upload whose connection died silently is repeated after 120 s instead of 20, and holds its buffer on
+  the node for that time. Other requests keep the short timeouts.
+
+A link that resets its connections before one chunk completes still makes no progress.
 
 ## Download streams
 

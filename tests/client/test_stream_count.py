@@ -56,3 +56,11 @@ def test_upload_completes_on_a_saturated_link_that_resets_every_minute(link_rate
 
 def test_streams_that_add_goodput_stay_after_resets():
     assert simulate_upload(12.5e6, 170e3, reset_interval_seconds=150)[0] < 2
+
+
+def test_limit_rises_if_buffers_hide_the_goodput():
+    controller = StreamCountController(8, 0.0)
+    for _ in range(2):
+        controller.record_slice(4 * MIB, 0.0, 0.01, 2)
+        controller.record_completion(0.0, 25.0)
+    assert controller.limit == 8

@@ -50,9 +50,13 @@ class StreamCountController:
         self._set_limit(limit, now)
 
     def record_completion(self, start_time: float, now: float) -> None:
-        """A quick part shows that more streams risk little, before a measurement could."""
+        """A quick part shows that more streams risk little, before a measurement could.
+
+        If the buffers on the path absorb whole parts, there is no measurement, and the limit rises too.
+        """
         self._is_recovering = False
-        if now - start_time < _QUICK_PART_SECONDS and self.limit < self._max_unmeasured_limit:
+        is_quick = now - start_time < _QUICK_PART_SECONDS
+        if (is_quick or not self._goodputs) and self.limit < self._max_unmeasured_limit:
             self._set_limit(2 * self.limit, now)
 
     def record_interruption(self, start_time: float, now: float) -> None:
