@@ -1,5 +1,6 @@
 """fedmerge for PyTorch members. It needs the extra ``fedmerge[torch]``."""
 
+from fedmerge.torch.comparison import ModelScores, VersionComparison
 from fedmerge.torch.data.class_mapping import ClassMapping, map_classes
 from fedmerge.torch.evaluation import ClassScores, Scores, score_models
 from fedmerge.torch.member.api import Member
@@ -11,7 +12,9 @@ __all__ = [
     "ClassMapping",
     "ClassScores",
     "Member",
+    "ModelScores",
     "Scores",
+    "VersionComparison",
     "create_update",
     "derive_spec",
     "load_model",

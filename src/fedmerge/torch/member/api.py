@@ -24,6 +24,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.augmentation import jitter_colors
+from fedmerge.torch.comparison import VersionComparison
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.label_alignment import align_validation_labels
 from fedmerge.torch.data.samplers import unwrap_loader
@@ -35,6 +36,7 @@ from fedmerge.torch.member.metrics import MetricsCallback, describe_update, desc
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
+from fedmerge.torch.member.scoring import prepare_baseline
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from fedmerge.torch.member.state import MemberState
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
@@ -42,7 +44,7 @@ from fedmerge.torch.member.training import LocalTraining, RoundSettings
 from fedmerge.torch.member.training_data import NamedCounts
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
-from fedmerge.torch.model.state import isolate_model
+from fedmerge.torch.model.state import ModelSource, isolate_model
 from fedmerge.torch.personalization import personalize_model
 
 logger = logging.getLogger("fedmerge")
@@ -85,6 +87,8 @@ class Member:
             scale than those of ``loader``, and a loop that gives the model other arguments.
         sharding: "disjoint" if each rank's ``loader`` has other samples, or "replicated" if each has all.
             Several ranks require it, unless a ``DistributedSampler`` or accelerate shards ``loader``.
+        baseline_model: The model that the member has trained alone, which its reports compare each version
+            with. It is a module, or a file of ``save_model`` with the architecture of ``model``.
         on_metrics: Rank 0 calls it with a flat dictionary of numbers when a round starts and when it ends.
     """
 
@@ -102,6 +106,7 @@ class Member:
         score_function: ScoreFunction | None = None,
         check_inputs: bool = True,
         sharding: Sharding | None = None,
+        baseline_model: nn.Module | ModelSource | None = None,
         on_metrics: MetricsCallback | None = None,
     ) -> None:
         if score_function is not None and loss_function is None:
@@ -134,6 +139,7 @@ class Member:
             score_function,
             self._trainer.compute_log_prior,
             self._source.loader,
+            None if baseline_model is None else prepare_baseline(baseline_model, model),
         )
         self._state = MemberState(self.client)
         self._created_update: Update | None = None
@@ -324,6 +330,17 @@ class Member:
                 "logits[:, member.label_rows] has them in the order of class_names."
             )
         return loaded
+
+    def compare_versions(self, versions: Iterable[Version | int] | None = None) -> VersionComparison:
+        """Score ``baseline_model`` and ``versions`` on ``validation_loader``, in total and by class.
+
+        The default is the last four versions that are not withdrawn. The call sends no report, and changes
+        neither the model nor a round in progress.
+        """
+        with unshard_model(self._model):
+            if not self._training.is_in_round:
+                self._inspect_data()
+            return self._ranks.run_on_first_rank(partial(self._reviewer.compare_versions, versions))
 
     def _inspect_data(self) -> None:
         self._training.inspect_data(*self._ranks.run_on_first_rank(self._fetch_data_context))

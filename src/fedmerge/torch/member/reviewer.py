@@ -5,18 +5,21 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
-from operator import length_hint
+from operator import index, length_hint
 from typing import Any
 
 from fedmerge.client import Client, Version
 from fedmerge.client.reviews import Measurement, normalize_measurement
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.rounds.review.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
+from fedmerge.torch.comparison import VersionComparison
 from fedmerge.torch.data.batches import BatchUnpacker, LabeledBatches
 from fedmerge.torch.evaluation import PriorFunction, measure_accuracy
 from fedmerge.torch.loss_scores import measure_score
+from fedmerge.torch.member.scoring import Baseline, HeldOutScorer
 from fedmerge.torch.member.trainer import RoundTrainer
 from fedmerge.torch.model.losses import ScoreFunction
 from fedmerge.torch.model.state import ModelSource, isolate_model
@@ -24,6 +27,7 @@ from fedmerge.torch.model.state import ModelSource, isolate_model
 logger = logging.getLogger("fedmerge")
 
 _TRAINING_BATCH_COUNT = 64
+_COMPARED_VERSION_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -44,7 +48,7 @@ def _combine_retired_classes(spec: ModelSpec, version_spec: ModelSpec) -> ModelS
 
 @dataclass(frozen=True)
 class VersionReviewer:
-    """Both methods overwrite the trainer's model. ``own_update`` is the member's last update, if any.
+    """A report overwrites the trainer's model. ``own_update`` is the member's last update, if any.
 
     Without ``compute_prior``, the member's class mix is unknown.
     """
@@ -56,6 +60,7 @@ class VersionReviewer:
     score_function: ScoreFunction | None
     compute_prior: PriorFunction | None
     training_loader: Iterable[Any]
+    baseline: Baseline | None
 
     def review_latest_version(self, own_update: Update | None) -> Version | None:
         """Report on the latest version. If that withdraws it, return the version that replaces it."""
@@ -77,7 +82,10 @@ class VersionReviewer:
             self._score_model, spec, self.validation_loader, self.compute_prior, metric_suffix=suffix
         )
         own_digest = own_update and self.client.get_uploaded_digest(own_update.digest)
-        if own_update and any(item.digest == own_digest for item in version.manifest.inputs):
+        is_merged = any(item.digest == own_digest for item in version.manifest.inputs)
+        if self.baseline is not None:
+            own_score = self._create_scorer(spec).score_baseline(self.baseline).score
+        elif own_update and is_merged and own_update.base_version == 0:  # A later base has others' training.
             tensors = own_update.tensors
             if own_update.omitted_names:
                 base_path = self.client.download_model(own_update.base_version)
@@ -86,6 +94,23 @@ class VersionReviewer:
             own_score = own.score if own.adjusted_score is None else own.adjusted_score
         version = self.client.review_version(version, score_model, own_score=own_score)
         return self.client.get_version() if version.status == "withdrawn" else version
+
+    def _create_scorer(self, spec: ModelSpec) -> HeldOutScorer:
+        if (loader := self.validation_loader) is None:
+            raise InvalidInputError("invalid_argument", "compare_versions requires a validation_loader.")
+        return HeldOutScorer(
+            self.trainer, spec, loader, self.unpack_batch, self.score_function, self.compute_prior
+        )
+
+    def compare_versions(self, versions: Iterable[Version | int] | None) -> VersionComparison:
+        scorer = self._create_scorer(self.client.get_spec())
+        if versions is None:
+            numbers = [item.version for item in self.client.list_versions() if item.status != "withdrawn"]
+            versions = numbers[-_COMPARED_VERSION_COUNT:]
+        return VersionComparison(
+            None if self.baseline is None else scorer.score_baseline(self.baseline),
+            {index(item): scorer.score_version(self.client.download_model(item)) for item in versions},
+        )
 
     def select_version(self, own_update: Update | None) -> Version:
         """Report on the latest version, and return the one to deploy."""
