@@ -9,6 +9,7 @@ from tests.api.federation import create_update, get_error
 
 PARAMETERS = {
     "upload_id": "0",
+    "digest": "0" * 64,
     "index": 0,
     "version": 1,
     "round": 1,

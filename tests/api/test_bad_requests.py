@@ -115,6 +115,7 @@ def test_every_route_refuses_malformed_bodies_parameters_and_queries(create_fede
         caller = "a" if route.access == "member" else None
         valid = {
             "upload_id": "0",
+            "digest": "0" * 64,
             "index": 0,
             "version": 1,
             "round": 2,

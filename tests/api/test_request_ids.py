@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from functools import partial
 
+import numpy as np
 import pytest
 from safetensors.numpy import save, save_file
 
@@ -19,6 +20,7 @@ from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
 from tests.api.federation import Federation, create_tensors, create_update, get_error
+from tests.formats.test_backbone import parse_spec
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 NAMED_SPEC = create_mlp_spec([6, 8, 3], class_names=["x", "y", "z"])
@@ -124,6 +126,12 @@ def remove_successor_member(federation):
     remove_member(federation)
 
 
+def set_reference_inputs(federation, sample_count):
+    path = federation.directory / "reference.safetensors"
+    path.write_bytes(save({"inputs": np.ones((sample_count, 6), np.float32)}))
+    federation.operator.change_federation(reference_inputs=path)
+
+
 def correct_upload(federation):
     federation.send("reject_input", body={"member": "a"}, round=1)
     federation.upload("a", seed=9)
@@ -190,6 +198,11 @@ SCENARIOS = {
         delete_federation,
         create_successor,
         lambda f: (replace_federation(f), delete_federation(f)),
+    ),
+    "set_reference_inputs": (
+        None,
+        lambda f: set_reference_inputs(f, 1),
+        lambda f: set_reference_inputs(f, 2),
     ),
     "change_federation": (
         None,
@@ -288,6 +301,7 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
         else request.getfixturevalue("shared_cluster")
     )
     options = {"spec": NAMED_SPEC} if route_name in ("add_classes", "retire_classes") else {}
+    options |= {"spec": parse_spec()} if route_name == "set_reference_inputs" else {}
     federation, recorder = (
         Federation(cluster, tmp_path, **options),
         AttemptRecorder(is_delivered, is_delivered),

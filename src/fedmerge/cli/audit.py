@@ -68,6 +68,7 @@ def _merge_export(
             thread_count,
             on_progress,
             scored_models,
+            export.load_reference_path(request),
         )
 
 

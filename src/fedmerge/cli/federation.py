@@ -14,6 +14,7 @@ from fedmerge.cli.options import (
     JsonOption,
     RealignmentOption,
     ReasonOption,
+    ReferenceInputsOption,
     parse_duration,
     split_names,
 )
@@ -90,6 +91,7 @@ def create_federation(
     ] = DEFAULT_IMPORTANCE,
     max_rounds_per_week: Annotated[int, typer.Option(metavar="N", help="Round limit for any 7 days.")] = 4,
     realignment_count: RealignmentOption = None,
+    reference_inputs: ReferenceInputsOption = None,
     keep_inputs: KeepInputsOption = None,
     keep_versions: KeepVersionsOption = None,
     allow_small_quorum: SmallQuorumOption = False,
@@ -113,6 +115,7 @@ def create_federation(
             realignment_count,
             on_progress,
             allow_small_quorum=allow_small_quorum,
+            reference_inputs=reference_inputs,
         )
     delete_permits(config)
     if policy:
@@ -142,19 +145,22 @@ def change_federation(
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New length of a round, {_DURATION_HELP}")
     ] = None,
+    reference_inputs: ReferenceInputsOption = None,
     keep_inputs: KeepInputsOption = None,
     keep_versions: KeepVersionsOption = None,
     allow_small_quorum: SmallQuorumOption = False,
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the quorum or the deadline of the rounds that open from now on, or the retention policy."""
+    """Change the quorum or the deadline of later rounds, the reference inputs or the retention policy."""
     policy = parse_retention(keep_inputs, keep_versions)
-    changes_limits = policy is None or quorum is not None or deadline is not None
+    changes_limits = (policy, reference_inputs) == (None, None) or quorum is not None or deadline is not None
     deadline_seconds = _parse_new_deadline(quorum, deadline) if changes_limits else None
     client = create_operator_client(config, federation)
-    if changes_limits:
-        info = client.change_federation(quorum, deadline_seconds, allow_small_quorum=allow_small_quorum)
+    if changes_limits or reference_inputs:
+        info = client.change_federation(
+            quorum, deadline_seconds, allow_small_quorum=allow_small_quorum, reference_inputs=reference_inputs
+        )
     else:
         info = client.get_federation()
     retention = client.change_retention(**policy.model_dump()).model_dump() if policy else {}

@@ -16,6 +16,7 @@ from fedmerge.cli.options import (
     JsonOption,
     OptionalConfigOption,
     RealignmentOption,
+    ReferenceInputsOption,
     ThreadsOption,
 )
 from fedmerge.cli.output import print_result, show_progress
@@ -83,6 +84,7 @@ def merge_files(
         Path | None,
         typer.Option(metavar="FILE", help="Also write --base-model with its refitted classifier here."),
     ] = None,
+    reference_inputs: ReferenceInputsOption = None,
     thread_count: ThreadsOption = None,
     realignment_count: RealignmentOption = None,
     as_json: JsonOption = False,
@@ -96,7 +98,12 @@ def merge_files(
     raise_open_file_limit()
     old_bases_by_version = dict(map(_parse_old_base, old_bases or ()))
     base_models = [base_model, *(base.model for base in old_bases_by_version.values())]
-    input_paths = [spec_path, *update_paths, *(Path(str(model)) for model in base_models if model)]
+    input_paths = [
+        spec_path,
+        *update_paths,
+        *filter(None, [reference_inputs]),
+        *(Path(str(model)) for model in base_models if model),
+    ]
     _check_output_path(output, input_paths)
     if refitted_output is not None:
         if base_model is None or refitted_output.resolve() == output.resolve():
@@ -110,6 +117,7 @@ def merge_files(
             update_paths,
             base_model=base_model,
             old_bases=old_bases_by_version,
+            reference_inputs=reference_inputs,
             thread_count=thread_count,
             realignment_count=realignment_count,
             on_progress=on_progress,

@@ -24,6 +24,12 @@ FederationOption = Annotated[
 VersionOption = Annotated[
     int | None, typer.Option("--version", min=0, metavar="N", help="Version number; the latest by default.")
 ]
+ReferenceInputsOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="FILE", help="Public inputs, such as catalog pictures: a safetensors tensor `inputs`."
+    ),
+]
 ThreadsOption = Annotated[
     int | None, typer.Option("--threads", min=1, metavar="N", help="Merge threads; one per core by default.")
 ]

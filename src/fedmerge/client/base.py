@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from fedmerge.client.cache import write_cached_file
+from fedmerge.client.download import download_whole_file
 from fedmerge.client.evidence import EvidenceStore, write_evidence
 from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
 from fedmerge.client.inheritance import inherit_training_state
@@ -19,7 +21,7 @@ from fedmerge.client.state import (
     list_other_authority_directories,
     select_state_directory,
 )
-from fedmerge.client.transfer import ProgressCallback
+from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, transfer_parts
 from fedmerge.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     LONG_POLL_SECONDS,
@@ -238,6 +240,32 @@ class BaseClient:
         a warning and returns None too.
         """
         return self._files.download_side_output(operator.index(version), "mean_step", output_path)
+
+    def download_reference_inputs(
+        self, digest: str | None = None, output_path: str | os.PathLike[str] | None = None
+    ) -> Path | None:
+        """Download and verify a file of reference inputs, like ``download_model``, and return its path.
+
+        Without ``digest`` it is the federation's current file, and the result is None if there is none.
+        """
+        if digest is None:
+            file = self.get_federation().reference_inputs
+            return self.download_reference_inputs(file.digest, output_path) if file else None
+
+        def write_file(path: Path) -> None:
+            prepare_output_path(path)
+            timer, parameters = (
+                create_transfer_timer(self.transport),
+                {"federation": self.federation, "digest": digest},
+            )
+            route_name = "download_reference_inputs"
+            download = partial(download_whole_file, self.transport, timer, route_name, parameters, path)
+            transfer_parts([partial(download, digest, compute_file_digest)], timer, None, 0, 0, 1)
+
+        if output_path is None:
+            return write_cached_file(self.get_state_path("reference-inputs"), digest, write_file)
+        write_file(Path(output_path))
+        return Path(output_path)
 
     def has_cached_model(self, model_digest: str) -> bool:
         """Return whether the state directory holds the model, which ``download_model`` then verifies."""

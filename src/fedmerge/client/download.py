@@ -73,6 +73,34 @@ class RangeWriter:
             verify()
 
 
+def download_whole_file(
+    transport: Transport,
+    timer: RetryTimer,
+    route_name: str,
+    path_parameters: Mapping[str, str],
+    path: Path,
+    digest: str,
+    compute_digest: Callable[[Path], str | None],
+    report_amount: Callable[[int], None],
+) -> None:
+    """Write ``path``, unless it has ``digest``. That covers no range, so a later call starts at byte 0."""
+    partial_path = get_partial_path(path)
+
+    def verify_file() -> None:
+        if compute_digest(partial_path) != digest:
+            partial_path.write_bytes(b"")
+            raise IntegrityError(
+                "digest_mismatch", f"The download of {path} does not have the digest {digest}."
+            )
+
+    if not (path.exists() and compute_digest(path) == digest):
+        with lock_partial_file(path) as descriptor:
+            os.ftruncate(descriptor, 0)
+            writer = RangeWriter(transport, timer, route_name, path_parameters, descriptor)
+            timer.retry(lambda: writer.write_range(report_amount, verify_file))
+            commit_file(descriptor, partial_path, path)
+
+
 def _hash_range(update_digest: Callable[[bytes], None], descriptor: int, model_range: ModelRange) -> None:
     end = model_range.offset + model_range.size
     for offset in range(model_range.offset, end, SLICE_BYTES):

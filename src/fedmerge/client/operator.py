@@ -88,6 +88,7 @@ class OperatorClient(BaseClient):
         on_progress: ProgressCallback | None = None,
         *,
         allow_small_quorum: bool = False,
+        reference_inputs: str | os.PathLike[str] | None = None,
     ) -> dict[str, Path]:
         """Create a federation, open round 1, and return each member's credentials file by name.
 
@@ -98,6 +99,8 @@ class OperatorClient(BaseClient):
             if count > 1:
                 raise InvalidInputError("duplicate_member", f"members lists {member!r} {count} times.")
         spec = spec.normalize_class_names()
+        if reference_inputs is not None:
+            _check_reference_inputs(spec, reference_inputs)
         credentials = NewCredentials(
             self._fetch_credentials_template(), name, members, Path(output_directory)
         )
@@ -131,6 +134,8 @@ class OperatorClient(BaseClient):
                         raise
         self._federation, self._cached_state = name, None
         credentials.publish_files(info)
+        if reference_inputs is not None:
+            self._upload_reference_inputs(reference_inputs, on_progress)
         return credentials.paths
 
     def delete_federation(
@@ -176,15 +181,29 @@ class OperatorClient(BaseClient):
         deadline_seconds: float | None = None,
         *,
         allow_small_quorum: bool = False,
+        reference_inputs: str | os.PathLike[str] | None = None,
     ) -> FederationInfo:
-        """Change the limits of the rounds that open from now on."""
+        """Change the limits of the rounds that open from now on, or the next seal's reference inputs."""
         request = _create_request(
             messages.ChangeLimits,
             quorum=quorum,
             deadline_seconds=deadline_seconds,
             allow_small_quorum=allow_small_quorum,
         )
-        return self._fetch("change_federation", FederationInfo, request)
+        if reference_inputs is None:
+            return self._fetch("change_federation", FederationInfo, request)
+        _check_reference_inputs(self.get_spec(), reference_inputs)
+        if quorum or deadline_seconds:
+            self._fetch("change_federation", FederationInfo, request)
+        self._upload_reference_inputs(reference_inputs, None)
+        return self.get_federation()
+
+    def _upload_reference_inputs(
+        self, path: str | os.PathLike[str], on_progress: ProgressCallback | None
+    ) -> None:
+        from fedmerge.client.upload import upload_reference_inputs
+
+        upload_reference_inputs(self.transport, self.federation, Path(path), on_progress)
 
     def get_retention(self) -> RetentionPolicy:
         return self._fetch("get_retention", RetentionPolicy)
@@ -351,6 +370,8 @@ class OperatorClient(BaseClient):
         for model in request.models:
             self.download_model(model.version, export.get_base_path(request, model))
         self.download_model(exported, export.model_path)
+        if request.reference_inputs:
+            self.download_reference_inputs(request.reference_inputs.digest, export.reference_path)
         for kind in SIDE_OUTPUT_KINDS:
             self._files.download_side_output(exported.number, kind, export.get_file_path(kind))
         inputs_by_path = {export.get_input_path(item.member): item for item in inputs.inputs}
@@ -388,3 +409,10 @@ class OperatorClient(BaseClient):
             if status.state in ("complete", "held") or time.monotonic() >= deadline:
                 return status
             time.sleep(_DELETION_POLL_SECONDS)
+
+
+def _check_reference_inputs(spec: ModelSpec, path: str | os.PathLike[str]) -> None:
+    """Fail before anything has changed. The cluster validates the file too, but only after its transfer."""
+    from fedmerge.formats.reference_file import load_reference_inputs
+
+    load_reference_inputs(spec, path)

@@ -200,3 +200,11 @@ def upload_initial_model(
     # The cluster validates the tensors too, but only after the whole transfer.
     content, _ = _send_file(transport, "stage_model", {}, serialize_initial_model(spec, path), on_progress)
     return parse_response(content, StagedModel).model_id
+
+
+def upload_reference_inputs(
+    transport: Transport, federation: str, path: Path, on_progress: ProgressCallback | None
+) -> None:
+    with path.open("rb") as file:
+        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    _send_file(transport, "set_reference_inputs", {"federation": federation}, [content], on_progress)

@@ -13,6 +13,7 @@ from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.flower import records
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference_file import ReferenceSource, load_reference_inputs
 from fedmerge.formats.settings import (
     DEFAULT_IMPORTANCE,
     ImportanceKind,
@@ -60,6 +61,7 @@ class MergeStrategy(FedAvg):
         importance: ImportanceKind = DEFAULT_IMPORTANCE,
         allow_small_quorum: bool = False,
         thread_count: int | None = None,
+        reference_inputs: ReferenceSource | None = None,
         **fedavg_options: Any,
     ) -> None:
         super().__init__(**fedavg_options)
@@ -70,6 +72,9 @@ class MergeStrategy(FedAvg):
             )
         settings = MergeSettings.parse_document({"importance": importance}, "wrong_importance", "A setting")
         self.spec, self.importance, self.thread_count = spec, settings.importance, thread_count
+        if reference_inputs is not None:
+            load_reference_inputs(spec, reference_inputs)  # Fails before the first round.
+        self._reference_inputs = reference_inputs
         self.quorum = 1 if allow_small_quorum else MIN_PRIVATE_QUORUM
         self.min_train_nodes: int = max(self.min_train_nodes, self.quorum)
         self.input_reports: dict[int, InputReport] = {}
@@ -151,6 +156,7 @@ class MergeStrategy(FedAvg):
             self._models,
             merged_updates={},
             thread_count=self.thread_count,
+            reference_inputs=self._reference_inputs,
         )
         self.input_reports |= outcome.reports
         self._log_reports()

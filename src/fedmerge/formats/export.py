@@ -35,6 +35,7 @@ class ExportDirectory:
         self.request_path = self.path / "request.json"
         self.spec_path = self.path / "spec.json"
         self.model_path = self.get_file_path("model")
+        self.reference_path = self.path / "reference-inputs.safetensors"
         self.base_path = self.path / "base.safetensors"
 
     def get_file_path(self, kind: FileKind) -> Path:
@@ -125,6 +126,13 @@ class ExportDirectory:
         for model in request.models:
             _check_digest(paths[model.version], compute_file_digest(paths[model.version]), model.model_digest)
         return paths
+
+    def load_reference_path(self, request: MergeRequest) -> Path | None:
+        if request.reference_inputs is None:
+            return None
+        path = self.reference_path
+        _check_digest(path, compute_file_digest(path), request.reference_inputs.digest)
+        return path
 
     def check_model(self, manifest: Manifest) -> None:
         _check_digest(self.model_path, compute_file_digest(self.model_path), manifest.model_digest)

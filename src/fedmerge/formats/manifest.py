@@ -48,6 +48,7 @@ class Manifest(StoredDocument):
     mean_step_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     refitted_classifier_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     spec_digest: Digest
+    reference_inputs_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     parent_digest: Digest | None = None
     base_version: NonNegativeInt | None = None
     base_digest: Digest | None = None

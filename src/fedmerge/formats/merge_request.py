@@ -8,6 +8,7 @@ from typing import Literal, Self
 from pydantic import Field, NonNegativeInt
 
 from fedmerge.formats.manifest import Manifest, ManifestInput
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.schema import Digest, Identifier, StoredDocument, StoredRecord
 from fedmerge.formats.settings import MergeSettings
 
@@ -52,6 +53,7 @@ class MergeRequest(StoredDocument):
     base: ModelReference | None
     old_bases: tuple[ModelReference, ...] = ()
     inputs: tuple[RequestInput, ...]
+    reference_inputs: ReferenceInputs | None = Field(default=None, exclude_if=lambda value: value is None)
     noise_variance: float = Field(default=0.0, ge=0, exclude_if=lambda value: not value)
 
     @classmethod
@@ -106,4 +108,5 @@ class MergeRequest(StoredDocument):
             "inputs": describe_inputs("current"),
             "carried_inputs": describe_inputs("carried"),
             "noise_variance": self.noise_variance,
+            "reference_inputs_digest": self.reference_inputs and self.reference_inputs.digest,
         }

@@ -9,6 +9,7 @@ from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName, TensorEntry
 from fedmerge.formats.entries import WEIGHT_PREFIX as WEIGHT_PREFIX
+from fedmerge.formats.reference import FEATURES_KEY_PATTERN, count_batches
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import LayerSpec, ModelSpec
 
@@ -278,7 +279,15 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
         for key in expected:
             if key.startswith(CLASSIFIER_PREFIX):
                 expected[key] = expected[key]._replace(is_required=True)
+    if spec.backbone and (features_key := min(filter(FEATURES_KEY_PATTERN.fullmatch, keys), default=None)):
+        expected[features_key] = describe_reference_features(spec)
     _compare_entries("update", expected, entries)
+
+
+def describe_reference_features(spec: ModelSpec) -> ExpectedTensor:
+    """Describe the base's and the member's features on the reference inputs. ``spec`` needs a backbone."""
+    assert spec.backbone is not None
+    return ExpectedTensor((count_batches(spec) * spec.backbone.batch_size, 2 * spec.feature_count), ("BF16",))
 
 
 def _apply_omissions(

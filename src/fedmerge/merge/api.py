@@ -12,6 +12,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference_file import ReferenceSource
 from fedmerge.formats.refitted_classifier import RefittedClassifier
 from fedmerge.formats.settings import ImportanceKind, MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind, SideOutputKind, describe_kind
@@ -34,6 +35,7 @@ from fedmerge.merge.sources import (
     LoadedInput,
     LoadedInputReader,
     LoadedModel,
+    LoadedReference,
     LoadedUpdate,
     ModelSource,
     UpdateSource,
@@ -138,6 +140,7 @@ def merge_updates(
     old_bases: Mapping[int, OldBase] | None = None,
     noise_variance: float = 0.0,
     scored_models: Sequence[ModelSource] = (),
+    reference_inputs: ReferenceSource | None = None,
 ) -> MergeResult:
     """Align and merge ``updates``, which are ``Update`` objects or paths, in any order.
 
@@ -150,6 +153,7 @@ def merge_updates(
     ``old_bases`` was trained from that entry, and every other update from ``base_model``.
     ``noise_variance`` is that of the manifest, for a version of algorithm 3. ``scored_models`` are any models
     of ``spec``; they get ``MergeResult.model_objectives``, and do not affect the merge.
+    ``reference_inputs`` is the federation's file of them, or its tensors; by default they are synthetic.
 
     A faulty update is discounted or left out; ``MergeResult.input_reports`` says which, and why.
 
@@ -174,6 +178,7 @@ def merge_updates(
         carried_updates=carried_updates,
         old_bases=old_bases,
     )
+    plan = _add_reference_inputs(plan, reader, reference_inputs)
     plan, reader = _add_scored_models(replace(plan, noise_variance=noise_variance), reader, scored_models)
     reports: dict[str, InputReport] = {}
     while True:  # A cluster also revokes rejected inputs and merges again, so that the manifest lists none.
@@ -194,6 +199,7 @@ def run_merge_request(
     thread_count: int | None = None,
     on_progress: ProgressCallback | None = None,
     scored_models: Sequence[ModelSource] = (),
+    reference_inputs: ReferenceSource | None = None,
 ) -> MergeResult:
     """Merge a stored ``request``. The caller has checked the other arguments against its digests.
 
@@ -211,6 +217,7 @@ def run_merge_request(
         for index, model in get_models_by_index(request).items()
     }
     plan, reader = _plan_request(request, specs[request.spec_digest], loaded_updates, summaries, bases)
+    plan = _add_reference_inputs(plan, reader, reference_inputs)
     return _run_plan(*_add_scored_models(plan, reader, scored_models), thread_count, on_progress)
 
 
@@ -306,6 +313,15 @@ def _plan_request(
     plan, order = create_plan(request, spec, summaries, {i: model.tensors for i, model in bases.items()})
     inputs: dict[int, LoadedInput] = {**bases, **dict(enumerate(updates[position] for position in order))}
     return plan, LoadedInputReader(inputs)
+
+
+def _add_reference_inputs(
+    plan: MergePlan, reader: LoadedInputReader, source: ReferenceSource | None
+) -> MergePlan:
+    if source is None:
+        return plan
+    reader.add_reference(reference := LoadedReference(plan.spec, source))
+    return replace(plan, reference_inputs=reference.description)
 
 
 def _add_scored_models(

@@ -26,7 +26,7 @@ from fedmerge.merge.kernels.averaging import (
     create_permuted_matrix,
     rebase_values,
 )
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.float_gemm import multiply_matrices, multiply_matrix_stacks
 from fedmerge.merge.kernels.int16_gemm import multiply_packed, pack_left, pack_right
 from fedmerge.merge.kernels.matching import quantize_costs
 from fedmerge.system import get_core_count, get_memory_limit
@@ -46,6 +46,7 @@ def compile_kernels(dtype: DtypeName = "F32") -> None:
             _merge_random_updates(importance, 3, dtype)
         _compile_matrix_copies(dtype)
         _compile_int16_gemm(dtype)
+        _compile_matrix_stacks(dtype)
 
 
 def _merge_random_updates(importance: ImportanceKind, update_count: int, dtype: DtypeName) -> None:
@@ -60,6 +61,10 @@ def _merge_random_updates(importance: ImportanceKind, update_count: int, dtype: 
 def _compile_float_gemm(dtype: DtypeName) -> None:
     for float_type in (np.float32, np.float64):
         multiply_matrices(np.ones((1, 1), float_type), np.ones((1, 1), float_type))
+
+
+def _compile_matrix_stacks(dtype: DtypeName) -> None:
+    multiply_matrix_stacks(*np.ones((2, 1, 1, 1), np.float32))
 
 
 def _compile_int16_gemm(dtype: DtypeName) -> None:
@@ -87,6 +92,7 @@ _HELPER_JOBS: dict[str, Callable[[DtypeName], None]] = {
     "assignment": _compile_assignment,
     "int16_gemm": _compile_int16_gemm,
     "matrix_copies": _compile_matrix_copies,
+    "matrix_stacks": _compile_matrix_stacks,
     "float_gemm": _compile_float_gemm,
 }
 

@@ -64,6 +64,7 @@ def create_plan(
         request.algorithm_version,
         masks,
         request.noise_variance,
+        reference_inputs=request.reference_inputs,
         base_version=request.base.version if request.base else 0,
     )
     return plan, order

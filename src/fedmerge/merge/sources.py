@@ -12,12 +12,14 @@ from fedmerge.errors import IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference import INPUTS_KEY
+from fedmerge.formats.reference_file import ReferenceSource, load_reference_inputs
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest, describe_array
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import WEIGHT_PREFIX, fit_classifier
 from fedmerge.formats.values import validate_model
-from fedmerge.merge.graph import BASE_INDEX
+from fedmerge.merge.graph import BASE_INDEX, REFERENCE_INDEX
 
 UpdateSource = Update | str | os.PathLike[str]
 ModelSource = Mapping[str, Array] | str | os.PathLike[str]
@@ -109,6 +111,17 @@ class LoadedModel(LoadedInput):
         return compute_model_digest(self.tensors) == self.digest
 
 
+class LoadedReference(LoadedInput):
+    def __init__(self, spec: ModelSpec, source: ReferenceSource) -> None:
+        super().__init__("reference_inputs", source)
+        self.description, samples = load_reference_inputs(spec, source)
+        self.arrays = {INPUTS_KEY: samples}
+        self._digest = compute_model_digest(self.arrays)
+
+    def _has_original_content(self) -> bool:
+        return compute_model_digest(self.arrays) == self._digest
+
+
 class LoadedInputReader:
     """A ``TensorReader`` for ``inputs``, which are keyed by input index."""
 
@@ -123,6 +136,9 @@ class LoadedInputReader:
         index = min(BASE_INDEX, *self._inputs) - 1
         self._inputs = {**self._inputs, index: model}
         return index
+
+    def add_reference(self, reference: LoadedReference) -> None:
+        self._inputs = {**self._inputs, REFERENCE_INDEX: reference}
 
     def select_inputs(self, indices: Sequence[int]) -> "LoadedInputReader":
         """Return a reader with the same base models, whose updates 0, 1, ... are this one's ``indices``."""

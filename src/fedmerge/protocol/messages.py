@@ -6,6 +6,7 @@ from pydantic import AwareDatetime, Field, NonNegativeInt
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.schema import Digest, Identifier, Schema, StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.statements import SignedStatement
@@ -109,6 +110,7 @@ class FederationInfo(Schema):
     quorum: int
     deadline_seconds: float
     max_rounds_per_week: int
+    reference_inputs: ReferenceInputs | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class RejectedUpload(Schema):

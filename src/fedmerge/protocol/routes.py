@@ -64,6 +64,7 @@ PARAMETER_PATTERNS = {
     **dict.fromkeys(
         ("federation", "member", "node", "upload_id", "webhook"), "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
     ),
+    "digest": "[0-9a-f]{64}",
     **dict.fromkeys(INTEGER_PARAMETERS, "[0-9]{1,10}"),
 }
 
@@ -135,6 +136,8 @@ _ROUTES = (
     Route("get_signed_chain", "GET", _VERSION + "/chain", "member_or_operator",
           "Get the signed manifests of a version and its ancestors, the newest first, in pages.",
           response=messages.ChainPage, query=messages.ChainQuery),
+    Route("download_reference_inputs", "GET", _FEDERATION + "/reference-inputs/{digest}",
+          "member_or_operator", "Download a file of reference inputs. Supports Range.", response=bytes),
     Route("download_model", "GET", _VERSION + "/model", "member_or_operator",
           "Download a model as a safetensors file. Supports Range.", response=bytes),
     Route("download_mean_step", "GET", _VERSION + "/mean-step", "member_or_operator",
@@ -205,6 +208,9 @@ _ROUTES = (
           "Change the quorum or the deadline of the rounds that open from now on.",
           request=operator_messages.ChangeLimits, response=messages.FederationInfo,
           subjects=(_FEDERATION + "/limits{body.subject_suffix}",)),
+    Route("set_reference_inputs", "PUT", _FEDERATION + "/reference-inputs", "operator",
+          "Store a safetensors file as the reference inputs of the rounds that are sealed from now on.",
+          request=bytes, response=messages.FederationInfo, subjects=(_FEDERATION + "/reference-inputs",)),
     Route("delete_federation", "DELETE", _FEDERATION, "operator",
           "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
           response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery,

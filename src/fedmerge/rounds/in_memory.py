@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.reference_file import ReferenceSource
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
@@ -47,6 +48,7 @@ def merge_round(
     *,
     algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     thread_count: int | None = None,
+    reference_inputs: ReferenceSource | None = None,
 ) -> MergedRound:
     """Merge the members' valid ``updates`` into the successor of ``base_version``.
 
@@ -75,6 +77,7 @@ def merge_round(
             distinct.values(),
             base_model=bases.get(base_version),
             thread_count=thread_count,
+            reference_inputs=reference_inputs,
             algorithm_version=algorithm_version,
             carried_updates=carried,
             old_bases={old: OldBase(base_version - old, bases.get(old)) for old in old_versions},

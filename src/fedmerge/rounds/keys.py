@@ -38,11 +38,15 @@ class FederationKeys:
         self.outcome_prefix = self.data_prefix + "outcomes/"
         self.version_prefix = self.data_prefix + "versions/"
         self.public_evaluation_prefix = self.data_prefix + "public-evaluations/"
+        self.reference_prefix = self.data_prefix + "reference-inputs/"
         self.review_prefix = self.data_prefix + "reviews/"
         self.evaluation_prefix = self.data_prefix + "evaluations/"
 
     def get_spec_key(self, digest: str) -> Key[ModelSpec]:
         return Key(f"{self.data_prefix}specs/{digest}", ModelSpec, is_compressed=True)
+
+    def get_reference_key(self, digest: str) -> Key[records.ReferenceFile]:
+        return Key(self.reference_prefix + digest, records.ReferenceFile)
 
     def get_request_key(self, digest: str) -> Key[MergeRequest]:
         return Key(f"{self.data_prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)

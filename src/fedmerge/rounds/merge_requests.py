@@ -41,6 +41,7 @@ async def create_request(
         algorithm_version=algorithm_version,
         spec_digest=federation.spec_digest,
         settings=federation.settings,
+        reference_inputs=federation.reference_inputs,
         base=bases[0] if bases else None,
         old_bases=tuple(model for model in old_bases if model.model_digest not in excluded),
         inputs=tuple(sorted(inputs, key=lambda item: item.member)),

@@ -4,6 +4,7 @@ import hashlib
 from typing import Literal, Self
 
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
@@ -88,6 +89,7 @@ class Federation(StoredRecord):
     deadline_seconds: float
     round: Round
     has_initial_model: bool = False
+    reference_inputs: ReferenceInputs | None = None
     latest_version: VersionSummary | None = None
     oldest_base_version: int = 0
     pruned_through_version: int = 0
@@ -347,6 +349,10 @@ class Deletion(StoredRecord):
     member: str | None = None
     stop_round: int = 0
     state: Literal["purging", "collecting", "complete"] = "purging"
+
+
+class ReferenceFile(StoredRecord):
+    object_id: str
 
 
 class StagedModelRecord(StoredRecord):

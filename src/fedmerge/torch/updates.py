@@ -18,6 +18,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.integers import parse_sample_count
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.omission import omit_tensors
+from fedmerge.formats.reference_file import ReferenceSource
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import describe_array
@@ -54,6 +55,7 @@ from fedmerge.torch.importance.classification import refuse_embedding_output
 from fedmerge.torch.importance.classifier_features import FeatureCollector
 from fedmerge.torch.importance.estimation import ImportanceEstimator
 from fedmerge.torch.importance.loss_estimation import estimate_loss_importance
+from fedmerge.torch.importance.reference_features import compute_reference_arrays
 from fedmerge.torch.importance.screening import SampleScreen
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
@@ -101,6 +103,7 @@ def create_update(
     sample_labels: ArrayLike | Tensor | None = None,
     noise_seed: int | None = None,
     loss_function: LossFunction | None = None,
+    reference_inputs: ReferenceSource | None = None,
 ) -> Update:
     """Copy the model's tensors and estimate their importance. The model is left unchanged.
 
@@ -126,6 +129,8 @@ def create_update(
             it comes from the state directory that holds the file of ``base_model``, if any.
         loss_function: For any model but a single-label classifier. ``loss_function(model, batch)`` returns
             the mean training loss of one item of ``loader``, which may then have any format.
+        reference_inputs: The result of ``Client.download_reference_inputs``. With ``spec`` and
+            ``base_model``, a large model's update holds its features on those, or else on synthetic inputs.
     """
     if importance not in get_args(ImportanceKind):
         raise InvalidInputError(
@@ -177,6 +182,7 @@ def create_update(
         sample_labels=sample_labels,
         noise_seed=noise_seed,
         loss_function=loss_function,
+        reference_inputs=reference_inputs,
         size_limit=size_limit,
         screen=SampleScreen(size_limit),
     )
@@ -203,6 +209,7 @@ class _UpdateBuilder:
     sample_labels: ArrayLike | Tensor | None
     noise_seed: int | None
     loss_function: LossFunction | None
+    reference_inputs: ReferenceSource | None
     size_limit: BatchSizeLimit
     screen: SampleScreen
 
@@ -339,6 +346,10 @@ class _UpdateBuilder:
             importance_arrays.update(collector.compute_arrays(stratified, sample_count, self.noise_seed))
         _validate_arrays(layout, importance_arrays)
         arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
+        if collector is not None and spec is not None:
+            arrays |= compute_reference_arrays(
+                spec, self.reference_inputs, arrays, collector, pair, batch_size
+            )
         return Update(arrays, sample_count, self._version_number, base_digest)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedmerge import merge_updates
-from tests.merge.reference.support import score_model, train_member, train_round
+from tests.merge.reference.support import WIDTH, score_model, train_member, train_round
 
 
 def merge_round(trained, has_backbone=True, **options):
@@ -39,3 +39,11 @@ def test_measurement_changes_only_the_classifier(has_base):
     predicted, measured = (merge_round(trained, has_backbone).tensors for has_backbone in (False, True))
     changed_names = {name for name in measured if not np.array_equal(measured[name], predicted[name])}
     assert changed_names == {*trained.spec.class_tensor_names}
+
+
+@pytest.mark.parametrize("value", [0.0, -3000.0, 3e38], ids=["constant", "distant", "overflowing"])
+def test_reference_that_does_not_predict_the_members_means_is_ignored(value):
+    trained = train_round(has_base=True)
+    samples = np.float32(value) * np.linspace(0.99, 1, 4 * WIDTH, dtype=np.float32).reshape(4, WIDTH)
+    result = merge_round(trained, reference_inputs={"inputs": samples})
+    assert result.model_digest == merge_round(trained, has_backbone=False).model_digest

@@ -1,5 +1,6 @@
 """The classifier of the new version, and the refitted classifier of its base."""
 
+from dataclasses import replace
 from functools import partial
 from itertools import groupby
 
@@ -137,6 +138,7 @@ def fit_first_classifier(
     parameters: ClassifierParameters,
 ) -> tuple[Arrays, GaussianClasses]:
     """Return a discriminant and its classes, for independent starts whose merged backbone was measured."""
+    parameters = replace(parameters, covariance_damping=parameters.independent_damping)
     members = [map_own_statistics(inputs, layer, item) for item in measured]
     weight = _compute_effective_rows(inputs, averaged_weight.astype(np.float32))
     classes = estimate_classes([members], weight, np.zeros(len(weight)), parameters)

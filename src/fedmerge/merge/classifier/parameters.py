@@ -10,6 +10,8 @@ class ClassifierParameters:
     offset_ridge: float = 4.0
     scatter_weight: float = 4.0
     covariance_damping: float = 0.03
+    independent_damping: float = 0.005
+    """Replaces ``covariance_damping`` for independent starts whose merged backbone was measured."""
 
     transport_ridge: float = 0.25
     neighbor_count: int = 4

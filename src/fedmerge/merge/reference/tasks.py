@@ -167,8 +167,9 @@ class Measurement:
         if condition_key and not context.get_result(condition_key):
             return {}
         targets, arrays = self._passes.read_features(context, name), Arrays()
+        ridge = self._parameters.ridge if self._plan.has_base else self._parameters.independent_ridge
         for index in indices:
-            regression = fit_regression(self._read_features(context, index), targets, self._parameters.ridge)
+            regression = fit_regression(self._read_features(context, index), targets, ridge)
             weight = self._parameters.residual_variance_weight
             regression = regression._replace(covariance=weight * regression.covariance)
             if self._plan.has_base:

@@ -10,6 +10,7 @@ from fedmerge.formats.tensor_file import MAX_HEADER_BYTES
 from fedmerge.formats.update_schema import (
     MAX_FEATURE_COUNT,
     MAX_RANK,
+    describe_reference_features,
     list_class_statistics,
     list_expected_tensors,
 )
@@ -28,6 +29,8 @@ def compute_update_limit(spec: ModelSpec) -> int:
     tensors = list_expected_tensors(spec, "diagonal") | list_expected_tensors(spec, "kronecker")
     if spec.classifier is not None:
         tensors |= list_class_statistics(spec, spec.class_count, MAX_FEATURE_COUNT)
+    if spec.backbone is not None:
+        tensors["reference_features"] = describe_reference_features(spec)
     return MAX_HEADER_BYTES + sum(
         math.prod(tensor.resolve_shape(MAX_RANK)) * max(NUMPY_DTYPES[name].itemsize for name in tensor.dtypes)
         for tensor in tensors.values()

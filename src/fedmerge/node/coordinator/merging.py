@@ -6,12 +6,14 @@ from functools import partial
 
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.merge.graph import REFERENCE_INDEX
 from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.executor import JobInput, MergeJob, MergeOutput
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
+from fedmerge.rounds.administration.reference_inputs import read_object_id
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.storage.records import StoredObject
 
@@ -49,6 +51,9 @@ async def load_job(
     inputs = await asyncio.gather(*map(load_input, request.inputs))
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
+    if request.reference_inputs:
+        object_id = await read_object_id(node.repository, federation_name, request.reference_inputs.digest)
+        models[REFERENCE_INDEX] = await node.storage.get_object(object_id)
     return MergeJob(request, specs, tuple(inputs), models)
 
 

@@ -8,10 +8,11 @@ from typing import NamedTuple, Self
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
 from fedmerge.formats.merge_request import MergeRequest
+from fedmerge.formats.reference import INPUTS_KEY
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.graph import InputSummary
+from fedmerge.merge.graph import REFERENCE_INDEX, InputSummary
 from fedmerge.merge.request import create_plan, get_models_by_index
 from fedmerge.node.capacity import compute_rank_factor
 from fedmerge.storage.records import StoredObject
@@ -29,7 +30,10 @@ class JobInput:
 
 @dataclass(frozen=True)
 class MergeJob:
-    """A request and its data: ``specs`` by digest, ``inputs`` in its order, and ``models`` by version."""
+    """A request and its data: ``specs`` by digest, ``inputs`` in its order, and ``models`` by version.
+
+    ``models[REFERENCE_INDEX]`` is the file of reference inputs, if the request names one.
+    """
 
     request: MergeRequest
     specs: dict[str, ModelSpec]
@@ -128,6 +132,12 @@ class InputCatalog:
         for index, model in get_models_by_index(request).items():
             self.objects[index] = job.models[model.version]
             self.locations[index] = _locate_model_tensors(base_specs[index], job.model_offsets[model.version])
+        if (file := request.reference_inputs) and (backbone := self.plan.spec.backbone):
+            shape = (file.sample_count, *backbone.input_shape[1:])
+            entry = TensorEntry(key=INPUTS_KEY, dtype=file.dtype, shape=shape)
+            offset = job.model_offsets[REFERENCE_INDEX][INPUTS_KEY]
+            self.objects[REFERENCE_INDEX] = job.models[REFERENCE_INDEX]
+            self.locations[REFERENCE_INDEX] = {INPUTS_KEY: _locate_file_tensor(entry, offset)}
 
     def list_chunks(self, input_index: int, key: str) -> list[ChunkReference]:
         extents = self.locations[input_index][key].extents
@@ -149,11 +159,14 @@ def _locate_model_tensors(spec: ModelSpec, offsets: dict[str, int]) -> dict[str,
     locations = {}
     for tensor in spec.tensors:
         entry = TensorEntry(key=WEIGHT_PREFIX + tensor.name, dtype=tensor.dtype, shape=tensor.shape)
-        position, extents = offsets[tensor.name], []
-        end = position + entry.byte_count
-        while position < end:
-            chunk_index, offset = divmod(position, MAX_CHUNK_BYTES)
-            extents.append(Extent(chunk_index, offset, min(end - position, MAX_CHUNK_BYTES - offset)))
-            position += extents[-1].size
-        locations[entry.key] = TensorLocation(entry, extents)
+        locations[entry.key] = _locate_file_tensor(entry, offsets[tensor.name])
     return locations
+
+
+def _locate_file_tensor(entry: TensorEntry, position: int) -> TensorLocation:
+    extents, end = [], position + entry.byte_count
+    while position < end:
+        chunk_index, offset = divmod(position, MAX_CHUNK_BYTES)
+        extents.append(Extent(chunk_index, offset, min(end - position, MAX_CHUNK_BYTES - offset)))
+        position += extents[-1].size
+    return TensorLocation(entry, extents)

@@ -14,7 +14,7 @@ from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, P
 from fedmerge.protocol.deletion_messages import DeletionStatus
 from fedmerge.rounds import uploads
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
-from fedmerge.rounds.records import Deletion, Upload, Version, get_public_name
+from fedmerge.rounds.records import Deletion, ReferenceFile, Upload, Version, get_public_name
 from fedmerge.rounds.recovery.continuation import has_lost_metadata
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.removal.confirmations import get_cleared_key, read_confirmations
@@ -22,7 +22,7 @@ from fedmerge.rounds.removal.version_files import delete_version_file
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.holds import find_oldest_hold
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
 
 Item = TypeVar("Item")
 
@@ -120,6 +120,10 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
             version = Version.decode_stored(entry.value)
             for object_id in version.object_ids.values():
                 await delete_version_file(transaction, object_id)
+        elif entry.key.startswith(keys.reference_prefix):
+            transaction.include_operations(
+                *build_deletion(ReferenceFile.decode_stored(entry.value).object_id)
+            )
         transaction.include_operations([], [Delete(entry.key)])
 
     if initial_version := await repository.read_record(keys.get_version_key(0)):

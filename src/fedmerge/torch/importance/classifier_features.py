@@ -51,6 +51,11 @@ class FeatureCollector:
         base_features, logits = self._base_head.compute_features(self._model, batch, self._base)
         return convert_to_numpy(base_features), logits
 
+    def compute_feature_pairs(self, batch: Batch) -> Array:
+        """Return the base's features beside the member's, [N, 2 D]."""
+        features = self._head.compute_features(self._model, batch)[0]
+        return np.hstack([self._evaluate_base(batch, features)[0], convert_to_numpy(features)])
+
     def add_uniform_batch(self, batch: Batch, features: Tensor) -> None:
         """Add samples of the uniform sample, with their ``features`` under the member's model."""
         row = (batch.get_class_indices(), convert_to_numpy(features))

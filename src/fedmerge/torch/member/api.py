@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import count, islice
 from operator import length_hint
+from pathlib import Path
 from typing import Any, NamedTuple, NoReturn, Self
 
 from numpy.typing import ArrayLike
@@ -19,6 +20,7 @@ from fedmerge.client.versions import is_base_revoked
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference import has_large_backbone
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
@@ -412,10 +414,23 @@ class Member:
         merges = [item for item in newer if item.restores_version is None and item.status != "withdrawn"]
         return NewerVersion(version, model, len(merges))
 
+    def _fetch_reference_inputs(self) -> Path | None:
+        """Nodes run a small backbone themselves, so its members need no file."""
+        try:
+            is_needed = has_large_backbone(self.client.get_spec())
+            return self.client.download_reference_inputs() if is_needed else None
+        except FedmergeError as error:  # The update must still be saved.
+            logger.warning("The update has no features on the federation's reference inputs: %s", error)
+            return None
+
     def _save_update(self, create_update: Callable[..., Update]) -> None:
         if self._created_update is None:  # After a failure to save it, the update exists already.
             noise_seed = self._state.read_record().noise_seed
-            self._created_update = create_update(self._fetch_newer_version(), noise_seed=noise_seed)
+            self._created_update = create_update(
+                self._fetch_newer_version(),
+                noise_seed=noise_seed,
+                reference_inputs=self._fetch_reference_inputs(),
+            )
         self._state.save_update(
             self._created_update, self._trainer.state, self._training.get_trained_counts()
         )
