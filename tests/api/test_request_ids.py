@@ -15,7 +15,7 @@ from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.transport import RetryTimeoutError
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.metadata.request_log import MAX_MEMBER_ENTRY_COUNT
-from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState, NewNode
+from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState, NewNode, Topology
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
@@ -172,6 +172,15 @@ def add_node_serial(federation, serial):
     federation.operator.transport.send_request("add_node_serials", request, node="node-3")
 
 
+def change_replicas(federation, count):
+    federation.operator.transport.send_request("change_topology", Topology(replicas=count))
+
+
+def confirm_erasure(federation):
+    federation.operator.transport.send_request("forget_absent_volumes", node="node-3")
+
+
+FILE_ROUTES = ("stage_model", "repair_from_file")  # They store bytes, and override no decision.
 # By route: the setup, the delayed call, and a later call that the delayed one would override.
 SCENARIOS = {
     "start_upload": (None, upload_in_chunks, lambda f: (f.upload("a"), f.operator.reject_input("a"))),
@@ -192,6 +201,13 @@ SCENARIOS = {
         None,
         lambda f: change_node_state(f, "draining"),
         lambda f: change_node_state(f, "active"),
+    ),
+    "change_topology": (None, lambda f: change_replicas(f, 3), lambda f: change_replicas(f, 2)),
+    "forget_absent_volumes": (None, confirm_erasure, confirm_erasure),
+    "change_retention": (
+        None,
+        lambda f: f.operator.change_retention(keep_inputs=1),
+        lambda f: f.operator.change_retention(keep_inputs="all"),
     ),
     "add_node_serials": (None, lambda f: add_node_serial(f, "a"), lambda f: add_node_serial(f, "b")),
     "create_federation": (
@@ -288,13 +304,14 @@ def test_every_writing_route_takes_a_request_id_or_names_an_upload():
     names = {
         name for name, route in ROUTES.items() if route.method != "GET" and "{upload_id}" not in route.path
     }
-    assert names == {name for name, route in ROUTES.items() if route.subjects} == {*SCENARIOS, "stage_model"}
+    assert names == {name for name, route in ROUTES.items() if route.subjects}
+    assert names == {*SCENARIOS, *FILE_ROUTES}
 
 
 @pytest.mark.parametrize("is_delivered", [True, False], ids=["completed_elsewhere", "caller_gave_up"])
 @pytest.mark.parametrize("route_name", SCENARIOS)
 def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path, route_name, is_delivered):
-    needs_own_cluster = "node" in route_name or "webhook" in route_name
+    needs_own_cluster = any(word in route_name for word in ("node", "webhook", "topology"))
     cluster = (
         request.getfixturevalue("start_cluster")()
         if needs_own_cluster

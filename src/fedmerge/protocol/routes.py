@@ -187,7 +187,7 @@ _ROUTES = (
           subjects=("/v1/nodes/{node}/absent-volumes",)),
     Route("repair_from_file", "POST", "/v1/cluster/repairs", "operator",
           "Restore the lost chunks of each model, side output or update that has this file's digest.",
-          request=bytes, response=node_messages.FileRepair),
+          request=bytes, response=node_messages.FileRepair, subjects=("/v1/cluster/repairs/{nonce}",)),
     Route("add_node_serials", "POST", "/v1/nodes/{node}/serials", "operator",
           "Register certificate serials, and get all that the node's retirement revokes.",
           request=node_messages.CertificateSerials, response=node_messages.CertificateSerials,

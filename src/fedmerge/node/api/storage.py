@@ -72,8 +72,9 @@ async def repair_from_file(call: Call) -> FileRepair:
     async def write_audit_entry(transaction: Transaction) -> None:
         transaction.add_audit_entry("file_repaired", None, **repair.model_dump(mode="json"))
 
+    call.body_digest = repair.digest
     if any(item.restored_chunk_count for item in repair.objects):
-        await call.node.repository.run_transaction(write_audit_entry)
+        await call.run_command(write_audit_entry)
     return repair
 
 
