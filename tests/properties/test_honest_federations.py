@@ -115,7 +115,6 @@ def test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_
     assert measure_noise_cost(plan, 0) <= 0.1
 
 
-@pytest.mark.xfail(reason="The backbone changes for classes that no feature map covers.", strict=False)
 def test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points():
     old_stocks = [tuple(label for label in range(36) if (label + index) % 5 < 3) for index in range(5)]
     stocks = [*old_stocks, *[(36, 37, 38, 39)] * 3]
