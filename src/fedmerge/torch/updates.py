@@ -25,6 +25,7 @@ from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update import Update, encode_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
+    INPUT_SCALE_KEY,
     WEIGHT_PREFIX,
     require_class_names,
     validate_model_entries,
@@ -49,6 +50,7 @@ from fedmerge.torch.data.batches import (
     uses_batch_statistics,
 )
 from fedmerge.torch.data.class_mapping import ClassNames, predict_samples, resolve_mapping
+from fedmerge.torch.data.input_scale import InputScale
 from fedmerge.torch.data.stratification import create_stratified_loader, select_class_samples
 from fedmerge.torch.data.streams import limit_stream
 from fedmerge.torch.importance.classification import refuse_embedding_output
@@ -59,6 +61,7 @@ from fedmerge.torch.importance.reference_features import compute_reference_array
 from fedmerge.torch.importance.screening import SampleScreen
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
+from fedmerge.torch.model.input_hook import list_tensors
 from fedmerge.torch.model.losses import (
     LossFunction,
     count_batch_samples,
@@ -323,13 +326,17 @@ class _UpdateBuilder:
             return batches if mapping is None else mapping.map_batches(batches)
 
         largest_batch = pair
+        input_scale = InputScale()
         for batch in merge_batches(prepare_batches(chain([first_batch], uniform_batches)), batch_size):
             largest_batch = max(largest_batch, batch, key=len)
+            input_scale.add_batch(list_tensors(batch.inputs))
             features = estimator.add_batch(batch)
             if collector is not None and features is not None:
                 collector.add_uniform_batch(batch, features)
         sample_count = sample.total_count if sample_count is None else sample_count
         importance_arrays = estimator.compute_arrays()
+        if scale := input_scale.compute_scale():
+            importance_arrays[INPUT_SCALE_KEY] = np.array(scale, np.float32)
         if collector is not None:
             missing_counts = collector.finish_uniform_sample()
             if counts is not None:
