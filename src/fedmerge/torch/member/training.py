@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, match_class_names
 from fedmerge.formats.dtypes import Array
@@ -160,6 +161,9 @@ class LocalTraining:
 
     def start_round(self, start: StartingPoint, settings: RoundSettings) -> None:
         """Load the starting point after ``inspect_data``, and refuse whatever would prevent an update."""
+        if isinstance(start.version, Version):
+            expected_scale = start.version.manifest.input_scale
+            self._ranks.run_on_first_rank(partial(self._data.input_scale.check_scale, expected_scale))
         self.trainer.start_round(start, settings.importance)
         current = _Round(
             start,

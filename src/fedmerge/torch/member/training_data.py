@@ -23,6 +23,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.importance import IMPORTANCE_SAMPLE_COUNT
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, parse_batch, read_item_labels
+from fedmerge.torch.data.input_scale import InputScale
 from fedmerge.torch.data.label_counts import (
     expand_label_counts,
     summarize_loader,
@@ -105,6 +106,7 @@ class TrainingData:
 
     def __init__(self, model: nn.Module, source: DataSource, spec: ModelSpec, ranks: RankGroup) -> None:
         self._model, self._source, self._ranks = model, source, ranks
+        self.input_scale = InputScale()
         self._loader_inputs, self._reads_inputs = LoaderInputs(), source.check_inputs
         shard_ranks, self._copy_count = self._find_shard_ranks()
         with isolate_model(model, source.loader) as root:
@@ -147,6 +149,7 @@ class TrainingData:
             return self._source.read_labels(root, item)
         tensors, labels = self._source.read_inputs(root, item)
         self._loader_inputs.add_batch(tensors, labels)
+        self.input_scale.add_batch(tensors)
         self._reads_inputs = bool(tensors)  # A loss function that calls only submodules has run in full.
         return self._source.read_labels(root, item) if labels is None else labels
 
