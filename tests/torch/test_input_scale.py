@@ -26,7 +26,9 @@ def train_member(path, scale):
     member = Member(path, model, batches)
     member.start_round()
     member.attach_optimizer(optimizer := torch.optim.AdamW(model.parameters()))
-    train_batches(member, model, optimizer, [(member.augment_inputs(inputs), LABELS) for inputs, _ in batches])
+    train_batches(
+        member, model, optimizer, [(member.augment_inputs(inputs), LABELS) for inputs, _ in batches]
+    )
     receipt = member.finish_round()
     return lambda: member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
 

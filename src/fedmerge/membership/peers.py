@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, nullcontext
@@ -21,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 _READ_BUFFER_BYTES = 2**20
+_TRANSFER_ABORT_SECONDS = 0.5
 _ERROR_TYPE_HEADER = "Fedmerge-Error-Type"
 _ERROR_TYPES = {error_type.__name__: error_type for error_type in FedmergeError.__subclasses__()}
 
@@ -74,6 +76,7 @@ class PeerClient:
         self._pending_timeouts: defaultdict[str, dict[asyncio.Timeout, bool]] = defaultdict(dict)
         self.response_counts: Counter[str] = Counter()
         self.transfers = TransferTracker()
+        self._aborted_until: dict[str, float] = {}
 
     @asynccontextmanager
     async def request(
@@ -97,6 +100,8 @@ class PeerClient:
         options["timeout"] = aiohttp.ClientTimeout(
             sock_connect=_CONNECT_TIMEOUT_SECONDS, sock_read=read_timeout_seconds
         )
+        if is_transfer and time.monotonic() < self._aborted_until.get(node.name, 0.0):
+            raise PeerUnreachableError(node.name, TimeoutError())
         tracking = (
             self.transfers.track_transfer(node.name) if is_transfer else nullcontext(Transfer(node.name))
         )
@@ -128,6 +133,8 @@ class PeerClient:
         _expire_timeouts(self._pending_timeouts[node_name])
 
     def abort_transfers(self, node_name: str) -> None:
+        """Fail the pending transfers with a node, and those that were queued behind them."""
+        self._aborted_until[node_name] = time.monotonic() + _TRANSFER_ABORT_SECONDS
         timeouts = self._pending_timeouts[node_name]
         _expire_timeouts(timeout for timeout, is_transfer in timeouts.items() if is_transfer)
 

@@ -87,6 +87,8 @@ class LinkMonitor:
         async with self._detection_lock:
             names = await self._measure_links()
             if names and (names := names & await self._measure_links()):
+                # A slow coordinator misses the answers of nodes whose links are fast.
+                names = names & {self._membership.local_node.name} or names
                 logger.warning("Transfers avoid the nodes with slow links: %s", ", ".join(sorted(names)))
                 await self._announce_slow_nodes(names)
 

@@ -219,9 +219,12 @@ class Election:
             return self._unchanged_seconds >= lease.timeout_factor * _RESIGNED_NODE_TIMEOUT_SECONDS
         if lease.node is None:
             return True
+        has_resigned = not lease.process_id
         is_live = lease.node != self._node.config.name and self._node.membership.is_live(lease.node)
         return self._unchanged_seconds >= lease.timeout_factor * (
-            _LIVE_HOLDER_TIMEOUT_SECONDS if is_live else _UNREACHABLE_HOLDER_TIMEOUT_SECONDS
+            _LIVE_HOLDER_TIMEOUT_SECONDS
+            if is_live and not has_resigned
+            else _UNREACHABLE_HOLDER_TIMEOUT_SECONDS
         )
 
     async def _read_lease(self) -> tuple[Lease, int]:
