@@ -11,12 +11,9 @@ from fedmerge.torch.model.state import copy_model_arrays
 from tests.torch.stream_training import train_batches
 
 CLASS_COUNT = 10
-DOWNSCALED_MARK = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/downscaled-inputs.md", strict=False
-)
 
 
-@pytest.mark.parametrize("input_scale", [1, pytest.param(1 / 255, marks=DOWNSCALED_MARK)])
+@pytest.mark.parametrize("input_scale", [1, 1 / 4.4, 1 / 255])
 def test_one_member_with_smaller_inputs_does_not_lower_the_accuracy(input_scale):
     def draw_samples(sample_count):
         labels = torch.randperm(sample_count) % CLASS_COUNT
