@@ -9,12 +9,12 @@ import sys
 from dataclasses import replace
 
 import numpy as np
-from fedmerge.merge.averaging.corrections import ActivationTarget
 
 from benchmarks.quality.runs import METHODS, Run
 from benchmarks.quality.simulation import execute_run
 from fedmerge.merge import builder
 from fedmerge.merge.averaging import components
+from fedmerge.merge.averaging.corrections import ActivationTarget
 from fedmerge.merge.averaging.factors import InverseFactor
 from fedmerge.merge.averaging.kronecker import KroneckerLayer
 from fedmerge.merge.graph import BASE_INDEX, TensorReference

@@ -9,11 +9,11 @@ from typing import Any
 
 import numpy as np
 import torch
-from fedmerge.torch.data.generators import find_generators, seed_generators
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.torch.data.generators import find_generators, seed_generators
 from fedmerge.torch.model.snapshots import preserve_values
 from fedmerge.torch.model.state import preserve_random_state
 

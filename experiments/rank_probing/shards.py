@@ -14,11 +14,11 @@ from typing import Any
 
 import numpy as np
 import torch
-from fedmerge.torch.data.generators import find_generators, serialize_state
 from torch.utils import data
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.torch.data.fingerprints import compute_checksum, use_fixed_seeds
+from fedmerge.torch.data.generators import find_generators, serialize_state
 from fedmerge.torch.data.samplers import (
     can_rebuild_loader,
     get_batch_size,

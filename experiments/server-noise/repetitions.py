@@ -12,8 +12,6 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
-from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import NotFoundError, UnavailableError
@@ -31,6 +29,8 @@ from fedmerge.node.coordinator.exclusions import UNAVAILABLE_TIMEOUT_SECONDS
 from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES
 from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.rounds import merge_requests
+from fedmerge.rounds.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
+from fedmerge.rounds.disclosure import SampledInput, SampledMerge, assume_lost_merge, choose_noise_variance
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
 from fedmerge.rounds.retention import list_base_versions, read_retention
