@@ -26,3 +26,10 @@ nodes' threads, timers and syncs.
 `test_a_round_passes_through_the_proxy` counted two connections once, at a load average of 200 on 32 cores. Its long poll of 0.8 s
 ended after the 1 s at which the client probes the node on another connection. The test now suspends probes during that poll.
 The same run exceeded the timeouts of seven other tests, and took 48 minutes instead of 6; they were not changed.
+
+## The fault matrix at a load of 220
+
+`test_no_fault_breaks_a_promise[power_loss_all-restored_disk-flipped_bits]` once waited 120 s "for each phase to be reached". Pinned to one core,
+commit 0314fa8 fails with the same message, already before the first fault. Its logs show no stall: uploads were accepted
+every few seconds, and all five rounds were sealed when the time ran out. The test's 35 members and 10 pollers ask for about 275 status
+requests a second. The original failure came after the power loss, and its logs were not available, so starvation is its likely cause, not a proven one.
