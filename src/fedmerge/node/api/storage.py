@@ -55,11 +55,10 @@ async def forget_absent_volumes(call: Call) -> None:
 
     async def prepare(transaction: Transaction) -> None:
         key = get_volumes_key(name)
-        if (volumes := await transaction.read_record(key)) and volumes.absent_ids:
+        if volumes := await transaction.read_record(key):
             transaction.put_record(key, volumes.model_copy(update={"absent_ids": ()}))
-            transaction.add_audit_entry(
-                "disks_confirmed_erased", None, node=name, volume_count=len(volumes.absent_ids)
-            )
+        volume_count = len(volumes.absent_ids) if volumes else 0
+        transaction.add_audit_entry("disks_confirmed_erased", None, node=name, volume_count=volume_count)
 
     await call.run_command(prepare)
 
