@@ -16,7 +16,7 @@ chose the noise took 560 lines, read old inputs at the seal, and had added noise
 Let m unknown members repeat their changes while one is absent, and let each new change explain the share e of that member's old one.
 The absent change is then hidden behind a variance of m (1 - e), so a fit recovers 1 / (1 + m (1 - e)). That is at most 1/2 while the
 signal-to-noise ratios e / (1 - e) of all repetitions add up to at most m - 1. Each repetition takes two thirds of what remains, and at
-least a twelfth of the whole. The rule is local: a member needs its own changes and the input count of a public manifest.
+least 1/24 of the whole. The rule is local: a member needs its own changes and the input count of a public manifest.
 
 - The SDK keeps a CountSketch of each tensor of its last 16 uploads. It sketches the weights, not the change, so an ordinary upload
   needs no base. Unlike the server's samples, it covers every element of every tensor.

@@ -123,7 +123,8 @@ def test_round_of_four_that_is_repeated_twice_hides_its_absent_members(shared_cl
 
     export = history.operator.export_version(history.ancestry[-1], tmp_path / "export")
     assert run_json_command("replay", "--from-export", export.path)["matches"]
-    assert run_json_command("objective", "--from-export", export.path)["matches"]
+    report = run_json_command("objective", "--from-export", export.path, "--model", tmp_path / "initial")
+    assert report["objective"] == export.load_manifest().objective < report["model_objective"]
     paths = [export.get_input_path(item.member) for item in export.load_manifest().inputs]
     expected = merge_updates(recovery.SPEC, paths, base_model=recovery.BASE)
     assert expected.model_digest == history.operator.get_version().model_digest

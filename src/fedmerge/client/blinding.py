@@ -23,7 +23,7 @@ Sketches = Mapping[str, Array]
 
 _MIN_SKETCH_SIZE = 256
 """Smaller tensors are compared together, because the cosine of a few elements is often large by chance."""
-_MIN_BUDGET_FRACTION = 1 / 12
+_MIN_BUDGET_FRACTION = 1 / 24
 _BLOCK_SIZE = 1 << 20
 
 

@@ -40,8 +40,9 @@ def hide_rare_changes(
             buffers |= _round_buffer(inputs, tensor.name)
             continue
         counts, hiding_counts = _count_changes(inputs, tensor.name, rows)
-        is_exposed = (counts > 0) & (hiding_counts < MIN_CONTRIBUTOR_COUNT)
         is_class_tensor = tensor.name in inputs.plan.spec.class_tensor_names
+        # A hidden row without a change is withheld too, or the result would show that a row has one.
+        is_exposed = (hiding_counts < MIN_CONTRIBUTOR_COUNT) & ((counts > 0) | (not is_class_tensor))
         is_class_bias = is_class_tensor and len(tensor.shape) < 2  # Rounding would leave one number as it is.
         if is_exposed.any() and not is_class_bias and not inputs.is_frozen(tensor.name):
             withheld[tensor.name] = is_exposed & (counts < MIN_CONTRIBUTOR_COUNT) & (not is_class_tensor)

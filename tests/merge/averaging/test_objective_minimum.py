@@ -1,4 +1,4 @@
-"""Algorithm 3 reaches the exact minimum of J in every kind of tensor."""
+"""The merge reaches the exact minimum of J in every kind of tensor."""
 
 import numpy as np
 import pytest
@@ -26,7 +26,7 @@ def test_unaligned_objective_is_the_exact_minimum(has_base, seed):
         for side in ("input", "output"):
             basis = member[f"kronecker/layer/{side}_basis"]
             basis[:] = generator.standard_normal(basis.shape) * [[10], [3], [1]]
-    result = merge_members(spec, members, [100] * 3, base if has_base else None, 3, activation_scale=False)
+    result = merge_members(spec, members, [100] * 3, base if has_base else None, 4, activation_scale=False)
     dense = DenseLayer(members, EQUAL_SHARES, has_base)
     assert result.unaligned_objective == pytest.approx(dense.evaluate(dense.solve()), rel=1e-4)
 
@@ -110,16 +110,19 @@ def test_batch_norm_layer_keeps_a_part_of_a_solution_beyond_the_members_spread()
         }
         for direction in directions
     ]
-    weight = merge_members(spec, members, [100] * count, base, 3, activation_scale=False).tensors["weight"]
+    weight = merge_members(spec, members, [100] * count, base, 4, activation_scale=False).tensors["weight"]
     assert (weight.reshape(6, 36) @ directions.T > 3 * 0.1 / count).all()
 
 
-@pytest.mark.xfail(reason="J is minimised for the inputs with their privacy noise.", strict=True)
-def test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs():
-    spec = create_linear_spec(has_bias=False)
-    members, base = create_round(spec, "diagonal")
+@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
+@pytest.mark.parametrize("spec", [create_linear_spec(has_bias=False), create_batch_norm_spec()])
+def test_row_that_one_member_changed_keeps_the_base_and_affects_nothing(spec, importance):
+    members, base = create_round(spec, importance)
     for member in members[1:]:
         member["weight/weight"][0] = base["weight"][0]
-    fisher, values = (stack_arrays(members, f"{prefix}/weight") for prefix in ("fisher", "weight"))
-    expected = np.average(values, axis=0, weights=fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01)
-    np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-5)
+    result = merge_members(spec, members, [102, 101, 100], base, 4)
+    assert result.tensors["weight"][0].tobytes() == base["weight"][0].tobytes()
+    members[0]["weight/weight"][0] = base["weight"][0]
+    expected = merge_members(spec, members, [102, 101, 100], base, 4)
+    assert (result.model_digest, result.objective) == (expected.model_digest, expected.objective)
+    assert result.objective <= result.mean_objective
