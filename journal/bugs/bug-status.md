@@ -49,7 +49,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K29 | A cancellation reached the next round | Fixed | `tests/cli/test_named_rounds.py::test_action_applies_only_to_the_current_round` | [k29-action-reaches-next-round](k29-action-reaches-next-round.md) | Five minutes after a round opens, a command without `--round` means that round. |
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
 | K31 | A voter can forget its vote | Fixed | `tests/cluster/test_lost_votes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` | [k31-forgotten-vote](k31-forgotten-vote.md) | [lost-votes](../design/lost-votes.md) |
-| K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_blinding.py::test_rows_that_fewer_than_three_inputs_changed_are_blinded_but_merged`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
+| K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_rare_changes.py::test_rows_that_fewer_than_three_inputs_changed_keep_the_base`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
 | K33 | A recovery undid revocations and erasures | Partly fixed | `tests/cluster/test_revocations.py::test_restore_repeats_what_was_revoked_after_the_backup`<br>`tests/cluster/test_revocations.py::test_weekly_limit_counts_the_lost_rounds`<br>`tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded`<br>`tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
@@ -92,11 +92,11 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K72 | Five rounds accepted uploads in a week | Fixed | `tests/node/test_coordinator_faults.py::test_weekly_limit_counts_a_round_from_its_last_upload` | [k72-weekly-limit-counts-openings](k72-weekly-limit-counts-openings.md) | |
 | K73 | A replacement left a round below its quorum | Fixed | `tests/api/test_rounds.py::test_replacement_joins_the_open_round_that_needs_it_for_its_quorum` | [k73-removal-strands-round](k73-removal-strands-round.md) | The unlogged rejection ended with carried updates. |
 | K74 | Dead BatchNorm channels were amplified | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_dead_row_does_not_inflate_the_running_variance`<br>`tests/merge/averaging/test_degenerate_units.py::test_dead_gain_gives_no_large_tensor_whichever_tensors_are_frozen` | [k74-dead-units](k74-dead-units.md) | |
-| K75 | Signed zeros made the digest depend on the CPU | Partly fixed | `tests/merge/test_determinism.py::test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target`<br>`tests/merge/test_determinism.py::test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target` (xfail) | [k75-signed-zero-digest](k75-signed-zero-digest.md) | Fixed in algorithm 3. Changing algorithm 2 would break replays that work. |
+| K75 | Signed zeros made the digest depend on the CPU | Fixed | `tests/merge/test_determinism.py::test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target`<br>`tests/merge/test_determinism.py::test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target` | [k75-signed-zero-digest](k75-signed-zero-digest.md) | Fixed in algorithm 3. Changing algorithm 2 would break replays that work. |
 | K76 | Untrained BatchNorm statistics spoiled version 1 | Fixed | `tests/merge/test_trained_networks.py::test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_raw_pixels` | [k76-untrained-batch-norm-base](k76-untrained-batch-norm-base.md) | |
 | K77 | Old updates lowered accuracy and changed shared tensors | Fixed | `tests/merge/averaging/test_late_inputs.py::test_tensor_that_all_inputs_share_is_published_bit_for_bit`<br>`tests/merge/averaging/test_late_inputs.py::test_late_input_without_a_base_counts_with_a_quarter_of_its_distance` | [k77-identical-tensor-rebased](k77-identical-tensor-rebased.md) | |
 | K78 | The model depended on a member's unit order | Partly fixed | `tests/merge/test_unit_order.py::test_permuted_members_give_the_same_model_and_mean_step`<br>`tests/merge/test_unit_order.py::test_both_candidates_are_scored_with_the_same_shares`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) | [k78-unit-order](k78-unit-order.md), [unit-order-far-from-base](unit-order-far-from-base.md) | It still does far from the base. Two other matchings weakened the outlier stage. |
-| K79 | A bias beside a frozen weight ignored importance | Partly fixed | `tests/merge/averaging/test_objective_minimum.py::test_bias_beside_a_frozen_weight_minimizes_the_objective`<br>`tests/merge/averaging/test_objective_minimum.py::test_member_has_no_weight_in_a_row_that_it_lacks`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` (xfail) | [k79-bias-beside-frozen-weight](k79-bias-beside-frozen-weight.md), [noise-after-restore](noise-after-restore.md) | With under three contributors, privacy noise raises the objective, so both original cases still fail. |
+| K79 | A bias beside a frozen weight ignored importance | Partly fixed | `tests/merge/averaging/test_objective_minimum.py::test_bias_beside_a_frozen_weight_minimizes_the_objective`<br>`tests/merge/averaging/test_objective_minimum.py::test_member_has_no_weight_in_a_row_that_it_lacks`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` | [k79-bias-beside-frozen-weight](k79-bias-beside-frozen-weight.md), [noise-after-restore](noise-after-restore.md) | With under three contributors, privacy noise raises the objective, so both original cases still fail. |
 | K80 | An empty layer failed every merge | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_empty_layer_merges_with_a_permuted_input` | [k80-empty-layer](k80-empty-layer.md) | |
 | K81 | Influence bounds rejected honest members | Partly fixed | `tests/merge/test_outliers.py::test_a_single_class_member_that_lost_the_base_to_weight_decay_keeps_its_weight`<br>`tests/merge/test_outliers.py::test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) | [k81-honest-members-rejected](k81-honest-members-rejected.md), [inputs-without-a-base-set-the-median](inputs-without-a-base-set-the-median.md), [few-learners-are-discounted](few-learners-are-discounted.md) | Honest diagonal updates can still be discounted, and in one case rejected. The rules that were tried also admitted faulty ones. |
 | K82 | Screening rejected honest members | Fixed | `tests/merge/test_outliers.py::test_the_number_of_catalog_rows_in_an_update_discounts_nobody`<br>`tests/merge/test_outliers.py::test_members_of_every_size_keep_their_weight` | [k82-screening-rejects-honest-members](k82-screening-rejects-honest-members.md) | |
@@ -149,7 +149,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | --- | --- |
 | [An accident among three inputs kept too much weight](accident-among-three-inputs.md) | `tests/merge/test_outliers.py::test_an_accident_among_three_inputs_hardly_enters_the_merged_weights`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` (xfail) |
 | [Personalisation fitted augmented copies of its held-out samples](augmented-held-out-samples.md) | `tests/torch/test_personalization.py::test_augmented_copies_of_held_out_samples_are_not_fitted` (one case xfail) |
-| [A discount among three inputs exposed a member's buffers](discount-exposes-buffers.md) | `tests/merge/test_blinding.py::test_discounted_third_input_does_not_reveal_a_buffer`<br>`tests/merge/test_blinding.py::test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third` (xfail) |
+| [A discount among three inputs exposed a member's buffers](discount-exposes-buffers.md) | `tests/merge/test_rare_changes.py::test_discounted_third_input_does_not_reveal_a_buffer`<br>`tests/merge/test_rare_changes.py::test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third` |
 | [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` (xfail) |
 | [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` (xfail) |
 | [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` No xfail test for a new node id. |
@@ -158,9 +158,9 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
-| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/rounds/test_disclosure.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail) |
-| [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` (xfail) |
-| [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | `tests/node/test_coordinator_faults.py::test_outage_of_two_nodes_does_not_change_the_noise_of_a_repeated_merge`<br>`tests/node/test_coordinator_faults.py::test_long_outage_of_replaced_inputs_does_not_change_the_noise_of_a_repeated_merge` (xfail) |
+| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
+| [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
+| [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
 | [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) |
@@ -228,7 +228,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A deletion was `complete` while `data/chunks` linked into an unmounted volume](deletion-behind-a-dangling-link.md) | `tests/storage/test_chunk_store.py::test_link_into_an_unmounted_volume_confirms_no_deletion` |
 | [The deletion of a federation with 200 versions never finished](deletion-exceeds-transaction-limit.md) | `tests/rounds/test_purging.py::test_federation_with_many_versions_and_side_outputs_is_purged` |
 | [`load_version` failed on a machine without training samples](deployment-without-samples.md) | `tests/torch/test_member_stacks.py::test_load_version_needs_neither_training_samples_nor_counts` |
-| [A discount among three inputs exposed a member's change](discount-exposes-change.md) | `tests/merge/test_blinding.py::test_discounted_third_input_reveals_no_more_than_one_of_the_least_size_weight` |
+| [A discount among three inputs exposed a member's change](discount-exposes-change.md) | `tests/merge/test_rare_changes.py::test_discounted_third_input_reveals_no_more_than_one_of_the_least_size_weight` |
 | [A voter whose data disk returned EIO answered 500](disk-error-answers-500.md) | `tests/node/test_disk_errors.py::test_disk_error_in_a_handler_is_retryable` |
 | [A temporary fault of its disks deleted an intact input](disk-fault-rejects-intact-input.md) | `tests/node/test_coordinator_faults.py::test_intact_input_outlasts_a_fault_of_all_its_disks` |
 | [A few distant classes erased the classes without samples](distant-classes-erase-absent-ones.md) | `tests/merge/classifier/test_unstocked_classes.py::test_distant_classes_do_not_make_the_others_count_as_new` |
@@ -284,7 +284,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Every recovery repeated a lost deletion](lost-deletion-repeats-forever.md) | `tests/cluster/test_repeated_recoveries.py::test_lost_deletion_that_has_completed_is_not_repeated_by_a_later_restore` |
 | [`lost_federations` repeated earlier losses and names](lost-federations-reported-again.md) | `tests/cluster/test_lost_federations.py::test_restore_omits_a_federation_that_was_lost_before_its_backup` |
 | [Updates of `Member` lacked `training/scales_logits`](member-lacked-scales-logits.md) | `tests/torch/test_member_logit_scale.py::test_update_scales_logits_only_if_the_training_used_compute_loss` |
-| [The memory estimate omitted the blinding noise](memory-estimate-omits-noise.md) | `tests/merge/test_noise_memory.py::test_peak_of_a_blinded_layer_is_within_the_task_estimate` |
+| [The memory estimate omitted the blinding noise](memory-estimate-omits-noise.md) | `tests/merge/test_withheld_row_memory.py::test_peak_of_a_withheld_layer_is_within_the_task_estimate` |
 | [`merge_failing` ended at each change of coordinator](merge-error-lost-at-takeover.md) | `tests/node/test_coordinator_faults.py::test_successor_reports_the_last_error_until_its_own_merge_ends` |
 | [A mixture of SDKs spoiled the classifier](mixed-sdks-classifier.md) | `tests/merge/test_trained_networks.py::test_no_mixture_of_sdks_is_worse_than_the_earlier_sdk_alone` |
 | [One mixup batch deleted all recorded samples](mixup-deletes-samples.md) | `tests/torch/test_member_streams.py::test_one_mixed_batch_keeps_the_other_samples` |
@@ -295,8 +295,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [`replace-authority` abandoned a member's saved update](new-authority-abandons-update.md) | `tests/torch/test_member_checkpoints.py::test_saved_update_is_uploaded_with_the_credentials_of_a_new_authority` |
 | [A round of mostly new classes erased those without samples](new-classes-erase-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_mostly_new_classes_learns_them_and_keeps_the_others` |
 | [Nodes on one machine each counted all of its memory](nodes-share-machine-memory.md) | `tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` |
-| [A merge that replaced several pruned merges got no noise](noise-after-several-pruned-merges.md) | `tests/rounds/test_disclosure.py::test_several_pruned_merges_without_noise_need_as_much_noise_as_one` |
-| [A repeated merge got no noise if its changes were not sampled](noise-for-unsampled-changes.md) | `tests/rounds/test_disclosure.py::test_unknown_changes_of_the_same_members_need_noise` |
+| [A merge that replaced several pruned merges got no noise](noise-after-several-pruned-merges.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
+| [A repeated merge got no noise if its changes were not sampled](noise-for-unsampled-changes.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [The noise of a repeated merge ignored a classifier with named classes](noise-ignores-named-rows.md) | `tests/end_to_end/test_differencing.py::test_named_classifier_rows_decide_the_noise_in_any_row_order` |
 | [Shards of one-hot features counted as copies](one-hot-shards-count-as-copies.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [OpenSSL refused nodes with IPv4 addresses under `dashboard-ca.crt`](openssl-refuses-dashboard-ca.md) | `tests/cluster/test_provisioning.py::test_openssl_accepts_each_node_under_the_dashboard_ca` |
@@ -331,7 +331,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A superseded small upload raised `CancelledError`](renewed-upload-is-cancelled.md) | `tests/api/test_request_ids.py::test_upload_continues_after_another_one_has_started` |
 | [A live node that could not repair kept its share of the objects](repair-has-no-takeover.md) | `tests/storage/test_repair_takeover.py::test_last_node_in_rank_repairs_if_the_others_cannot_reach_the_store` |
 | [A repeated list option kept only its last value](repeated-list-option.md) | `tests/cli/test_list_options.py::test_repeated_members_option_creates_every_member` |
-| [A repeated merge waited for an old base that it had omitted](repeated-merge-waits-for-an-omitted-base.md) | `tests/node/test_coordinator_faults.py::test_repeated_merge_does_not_wait_for_an_omitted_old_base` |
+| [A repeated merge waited for an old base that it had omitted](repeated-merge-waits-for-an-omitted-base.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [A repeated recovery rolled back twice](repeated-recovery-rolls-back-twice.md) | `tests/cluster/test_revocations.py::test_restore_that_is_interrupted_after_each_commit_keeps_the_valid_tokens` |
 | [A repeated upload wrote its rejection into the next round](repeated-upload-adds-rejection.md) | `tests/api/test_request_ids.py::test_repeated_upload_adds_no_rejection_to_the_next_round` |
 | [A replaced disk of a re-added node looked like a retired node](replaced-disk-looks-retired.md) | `tests/storage/test_replica_counts.py::test_replaced_disk_of_a_later_node_is_not_lost_in_a_record_without_generations` |
@@ -360,7 +360,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A round's only input replaced the model although it was late](single-late-input.md) | `tests/merge/averaging/test_late_inputs.py::test_only_input_of_a_round_is_rebased` |
 | [On disks with slow reads, a burst of uploads never committed](slow-verification-blocks-commits.md) | `tests/storage/test_replica_counts.py::test_replicas_are_not_written_again_while_their_verification_lasts` |
 | [Five nodes on a machine with 4 GB refused every federation](small-machine-refuses-every-federation.md) | `tests/node/test_merge_memory.py::test_small_model_is_merged_on_a_machine_with_800_mb_per_node` |
-| [A sparsely trained tensor added noise to a repeated merge](sparse-change-adds-noise.md) | `tests/end_to_end/test_differencing.py::test_sparse_change_gets_noise_only_if_it_is_repeated_without_a_member` |
+| [A sparsely trained tensor added noise to a repeated merge](sparse-change-adds-noise.md) | `tests/end_to_end/test_differencing.py::test_sparse_change_gets_noise_only_if_it_is_repeated` |
 | [`derive_spec` failed on unusual second outputs](spec-of-unusual-outputs.md) | `tests/torch/test_derive_spec.py::test_units_of_a_second_output_keep_their_order` |
 | [Spooled request bodies ignored the disk reserve](spooled-bodies-ignore-disk-reserve.md) | `tests/node/test_bodies.py::test_spooled_body_leaves_space_for_the_metadata_store` |
 | [A record that was older than the backup withdrew a version](stale-record-withdraws-version.md) | `tests/cluster/test_repeated_recoveries.py::test_record_that_is_older_than_the_backup_withdraws_nothing` |

@@ -31,7 +31,8 @@ async def update_stored_urls(configs):
     async with AsyncExitStack() as stack:
         if config.etcd_url:
             for other in configs.values():
-                other.voter_list_path.unlink(missing_ok=True)
+                for path in other.voter_list_path.parent.glob("etcd-*voters.json"):
+                    path.unlink()
             process = await stack.enter_async_context(run_member(build_resume_command(config)))
             client = MemberClient(await stack.enter_async_context(config.create_etcd_gateway()))
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):

@@ -1,0 +1,44 @@
+# An objective that an auditor can compute
+
+**Problem.** Algorithm 3 subtracted its corrections from a layer before it scored it, and counted the classifier as 0. So a manifest
+scored a model that was not published, and no fault of a correction or of the classifier could change the guard's decision.
+
+**Design.** Each term is an object that is built from the inputs, and that scores any tensors. The guard and `fedmerge objective` call
+the same method. Algorithms 1 to 3 are a frozen copy in `merge/released`, so none of this needs a switch.
+
+## Where the extrapolation goes
+
+`experiments/extrapolation/compare_placements.py`, on algorithm 3 and seed 0: the deployed accuracy after exchanges 1 to 4.
+
+| Placement | `catalog-small` | `shelf-resnet` |
+| --- | --- | --- |
+| In the members' next starting point; the version has none | 55.7 / 86.8 / 91.0 / 92.4 | 39.2 / 69.5 / 79.7 / 83.8 |
+| In the targets, from the inputs' plain mean | 57.6 / 87.2 / 91.1 / 92.1 | not run |
+| **In the targets, from the minimum of J₀** | 58.2 / 88.4 / 91.4 / 92.4 | 42.2 / 71.2 / 80.2 / 84.7 |
+
+The starting point would give the simplest J, but costs 1.6 to 3 points in the first two exchanges. I had expected the plain mean to be
+free, and it has a closed form; it costs up to 1.2. The price of the choice is that J's targets depend on the solver's result, so the
+guard catches a fault after the solver, but not every fault within it. `tests/merge/test_objective.py` covers that with a dense solve.
+On J₀ alone, the published hidden layers of a small MLP score 1.8 times the minimum.
+
+## Other choices
+
+- **The shrinkage** keeps the inputs' spread ‖T̄ - T_k‖² at ρ = 0. Without it, such a layer would score 0 in either unit order.
+- **Two unit orders.** Against the aligned inputs alone, the aligned candidate would always win. J is the lower of both sums, which
+  costs a third pass over a layer whose units moved.
+- **The plain mean competes per layer.** A sum is additive, so that is at least as good, and publishing need not wait for all layers.
+- **The classifier's distance is not squared.** The discriminant does not minimise the predicted error exactly, so beside a squared
+  distance a small perturbation could score better.
+
+## High learning rates: not solved
+
+`experiments/extrapolation/flower_rates.py`, round 4, means of seeds 1 to 3:
+
+| Members, rate | Default | No extrapolation | No momentum | Neither |
+| --- | --- | --- | --- | --- |
+| 4, 0.1 | 76.2 | 79.7 | 77.7 | 81.0 |
+| 8, 0.1 | 82.9 | 85.3 | | |
+| 4, 0.02 | 84.1 | 83.9 | | |
+
+I guessed that few members were the cause, but eight lose too. Accuracy falls as the first layer's norm grows: 32, 24, 26 and 19 in
+the first row. That layer is exempt from λ. The next thing to try is λ in its extrapolation when samples are scarce.
