@@ -1,5 +1,7 @@
 # Revocations after a loss of metadata
 
+The [commit log](commit-log.md) has replaced this design. Its code is in commit 0314fa8.
+
 **Problem.** A restore made every token valid that was revoked after the backup, and the manual only said to revoke
 them again. The same held for removed members and nodes, erasures, deleted federations, withdrawn versions, removed
 webhooks and the weekly limit. The backup cannot know any of these, so something else must survive.

@@ -194,13 +194,11 @@ def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
         federation.operator.get_status()
     federation.operator = OperatorClient(cluster.operator_config_path)
     entries = [(entry.action, entry.details) for entry in federation.operator.list_audit_entries()]
-    assert entries[:-3] == audit_log
-    assert [action for action, _ in entries[-3:]] == ["metadata_restored", "versions_skipped", "rolled_back"]
+    assert (entries[:-1], entries[-1][0]) == (audit_log, "metadata_restored")
     assert_replay_matches(federation, version)
-    restored = federation.operator.get_latest_version()
-    assert (restored.manifest.restores_version, restored.model_digest) == (1, version.model_digest)
+    assert federation.operator.get_latest_version() == version
     merged = federation.run_round()
-    assert (merged.number, merged.manifest.base_digest) == (restored.number + 1, version.model_digest)
+    assert (merged.number, merged.manifest.base_digest) == (2, version.model_digest)
 
 
 def test_replacing_the_authority_locks_out_old_certificates(cluster, tmp_path):

@@ -1,6 +1,7 @@
 """Reads that etcd answers from old state, as a deposed leader can after a process pause."""
 
 import json
+from unittest import mock
 
 import pytest
 from aiohttp.test_utils import TestClient as HttpClient
@@ -11,6 +12,7 @@ from fedmerge.metadata.batching import BatchingStore
 from fedmerge.metadata.etcd import EtcdStore
 from fedmerge.metadata.store import Put
 from fedmerge.node.api.application import Api
+from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.routes import ROUTES
 from tests.support.etcd import connect_gateway, run_voters, wait_for_voters
@@ -34,7 +36,9 @@ def connect_stale_store(cluster):
     return BatchingStore(EtcdStore(gateway))
 
 
-async def test_revoked_token_is_refused_and_the_status_is_current(start_cluster, tmp_path):
+async def test_revoked_token_is_refused_and_the_status_is_current(start_cluster, tmp_path, monkeypatch):
+    # This node starts no service, and the commit log's reads would hide a stale one of the API.
+    monkeypatch.setattr(CommitLogService, "wait_until_logged", mock.AsyncMock())
     cluster = start_cluster(metadata="etcd")
     federation = start_federation(cluster, tmp_path, 3)
     config = cluster.nodes["node-1"].config.model_copy(update={"data_directory": tmp_path / "data"})

@@ -178,6 +178,8 @@ def test_members_continue_from_the_latest_version_that_the_restored_disks_have(s
     assert (loss["last_kept_version"], loss["last_known_version"], loss["first_lost_round"]) == (1, 2, 3)
     restored = client.verify_model(client.download_model())
     assert (client.get_latest_version().number, restored.model_digest) == (3, kept.model_digest)
+    assert federation.run_round().manifest.base_digest == kept.model_digest
+    run_json_command("cluster", "nodes", "--wait", "--config", cluster.operator_config_path)
 
 
 def test_forced_quorum_takes_what_the_survivor_missed_from_another_log(start_cluster, tmp_path):

@@ -15,7 +15,6 @@ from tests.scenario.queries import (
     list_created_updates,
     list_erased_digests,
     list_final_statuses,
-    list_lost_histories,
     list_merges,
 )
 
@@ -26,7 +25,6 @@ _EVIDENCE_OUTCOMES = {
     "published": {"included"},
     "rejected": {"rejected", "cancelled"},
     "after the last version": {"unresolved", "lost"},
-    "after a backup": {"rejected", "cancelled", "lost"},
 }
 
 
@@ -152,23 +150,16 @@ def _bound_cluster_time(history, event):
 
 
 def _list_acceptance_bounds(history):
-    """For each round, bound its first acceptance from above and its last one from below.
-
-    A round number can recur after a restore, but not after a backup: the round that was open during the
-    backup is one round, although the restore loses only its later receipts.
-    """
-    parts = (history, *list_lost_histories(history))
-    readings = history.list_answers("read_clock", "lost.read_clock")
+    """For each round, bound its first acceptance from above and its last one from below."""
+    readings, bounds = history.list_answers("read_clock"), {}
     start_times = {
         e.result["upload_id"]: e.start
-        for e in history.list_answers("start_upload", "lost.start_upload")
+        for e in history.list_answers("start_upload")
         if not e.result["receipt"]
     }
-    restores, bounds = history.list_answers("restore_backup"), {}
-    for event, receipt in (pair for part in parts for pair in list_receipts(part)):
+    for event, receipt in list_receipts(history):
         start_time = start_times.get(receipt["upload_id"], -math.inf)
-        restore_count = sum(e.start < start_times.get(receipt["upload_id"], event.start) for e in restores)
-        first_time, last_time = bounds.get(key := (restore_count, receipt["round"]), (math.inf, -math.inf))
+        first_time, last_time = bounds.get(key := receipt["round"], (math.inf, -math.inf))
         bounds[key] = (
             min([first_time, *(e.result for e in readings if e.start > event.end)]),
             max([last_time, *(e.result for e in readings if e.end < start_time)]),
@@ -185,30 +176,24 @@ def check_accepting_rounds(history):
 
 
 def _check_weekly_limit(history):
-    """A round without an accepted upload is no exchange, and a round that a restore has lost is one."""
-    limit, opening_times, publication_times = history.settings["max_rounds_per_week"], set(), set()
+    """A round without an accepted upload is no exchange."""
+    limit = history.settings["max_rounds_per_week"]
     last_times = {}  # For each opening time, an upper bound of the time of the round's last receipt.
-    for part in (history, *list_lost_histories(history)):
-        statuses = list_final_statuses(part)
-        first_receipts = {
-            receipt["upload_id"]: (e, receipt) for e, receipt in reversed(list(list_receipts(part)))
-        }
-        for event, receipt in sorted(first_receipts.values(), key=lambda item: item[0].end):
-            if status := statuses.get(receipt["round"]):
-                last_times[status["opened_at"]] = _bound_cluster_time(history, event)
-        rounds = {receipt["round"] for _, receipt in list_receipts(part)} & statuses.keys()
-        opening_times |= {_parse_time(statuses[number]["opened_at"]) for number in rounds}
-        publication_times |= {_parse_time(item["published_at"]) for item in list_merges(part).values()}
+    statuses = list_final_statuses(history)
+    first_receipts = {
+        receipt["upload_id"]: (e, receipt) for e, receipt in reversed(list(list_receipts(history)))
+    }
+    for event, receipt in sorted(first_receipts.values(), key=lambda item: item[0].end):
+        if status := statuses.get(receipt["round"]):
+            last_times[status["opened_at"]] = _bound_cluster_time(history, event)
+    rounds = {receipt["round"] for _, receipt in list_receipts(history)} & statuses.keys()
+    opening_times = {_parse_time(statuses[number]["opened_at"]) for number in rounds}
+    publication_times = {_parse_time(item["published_at"]) for item in list_merges(history).values()}
     for subject, times in (("opened", sorted(opening_times)), ("were published", sorted(publication_times))):
         for first_time, last_time in zip(times, times[limit:], strict=False):
             if last_time - first_time < _WEEK_SECONDS:
                 yield f"{limit + 1} rounds {subject} within {(last_time - first_time) / 86400:.2f} days"
     yield from check_accepting_rounds(history)
-    # A restored cluster cannot know whether a round that was open had accepted uploads.
-    for event in history.list_answers("lost.get_status"):
-        if event.result["opened_at"]:
-            restore = next(e for e in history.list_answers("restore_backup") if e.start > event.start)
-            last_times[event.result["opened_at"]] = _bound_cluster_time(history, restore)
     for status in (event.result for event in history.list_answers("get_status")):
         if status["state"] == "scheduled" and status["not_before"]:
             end_time = _parse_time(status["not_before"])
@@ -225,10 +210,6 @@ def _check_resumption(history):
     rollbacks = [
         number for number, item in list_manifests(history).items() if item["restores_version"] is not None
     ]
-    for part in list_lost_histories(history):
-        rollbacks += [
-            number for number, item in list_manifests(part).items() if item["restores_version"] is not None
-        ]
     for event in history.list_answers("start_round"):
         old, new = base_versions.get(event.actor), event.arguments["base_version"]
         if event.arguments["resumes"] and new != old and not any(old < n <= new for n in rollbacks):
@@ -238,25 +219,16 @@ def _check_resumption(history):
 
 def _check_evidence(history):
     states = {(u["round"], u["digest"]): u["state"] for u in list_final_uploads(history).values()}
-    lost_versions = set()
-    for part in list_lost_histories(history):
-        lost_versions |= list_manifests(part).keys() - list_manifests(history).keys()
-        first_round = min(list_final_statuses(part))
-        receipts = [*states, *((item["round"], item["digest"]) for _, item in list_receipts(part))]
-        lost_rounds = {
-            item["round"] for item in list_manifests(part).values() if item["round"] >= first_round
-        }
-        states |= {key: "after a backup" for key in receipts if key[0] in lost_rounds or key not in states}
     last_round = max(item["round"] for item in list_manifests(history).values())
     states |= {key: "after the last version" for key in states if key[0] > last_round}
     states |= {(m["round"], d): "published" for m in list_merges(history).values() for _, d in list_inputs(m)}
     for report in (event.result for event in history.list_answers("verify_evidence")):
         for violation in report["violations"]:
             yield f"The evidence accuses an honest cluster: {violation}"
-        if set(report["versions"]) - lost_versions != list_manifests(history).keys():
+        if set(report["versions"]) != list_manifests(history).keys():
             yield f"The evidence holds the versions {report['versions']}"
-        if set(report["lost_versions"]) != lost_versions.intersection(report["versions"]):
-            yield f"The evidence has the lost versions {report['lost_versions']}; expected {lost_versions}"
+        if report["lost_versions"]:
+            yield f"The evidence has the lost versions {report['lost_versions']}"
         for receipt in report["receipts"]:
             state = states[receipt["round"], receipt["digest"]]
             if receipt["outcome"] not in _EVIDENCE_OUTCOMES[state]:

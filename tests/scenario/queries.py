@@ -1,25 +1,8 @@
 """Views of a scenario's history that several checks share."""
 
 import math
-from dataclasses import replace
 
 from tests.history.checker import list_manifests
-from tests.history.record import History
-
-
-def list_lost_histories(history):
-    """Return, for each restore, a history of the events that it made void."""
-    return [
-        History(
-            history.settings,
-            [
-                replace(event, operation=event.operation.removeprefix("lost."))
-                for event in history.events
-                if restore.arguments["backup_time"] < event.start < restore.start
-            ],
-        )
-        for restore in history.list_answers("restore_backup")
-    ]
 
 
 def list_merges(history):

@@ -9,7 +9,7 @@ from uuid import uuid4
 from pydantic import JsonValue
 
 from fedmerge.cluster.recovery.loading import StoreLoader
-from fedmerge.cluster.recovery.lost_files import find_usable_version
+from fedmerge.cluster.recovery.lost_files import LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan
 from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.membership.records import build_record_writes
@@ -22,7 +22,7 @@ from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
+from fedmerge.storage.object_index import OBJECT_PREFIX, ORPHAN_DELETION_KEY
 
 
 class FederationLoss(NamedTuple):
@@ -106,7 +106,12 @@ async def _recover_federation(
 ) -> FederationLoss:
     federation = await repository.read_federation(name)
     latest_number = _get_latest_number(federation)
-    usable_number = await find_usable_version(repository, plan, federation)
+    finder = LostFileFinder(repository, plan, federation)
+    usable_number = await finder.find_usable_version()
+    if usable_number is not None and usable_number != latest_number:
+        # A record would count as unavailable for good, and a tombstone would delete chunks that reappear.
+        for object_id in await finder.list_lost_object_ids(usable_number):
+            await repository.store.commit([], [Delete(OBJECT_PREFIX + object_id)])
     observations = [
         Observation(item, log.time)
         for log in plan.logs.values()
@@ -130,7 +135,7 @@ async def _recover_federation(
             partial(suspend_members, name=name, suspension=suspension, keeps_approvals=keeps_approvals)
         )
     if ends_round := not plan.is_complete or usable_number != latest_number:
-        await continuation.restart_from_version(repository, federation, usable_number)
+        await continuation.restart_from_version(repository, federation, usable_number, observations)
     recovered = await repository.read_federation(name)
     known_numbers = {latest_number, *(_get_latest_number(item.federation) for item in observations)}
     return FederationLoss(

@@ -72,7 +72,9 @@ async def check_clock(repository: Repository, federation: Federation) -> None:
         )
 
 
-async def restart_from_version(repository: Repository, federation: Federation, number: int | None) -> None:
+async def restart_from_version(
+    repository: Repository, federation: Federation, number: int | None, observations: Sequence[Observation]
+) -> None:
     """End the current round, and publish the model of version ``number`` again, if there is one."""
     name, round_number = federation.name, federation.round.number
     if number is None:
@@ -80,7 +82,9 @@ async def restart_from_version(repository: Repository, federation: Federation, n
             partial(cancel_round, name=name, number=round_number, comment=_REASON)
         )
         return
+    # A lost rollback has invalidated the bases before it.
+    oldest_number = max((item.federation.oldest_base_version for item in observations), default=0)
     request = Rollback(version=number, round=round_number, reason=_REASON)
     await repository.run_transaction(
-        partial(roll_back, name=name, request=request, approves=False, oldest_base_version=0)
+        partial(roll_back, name=name, request=request, approves=False, oldest_base_version=oldest_number)
     )
