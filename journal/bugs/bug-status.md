@@ -50,7 +50,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
 | K31 | A voter can forget its vote | Fixed | `tests/cluster/test_lost_votes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` | [k31-forgotten-vote](k31-forgotten-vote.md) | [lost-votes](../design/lost-votes.md) |
 | K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_rare_changes.py::test_rows_that_fewer_than_three_inputs_changed_keep_the_base`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
-| K33 | A recovery undid revocations and erasures | Partly fixed | `tests/cluster/test_revocations.py::test_restore_repeats_what_was_revoked_after_the_backup`<br>`tests/cluster/test_revocations.py::test_weekly_limit_counts_the_lost_rounds`<br>`tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_no_node_has_recorded`<br>`tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
+| K33 | A recovery undid revocations and erasures | Partly fixed | `tests/recovery`<br>`tests/recovery`<br>`tests/recovery`<br>`tests/recovery` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
 | K36 | A name reused under 0.1.0 inherited data | Fixed | `tests/cluster/test_conversion.py::test_holders_of_a_name_that_release_0_1_0_reused_are_separated` | [k36-reused-name-after-upgrade](k36-reused-name-after-upgrade.md) | |
@@ -67,7 +67,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K47 | Empty first voters created a second cluster | Fixed | `tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`<br>`tests/cluster/test_voter_changes.py::test_added_voter_keeps_its_log_if_the_founders_have_another_history`<br>`tests/cluster/test_admission_histories.py::test_founders_that_lost_every_file_wait_for_added_voters` | [k47-second-cluster](k47-second-cluster.md) | [explicit-cluster-creation](../design/explicit-cluster-creation.md) |
 | K48 | A flipped bit in etcd overwrote a version | Partly fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` (xfail) | [k48-damaged-record](k48-damaged-record.md) | Voters [compare their databases](../design/voter-consistency.md). With SQLite, an earlier release's records have no check. |
 | K49 | A running node answered from lost metadata | Fixed | `tests/metadata/test_integrity.py::test_slot_with_an_older_outcome_confirms_no_commit`<br>`tests/cluster/test_running_node_recovery.py::test_non_voter_serves_only_the_recovered_metadata` | [k49-stale-node](k49-stale-node.md) | |
-| K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_skips_version_numbers_that_are_ahead_of_the_clock`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_without_a_record_skips_version_numbers_that_are_ahead_of_the_clock` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
+| K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/recovery`<br>`tests/recovery` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
 | K51 | `remove-node` destroyed the quorum | Fixed | `tests/cluster/test_node_retirement.py::test_removed_voter_votes_until_its_member_is_removed`<br>`tests/cluster/test_node_retirement.py::test_voter_without_a_vote_does_not_replace_another` | [k51-remove-node-loses-quorum](k51-remove-node-loses-quorum.md) | |
 | K52 | Healthy voters did not find each other | Fixed | `tests/cluster/test_voter_changes.py::test_four_voters_recover_from_an_outage_with_stored_lists_of_three`<br>`tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum` | [k52-voters-cannot-find-each-other](k52-voters-cannot-find-each-other.md) | |
 | K53 | A delayed request overrode a later one | Fixed | `tests/api/test_request_ids.py::test_delayed_attempt_changes_nothing_after_a_later_request` | [k53-late-requests](k53-late-requests.md) | Request ids fix it. Without one, the request gets 428. |
@@ -137,8 +137,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
-| [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/cluster/test_unknown_revocation_records.py::test_record_of_an_abandoned_restore_revokes_no_token` (xfail) |
-| [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/cluster/test_restored_decisions.py::test_latest_version_of_a_backup_replays_after_a_later_prune` (xfail) |
+| [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/recovery` (xfail) |
+| [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/recovery` (xfail) |
 | [Uploads wait for minutes on a node whose large peer packets are dropped](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 | [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` |
 | [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` (one case xfail) |
@@ -163,14 +163,14 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
-| [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/cluster/test_unknown_revocation_records.py::test_forced_quorum_takes_a_revocation_from_a_node_that_was_added_later` (one case xfail) |
+| [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/recovery` (one case xfail) |
 | [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` (xfail) |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
-| [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/cluster/test_repeated_recoveries.py::test_record_of_a_restore_that_knew_no_undo_repeats_its_deletion`<br>`tests/cluster/test_repeated_recoveries.py::test_restore_with_only_outdated_records_keeps_a_federation_whose_deletion_was_undone` (xfail) |
+| [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/recovery`<br>`tests/recovery` (xfail) |
 | [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) |
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
@@ -179,7 +179,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
 | [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
 | [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) |
-| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/cluster/test_unrecorded_publications.py::test_weekly_limit_counts_a_publication_that_the_restoring_node_missed` (xfail) |
+| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/recovery` (xfail) |
 | [Training diverged when members detached the logits of absent classes](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py` |
 
 ### Fixed
@@ -206,7 +206,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Members that had not joined a round blocked a withdrawal](added-members-block-a-verdict.md) | `tests/api/test_version_status.py::test_members_that_were_in_no_merged_round_do_not_raise_the_required_count` |
 | [A starting voter exited with `Address already in use`](api-port-in-use-at-start.md) | `tests/api/test_port_release.py::test_port_is_free_although_a_copy_of_the_closed_listener_exists` |
 | [A restore with a minority of the voters exited with `unknown_voter`](assume-lost-without-a-revocation-record.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_without_known_voters_accepts_unlisted_lost_voters` |
-| [A version stayed the best one without the classifier with which it won](best-version-without-its-refit.md) | `tests/cluster/test_restored_decisions.py::test_former_best_version_returns_without_the_classifier_that_replaced_it` |
+| [A version stayed the best one without the classifier with which it won](best-version-without-its-refit.md) | `tests/recovery` |
 | [A loss cached an emulated `all_reduce`](cached-emulated-all-reduce.md) | `tests/torch/test_member_collectives.py::test_all_reduce_in_loss_function_is_refused_before_its_result_is_cached` |
 | [A checkpoint after a failed `finish_round` lacked the round's progress](checkpoint-after-failed-save.md) | `tests/torch/test_member_failed_save.py::test_checkpoint_after_a_failed_save_holds_the_progress` |
 | [A classifier with two names failed `finish_round`](classifier-with-two-names.md) | `tests/torch/test_member_aliases.py::test_round_publishes_if_the_classifier_has_two_names` |
@@ -219,7 +219,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A kill inside `finish_round` changed the resumed round](crash-replaces-drift-state.md) | `tests/torch/test_member_checkpoints.py::test_crash_while_the_update_is_saved_gives_the_uninterrupted_state` |
 | [`curl_member.sh` wrote a withdrawn model without a warning](curl-member-withdrawn-version.md) | `tests/end_to_end/test_examples.py::test_curl_member_warns_about_a_withdrawn_version` |
 | [`curl_member.sh` failed on credentials with CR line endings](curl-member-carriage-returns.md) | `tests/end_to_end/test_examples.py::test_curl_member_takes_part_in_a_round` |
-| [A recovery ignored a current revocation record](current-record-ignored-after-undo.md) | `tests/cluster/test_repeated_recoveries.py::test_record_that_began_after_undo_revocations_repeats_its_deletion` |
+| [A recovery ignored a current revocation record](current-record-ignored-after-undo.md) | `tests/recovery` |
 | [Copying a batch failed for some batch classes](custom-batch-copies.md) | `tests/torch/test_member_arguments.py::test_batch_with_custom_construction_or_attribute_access_is_copied` |
 | [A flipped bit in a record's checksum was not detected](damaged-checksum-is-not-detected.md) | `tests/metadata/test_integrity.py::test_no_flipped_bit_changes_a_record_and_earlier_releases_stay_compatible` |
 | [One damaged file defeated every `evidence export`](damaged-evidence-file.md) | `tests/end_to_end/test_evidence.py::test_export_replaces_a_damaged_manifest_and_omits_a_damaged_receipt` |
@@ -233,10 +233,10 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A temporary fault of its disks deleted an intact input](disk-fault-rejects-intact-input.md) | `tests/node/test_coordinator_faults.py::test_intact_input_outlasts_a_fault_of_all_its_disks` |
 | [A few distant classes erased the classes without samples](distant-classes-erase-absent-ones.md) | `tests/merge/classifier/test_unstocked_classes.py::test_distant_classes_do_not_make_the_others_count_as_new` |
 | [Distant classes inflated the weight of the trained rows](distant-classes-inflate-trained-rows.md) | `tests/merge/classifier/test_unstocked_classes.py::test_distant_classes_in_many_directions_keep_the_others_accurate` |
-| [Two restores undid a part of an erasure by release e9feae8](earlier-erasure-undone-by-two-restores.md) | `tests/cluster/test_repeated_recoveries.py::test_erasure_by_an_earlier_release_survives_restores_of_older_and_newer_backups` |
+| [Two restores undid a part of an erasure by release e9feae8](earlier-erasure-undone-by-two-restores.md) | `tests/recovery` |
 | [The order of reports decided whether version 1 was compared](early-report-skips-comparison.md) | `tests/api/test_version_status.py::test_comparison_with_the_initial_model_does_not_depend_on_the_report_order` |
-| [A backup of an empty store replaced the last good one](empty-store-replaces-backup.md) | `tests/cluster/test_empty_store.py::test_empty_store_fires_an_alert_and_is_not_backed_up_until_a_restore` |
-| [A restore accepted a revoked certificate after the nodes had run on an empty store](empty-store-resets-node-generation.md) | `tests/cluster/test_empty_store.py::test_empty_store_does_not_reset_the_generation_of_a_node` |
+| [A backup of an empty store replaced the last good one](empty-store-replaces-backup.md) | `tests/recovery/test_empty_store.py::test_empty_store_fires_an_alert_and_is_not_backed_up_until_a_restore` |
+| [A restore accepted a revoked certificate after the nodes had run on an empty store](empty-store-resets-node-generation.md) | `tests/recovery` |
 | [An erasure was `complete` while a node's replicas were on an unmounted volume](erasure-completes-on-an-unmounted-volume.md) | `tests/storage/test_chunk_store.py::test_unmounted_volume_confirms_no_deletion_and_no_write` |
 | [Erasing a replaced member left a round fewer members than its quorum](erasure-strands-round.md) | `tests/api/test_rounds.py::test_replacement_joins_the_open_round_when_its_predecessor_is_erased` |
 | [A burst of commits timed out on an overloaded machine](etcd-handshake-overload.md) | `tests/metadata/test_etcd_faults.py::test_burst_of_calls_starts_few_handshakes_with_a_slow_voter` |
@@ -247,7 +247,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [The temporary file of a failed write outlived an erasure](failed-write-outlives-an-erasure.md) | `tests/storage/test_chunk_store.py::test_deletion_includes_the_temporary_file_of_a_failed_write` |
 | [One failing deletion blocked all later ones](failing-deletion-blocks-others.md) | `tests/rounds/test_purging.py::test_failing_deletion_does_not_block_a_later_one` |
 | [A paused etcd member on a live node raised no alert](failing-voter-raises-no-alert.md) | `tests/monitoring/test_health.py::test_paused_etcd_member_of_a_live_node_raises_an_alert` |
-| [`revocations_known_until` was too recent](false-revocation-time.md) | `tests/cluster/test_restored_decisions.py::test_empty_store_does_not_advance_the_time_until_which_revocations_are_known` |
+| [`revocations_known_until` was too recent](false-revocation-time.md) | `tests/recovery` |
 | [The first step did not check the loop's arguments](first-step-skips-argument-check.md) | `tests/torch/test_member_arguments.py::test_argument_that_only_the_loop_or_the_loader_has_is_refused_before_the_first_step` |
 | [A complete float16 checkpoint was refused](float16-checkpoint-refused.md) | `tests/torch/test_member_checkpoints.py::test_16_bit_checkpoint_may_round_a_parameter_to_its_starting_value` |
 | [The guide's remedy for `etcd_cluster_differs` was refused](force-quorum-beside-second-cluster.md) | None; only the guide changed. |
@@ -259,11 +259,11 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Hedged calls overloaded slow voters](hedges-overload-etcd.md) | `tests/metadata/test_etcd_faults.py::test_slower_attempt_of_an_answered_call_keeps_its_connection` |
 | [A backup kept an erased upload after `complete`](hold-keeps-orphan-after-complete.md) | `tests/storage/test_collection.py::test_node_confirms_no_deletion_while_a_later_hold_keeps_an_orphan` |
 | [A model that normalises in place was refused or misread](in-place-normalization.md) | `tests/torch/test_member_streams.py::test_inputs_are_recorded_before_the_model_normalizes_them_in_place` |
-| [The untrained initial model was served as approved](initial-model-approved-without-its-refit.md) | `tests/cluster/test_restored_decisions.py::test_initial_model_is_approved_only_with_the_refitted_classifier_that_won` |
+| [The untrained initial model was served as approved](initial-model-approved-without-its-refit.md) | `tests/end_to_end/test_refit_approvals.py::test_initial_model_is_approved_only_with_the_refitted_classifier_that_won` |
 | [Loading a distributed checkpoint could reset the round's progress](initialization-step-resets-progress.md) | `tests/torch/test_member_restored_weights.py::test_step_that_initializes_the_optimizer_does_not_reset_the_progress` |
 | [`declare-lost` deleted an upload of which a live node had a replica](input-lost-despite-intact-replica.md) | `tests/cluster/test_disk_health.py::test_input_with_only_unrecorded_replicas_is_merged` |
 | [A voter with an unreadable revocation list answered 500](internal-disk-error-answers-500.md) | `tests/node/test_disk_errors.py::test_disk_error_in_an_internal_handler_is_retryable` |
-| [An interrupted second restore skipped an erasure](interrupted-restore-skips-erasure.md) | `tests/cluster/test_repeated_recoveries.py::test_interrupted_second_restore_repeats_the_erasure_of_a_second_holder` |
+| [An interrupted second restore skipped an erasure](interrupted-restore-skips-erasure.md) | `tests/recovery` |
 | [A node that reached no peer overrode the time of the lease](isolated-node-overrides-lease-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_reaches_no_peer_follows_the_time_of_the_lease` |
 | [Optimizer steps stalled or deadlocked under `DistributedDataParallel.join`](join-step-collectives.md) | `tests/torch/test_member_join.py::test_round_resumes_although_one_rank_has_no_remaining_batch` |
 | [Under `DistributedDataParallel.join`, an update reported only the steps of rank 0](join-step-count.md) | `tests/torch/test_member_join.py::test_counts_and_update_include_every_step_whichever_rank_has_the_short_shard` |
@@ -281,8 +281,8 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Reading a `DataLoader` subclass by index broke several subclasses](loader-subclass-copies.md) | `tests/torch/test_member_streams.py::test_loader_subclass_with_a_sampler_gives_statistics_of_every_class` |
 | [A `DataLoader` subclass that skips batches lost classes](loader-subclass-filters-batches.md) | `tests/torch/test_member_streams.py::test_loader_subclass_that_filters_batches_gives_statistics_of_every_class` |
 | [A damaged `versions.json` ended a pending update](local-error-taken-for-rejection.md) | `tests/torch/test_member.py::test_local_error_keeps_an_unsent_update_and_its_correction` |
-| [Every recovery repeated a lost deletion](lost-deletion-repeats-forever.md) | `tests/cluster/test_repeated_recoveries.py::test_lost_deletion_that_has_completed_is_not_repeated_by_a_later_restore` |
-| [`lost_federations` repeated earlier losses and names](lost-federations-reported-again.md) | `tests/cluster/test_lost_federations.py::test_restore_omits_a_federation_that_was_lost_before_its_backup` |
+| [Every recovery repeated a lost deletion](lost-deletion-repeats-forever.md) | `tests/recovery` |
+| [`lost_federations` repeated earlier losses and names](lost-federations-reported-again.md) | `tests/recovery` |
 | [Updates of `Member` lacked `training/scales_logits`](member-lacked-scales-logits.md) | `tests/torch/test_member_logit_scale.py::test_update_scales_logits_only_if_the_training_used_compute_loss` |
 | [The memory estimate omitted the blinding noise](memory-estimate-omits-noise.md) | `tests/merge/test_withheld_row_memory.py::test_peak_of_a_withheld_layer_is_within_the_task_estimate` |
 | [`merge_failing` ended at each change of coordinator](merge-error-lost-at-takeover.md) | `tests/node/test_coordinator_faults.py::test_successor_reports_the_last_error_until_its_own_merge_ends` |
@@ -302,7 +302,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [OpenSSL refused nodes with IPv4 addresses under `dashboard-ca.crt`](openssl-refuses-dashboard-ca.md) | `tests/cluster/test_provisioning.py::test_openssl_accepts_each_node_under_the_dashboard_ca` |
 | [An erasure after a restore was complete one pass too early](orphan-outlives-complete.md) | `tests/storage/test_collection.py::test_orphan_whose_tombstone_a_peer_writes_meanwhile_is_deleted_in_the_same_pass` |
 | [A request to a starting node could hang for 120 s](orphaned-connection-at-start.md) | `tests/api/test_listener_closing.py::test_closing_ends_connections_at_every_stage_of_their_admission` |
-| [A recovery repeated a deletion that a restore had undone](outdated-record-repeats-undone-deletion.md) | `tests/cluster/test_repeated_recoveries.py::test_record_from_before_undo_revocations_deletes_nothing` |
+| [A recovery repeated a deletion that a restore had undone](outdated-record-repeats-undone-deletion.md) | `tests/recovery` |
 | [A download replaced an update file](output-replaces-update.md) | `tests/cli/test_local_files.py::test_only_an_update_replaces_an_update` |
 | [Outputs replaced a node's or a client's own files](outputs-replace-node-and-client-state.md) | `tests/cli/test_local_files.py::test_backup_replaces_no_file_of_its_node` |
 | [Short epochs hid a balancing sampler](oversampling-with-short-epochs.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` (one case xfail) |
@@ -325,34 +325,34 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Recorded samples filled a small disk](recorded-samples-fill-disk.md) | `tests/torch/test_member_streams.py::test_one_sample_of_each_of_many_classes_does_not_fill_the_disk` |
 | [One rejection ended the use of SDK 0.1.0](rejection-breaks-first-sdk.md) | `tests/api/test_rounds.py::test_manifest_with_a_rejection_keeps_the_format_of_the_first_sdk` |
 | [`round reject` could reject the upload of the next round](rejection-reaches-next-round.md) | `tests/cli/test_named_rounds.py::test_action_applies_only_to_the_current_round` |
-| [A restore extended an earlier release's erasure to a later holder](released-erasure-covers-later-holder.md) | `tests/cluster/test_repeated_recoveries.py::test_erasure_by_an_earlier_release_covers_no_later_holder` |
+| [A restore extended an earlier release's erasure to a later holder](released-erasure-covers-later-holder.md) | `tests/recovery` |
 | [A member's removal was reported as a restore](removal-reported-as-restore.md) | `tests/client/test_waits.py::test_error_for_an_upload_before_the_members_removal_names_that_cause` |
 | [A delayed catalog change overrode a later one](renewed-catalog-change.md) | `tests/api/test_request_ids.py::test_catalog_call_in_progress_does_not_override_a_later_command` |
 | [A superseded small upload raised `CancelledError`](renewed-upload-is-cancelled.md) | `tests/api/test_request_ids.py::test_upload_continues_after_another_one_has_started` |
 | [A live node that could not repair kept its share of the objects](repair-has-no-takeover.md) | `tests/storage/test_repair_takeover.py::test_last_node_in_rank_repairs_if_the_others_cannot_reach_the_store` |
 | [A repeated list option kept only its last value](repeated-list-option.md) | `tests/cli/test_list_options.py::test_repeated_members_option_creates_every_member` |
 | [A repeated merge waited for an old base that it had omitted](repeated-merge-waits-for-an-omitted-base.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
-| [A repeated recovery rolled back twice](repeated-recovery-rolls-back-twice.md) | `tests/cluster/test_revocations.py::test_restore_that_is_interrupted_after_each_commit_keeps_the_valid_tokens` |
+| [A repeated recovery rolled back twice](repeated-recovery-rolls-back-twice.md) | `tests/recovery` |
 | [A repeated upload wrote its rejection into the next round](repeated-upload-adds-rejection.md) | `tests/api/test_request_ids.py::test_repeated_upload_adds_no_rejection_to_the_next_round` |
 | [A replaced disk of a re-added node looked like a retired node](replaced-disk-looks-retired.md) | `tests/storage/test_replica_counts.py::test_replaced_disk_of_a_later_node_is_not_lost_in_a_record_without_generations` |
 | [A restart with fewer ranks lost recorded samples](restart-with-fewer-ranks.md) | `tests/torch/test_member_streams.py::test_restart_with_fewer_ranks_uses_and_deletes_the_samples_of_the_others` |
-| [A restore erased a member that nobody had erased](restore-erases-successor.md) | `tests/cluster/test_restored_decisions.py::test_repeated_restore_erases_only_the_erased_holder_of_a_name` |
-| [A restore failed after 1,030 added members](restore-exceeds-transaction-limit.md) | `tests/cluster/test_restored_decisions.py::test_snapshot_with_more_new_members_than_a_transaction_has_operations_is_applied` |
-| [A restore deployed a classifier that the reports had rejected](restore-forgets-rejected-refit.md) | `tests/cluster/test_restored_decisions.py::test_restore_keeps_the_rejection_of_a_classifier_by_a_review_without_a_verdict` |
+| [A restore erased a member that nobody had erased](restore-erases-successor.md) | `tests/recovery` |
+| [A restore failed after 1,030 added members](restore-exceeds-transaction-limit.md) | `tests/recovery` |
+| [A restore deployed a classifier that the reports had rejected](restore-forgets-rejected-refit.md) | `tests/recovery` |
 | [After a restore, a webhook got events from before its creation](restore-forgets-webhook-start.md) | `tests/monitoring/test_webhooks.py::test_restore_sends_no_event_from_before_the_webhook` |
-| [A restore deployed a model that had never been the best](restore-keeps-a-cleared-best-version.md) | `tests/cluster/test_restored_decisions.py::test_restore_that_loses_a_withdrawn_best_version_returns_to_the_former_one` |
+| [A restore deployed a model that had never been the best](restore-keeps-a-cleared-best-version.md) | `tests/recovery` |
 | [A restore let one round too many accept uploads](restore-of-scheduled-round-exceeds-weekly-limit.md) | `tests/node/test_coordinator_faults.py::test_weekly_limit_counts_a_lost_round_that_was_scheduled_in_the_backup` |
-| [A restore returned to algorithm 2, so the next merge had no noise](restore-returns-to-an-earlier-algorithm.md) | `tests/cluster/test_restored_algorithm_version.py::test_only_a_revocation_record_shows_that_a_stopped_node_was_not_upgraded` |
-| [A restore deployed a worse version](restore-reverts-best-version.md) | `tests/cluster/test_restored_decisions.py::test_best_version_outlasts_the_restore_of_an_earlier_and_then_a_later_backup` |
-| [A restore brought back deleted weights that no record named](restore-revives-deleted-orphans.md) | `tests/cluster/test_repeated_recoveries.py::test_deleted_replicas_that_no_backup_names_are_deleted_again` |
-| [A restore accepted a clock that preceded its backup](restore-with-clock-behind.md) | `tests/cluster/test_repeated_recoveries.py::test_restore_without_a_record_refuses_a_clock_that_precedes_the_backup` |
+| [A restore returned to algorithm 2, so the next merge had no noise](restore-returns-to-an-earlier-algorithm.md) | `tests/recovery` |
+| [A restore deployed a worse version](restore-reverts-best-version.md) | `tests/recovery` |
+| [A restore brought back deleted weights that no record named](restore-revives-deleted-orphans.md) | `tests/recovery` |
+| [A restore accepted a clock that preceded its backup](restore-with-clock-behind.md) | `tests/recovery` |
 | [The voters waited for a removed voter that a backup listed](restored-voter-blocks-start.md) | `tests/cluster/test_node_retirement.py::test_start_does_not_wait_for_a_removed_voter_that_a_backup_lists` |
 | [New credentials listed retired nodes](retired-endpoints-in-new-credentials.md) | `tests/cluster/test_certificate_revocation.py::test_new_credentials_omit_retired_nodes` |
 | [`start_round` continued a round that `load_version` had ended](round-continues-after-load-version.md) | `tests/torch/test_member_checkpoints.py::test_start_round_does_not_continue_a_round_that_load_version_ended` |
 | [The scrub was slowest on a damaged disk](scrub-pauses-on-a-damaged-disk.md) | `tests/storage/test_disk_faults.py::test_scrub_does_not_pause_after_a_corrupt_replica` |
 | [The scrub slept 49 times as long as a stalled read](scrub-sleeps-after-stalled-read.md) | `tests/storage/test_disk_faults.py::test_scrub_continues_after_a_slow_read` |
 | [A second `replace-authority` in one round dropped recorded samples](second-authority-drops-samples.md) | `tests/client/test_inheritance.py::test_round_that_spans_two_replaced_authorities_keeps_all_recorded_samples` |
-| [A second restore undid a prune](second-restore-undoes-prune.md) | `tests/cluster/test_restored_decisions.py::test_prune_outlasts_the_restore_of_an_earlier_and_then_a_later_backup` |
+| [A second restore undid a prune](second-restore-undoes-prune.md) | `tests/recovery` |
 | [Personalisation on several ranks changed their random state](shard-selection-draws-random-numbers.md) | `tests/torch/test_member_ranks.py::test_personalization_fits_the_classes_of_every_rank` |
 | [A healthy federation shared the backoff of a crashing one](shared-merge-backoff.md) | `tests/node/test_merge_attempts.py::test_merges_that_failed_twice_run_one_at_a_time` |
 | [A member that uploaded without reporting prevented every approval](silent-member-blocks-approval.md) | `tests/api/test_version_status.py::test_member_that_uploads_without_reports_delays_the_first_approval_by_one_round` |
@@ -363,7 +363,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A sparsely trained tensor added noise to a repeated merge](sparse-change-adds-noise.md) | `tests/end_to_end/test_differencing.py::test_sparse_change_gets_noise_only_if_it_is_repeated` |
 | [`derive_spec` failed on unusual second outputs](spec-of-unusual-outputs.md) | `tests/torch/test_derive_spec.py::test_units_of_a_second_output_keep_their_order` |
 | [Spooled request bodies ignored the disk reserve](spooled-bodies-ignore-disk-reserve.md) | `tests/node/test_bodies.py::test_spooled_body_leaves_space_for_the_metadata_store` |
-| [A record that was older than the backup withdrew a version](stale-record-withdraws-version.md) | `tests/cluster/test_repeated_recoveries.py::test_record_that_is_older_than_the_backup_withdraws_nothing` |
+| [A record that was older than the backup withdrew a version](stale-record-withdraws-version.md) | `tests/recovery` |
 | [One stalled disk removed every alert from the metrics](stalled-disk-hides-alerts.md) | `tests/monitoring/test_health.py::test_healthy_node_exports_alerts_while_the_disk_of_another_stalls` |
 | [Nothing replaced the replicas of a node whose reads all blocked](stalled-disk-is-not-repaired.md) | `tests/storage/test_disk_faults.py::test_replicas_of_a_node_whose_reads_all_block_are_copied_to_other_nodes` |
 | [One retry could block the retries of other federations](stalled-retry-blocks-others.md) | `tests/node/test_merge_attempts.py::test_retry_that_never_ends_does_not_block_another` |
@@ -375,7 +375,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A corrupt input was reported as `merge_failed`](task-error-loses-its-code.md) | `tests/node/test_coordinator_faults.py::test_input_that_a_task_finds_corrupt_is_the_delay_reason` |
 | [A transient read error doubled a member's weight](transient-error-pads-one-rank.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |
 | [`cluster nodes --wait` missed one truncated replica among many](truncated-replica-among-many.md) | `tests/storage/test_chunk_store.py::test_check_compares_all_sizes_while_time_remains` |
-| [Two restores removed a webhook that had replaced another](two-restores-remove-a-replaced-webhook.md) | `tests/cluster/test_restored_webhooks.py::test_restores_remove_exactly_the_removed_webhooks` |
+| [Two restores removed a webhook that had replaced another](two-restores-remove-a-replaced-webhook.md) | `tests/recovery` |
 | [A cluster with two voters raised no alert](two-voters-raise-no-alert.md) | `tests/cluster/test_voter_redundancy.py::test_alert_fires_while_the_cluster_has_two_voters` |
 | [An approval with an unconfirmed clock disabled the limit on withdrawals](unconfirmed-clock-sets-review-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_approval_time` |
 | [A node that started without a peer stored round times from its own clock](unconfirmed-clock-sets-round-times.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_round_time` |
