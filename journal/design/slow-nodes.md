@@ -34,4 +34,6 @@ single runs on a 32-core Xeon at a load between 16 and 100, so only large differ
 Two wrong assumptions showed in the logs. Aborting the pending transfers only started those that were queued behind them, which cost 7 s.
 And a slow coordinator marked a fast node, because that node's answer had not got through. It now marks only itself.
 
-**Open.** A coordinator at 1 Mbit/s can cost more than 10 s beyond a dead one.
+**Open.** A coordinator at 1 Mbit/s can cost more than 10 s beyond a dead one. In two more runs on an idle machine, the version was published after 11 s
+(the waiting member saw it after 25 s) and after 97 s. In the second, the successor merged in 2.4 s, but every metadata request was slow, probably
+because the slow node was etcd's leader. Moving the leadership off a marked node has not been tried.
