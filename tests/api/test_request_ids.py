@@ -1,6 +1,7 @@
 """A request takes effect at most once, and never over a later one."""
 
 import asyncio
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from functools import partial
@@ -19,6 +20,8 @@ from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState,
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
+from fedmerge.rounds.recovery import suspension
+from fedmerge.rounds.repository import Repository
 from tests.api.federation import Federation, create_tensors, create_update, get_error
 from tests.formats.test_backbone import parse_spec
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -249,6 +252,11 @@ SCENARIOS = {
         remove_successor_member,
     ),
     "replace_token": (None, *[lambda f: f.operator.rotate_token("c", f.directory)] * 2),
+    "confirm_members": (
+        None,
+        lambda f: f.operator.confirm_members(),
+        lambda f: f.operator.rotate_token("c", f.directory),
+    ),
     "change_round": (
         None,
         lambda f: f.operator.change_round(deadline_seconds=900),
@@ -292,6 +300,15 @@ def read_state(cluster, federation):
     return audit_entries, None if is_purging else asyncio.run(list_entries())
 
 
+async def suspend_members(cluster, name):
+    """Write what a recovery without commit logs does."""
+    record = suspension.Suspension(position=(0, 0), epoch_number=0, missing_logs=(), required_log_count=0)
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        await Repository(store, time.time).run_transaction(
+            partial(suspension.suspend_members, name=name, suspension=record, keeps_approvals=True)
+        )
+
+
 def is_staged(cluster, model_id):
     async def read_entry():
         async with cluster.nodes["node-1"].config.create_store() as store:
@@ -324,6 +341,8 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
         AttemptRecorder(is_delivered, is_delivered),
     )
     set_up, send_first, send_later = SCENARIOS[route_name]
+    if route_name == "confirm_members":
+        asyncio.run(suspend_members(cluster, federation.name))
     if set_up:
         set_up(federation)
     with recorder.record_attempt():
