@@ -28,6 +28,7 @@ def test_responses_match_their_documented_schemas(create_federation):
         "round": 2,
         "upload_id": federation.upload("a", 5, 1)["a"].upload_id,
         "member": "c",
+        "digest": "0" * 64,
     }
     calls = [
         ("start_upload", "b", create_update(6, 1).describe().model_dump_json()),
@@ -45,6 +46,7 @@ def test_responses_match_their_documented_schemas(create_federation):
     error_statuses = {
         ("list_inputs", "a"): 403,
         ("download_mean_step", None): 404,
+        ("download_reference_inputs", None): 404,
         ("download_refitted_classifier", None): 404,
     }
     for name, caller, body in calls:

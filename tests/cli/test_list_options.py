@@ -49,6 +49,6 @@ def test_repeated_events_option_subscribes_to_every_event(start_cluster):
 
 def test_repeated_file_option_adds_the_classes_of_every_file(create_federation, tmp_path):
     options = get_options(create_federation(spec=SPEC))
-    paths = write_list_files(tmp_path, "quince\n", "fennel\n")
+    paths = write_list_files(tmp_path, "4006381333931\n", "4011\n")
     run_json_command("catalog", "add", *repeat_option("--file", *paths), *options)
-    assert run_json_command("catalog", "show", *options)["class_names"][-2:] == ["quince", "fennel"]
+    assert run_json_command("catalog", "show", *options)["class_names"][-2:] == ["4006381333931", "4011"]

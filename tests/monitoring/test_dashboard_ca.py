@@ -11,6 +11,7 @@ def test_browser_refuses_a_certificate_of_the_cluster_for_another_address(start_
     cluster, directory = start_cluster(node_count=2), ClusterDirectory(tmp_path / "other-addresses")
     directory.provision_hosts(["127.0.0.2", "127.0.0.3", "a.invalid"], 8440)
     shutil.copy(cluster.bundles.path / "ca.pem", directory.path)
+    shutil.copy(cluster.operator_config_path, directory.operator_config_path)
     directory.renew_certificates()
     shutil.copy(directory.dashboard_ca_path, cluster.bundles.path)
     with open_browser(cluster) as browser:

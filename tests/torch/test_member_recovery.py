@@ -28,7 +28,8 @@ def test_round_continues_across_recoveries_from_every_stage(start_cluster, tmp_p
 
     version = members[3].start_round()
 
-    assert [item.digest for item in version.manifest.inputs] == [r.digest for r in (*receipts, lost_receipt)]
+    resent_digest = members[3].client.get_uploaded_digest(lost_receipt.digest)
+    assert [item.digest for item in version.manifest.inputs] == [*(r.digest for r in receipts), resent_digest]
 
 
 def test_unfinished_round_continues_if_only_the_number_of_its_base_was_lost(start_cluster, tmp_path, caplog):
