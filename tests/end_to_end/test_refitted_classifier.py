@@ -168,6 +168,7 @@ def test_classifier_is_repaired_after_a_lost_disk_and_deleted_with_its_federatio
         cluster.delete_disk(name)
         cluster.restart(name)
         wait_until(lambda: all(len(list_replicas(cluster, key)) == 2 for key in stored_ids), "the repair")
+        federation.operator.transport.send_request("forget_absent_volumes", node=name)
     operator = federation.operator
     assert operator.verify_model(operator.download_model(0, refitted=True)).refitted_by == 1
     assert operator.delete_federation(confirm=federation.name).state == "complete"

@@ -48,7 +48,7 @@ def check_transition(
     required = compute_configured_redundancy([*others, node.model_copy(update={"state": state})])
     if state is NodeState.DRAINING and not required.is_met_by(coverage):
         remaining = Redundancy(len(coverage.hosts), len(coverage.zones))
-        message = f"Draining {node.name} would leave {remaining} that take replicas; expected {required}."
+        message = f"Draining {node.name} would leave {remaining} that answer; replicas need {required}."
         raise ConflictError("too_few_nodes", message)
     voter_count = sum(other.is_member and other.etcd_url in voting_urls for other in others)
     if state is NodeState.REMOVED and node.etcd_url and voter_count < MIN_VOTER_COUNT:

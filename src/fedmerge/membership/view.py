@@ -230,8 +230,7 @@ class Membership:
             serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))
             disk_ids = {*stored.replaced_disk_ids, stored.disk_id} - {record.disk_id, ""}
             changes |= {"certificate_serials": serials, "replaced_disk_ids": tuple(sorted(disk_ids))}
-            if stored.required_replica_count:  # Otherwise an earlier release has created the record.
-                changes |= stored.model_dump(include={"zone", "required_replica_count"})
+            changes |= stored.model_dump(include={"zone", "required_replica_count"}, exclude_none=True)
             if record.zone not in (None, changes["zone"]):
                 logger.warning("The node is in zone %s; zone in node.toml is ignored", stored.zone)
             record = stored.model_copy(update=changes)
