@@ -13,6 +13,7 @@ import pytest
 import urllib3
 
 from fedmerge import UploadRejectedError
+from fedmerge.node.config import NodeConfig
 from tests.api.federation import Federation
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.support.cluster import FaultCluster
@@ -108,6 +109,9 @@ def publish_on_two_followers(cluster, *federations, round_count=1):
     for federation in federations:
         for index in range(round_count):
             federation.publish_round(10 * index)
+    for index, node in enumerate(map(cluster.nodes.get, others)):  # A third host would get a third replica.
+        config = NodeConfig.read_unresolved(node.config_path)
+        config.model_copy(update={"host": holders[index % 2]}).save(node.config_path)
     cluster.restart(*others)
     for name in holders:
         cluster.write_control(f"{name}.disk-full")
@@ -130,7 +134,7 @@ def cut_off_coordinator(cluster, federation, names):
 
 
 def test_coordinator_that_is_cut_off_from_an_old_base_resigns(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=5)
+    cluster = start_cluster(node_count=5, replica_count=2)
     federation = Federation(cluster, tmp_path)
     holders = publish_on_two_followers(cluster, federation)
     federation.publish_round(10)
