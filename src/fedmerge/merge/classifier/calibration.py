@@ -13,6 +13,7 @@ from fedmerge.merge.graph import MergePlan
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.shares import get_size_class
 
+_MIN_GAUSSIAN_SCALE = 0.9
 _SATURATED_SEPARATION = 5.77
 """√(2 · 24 · ln 2). Beyond it, the Gaussian probability of a class at its mean is 1 in float32."""
 
@@ -43,11 +44,17 @@ def measure_calibration(
         rich_deviation = max(2 * deviation / (1 + ratio), minimum)
         if is_measured:
             gain = min(separation, _SATURATED_SEPARATION) * (1 - ratio)
-            weight = fraction * fraction * fraction * fraction
-            rich_deviation += weight * (deviation + parameters.measured_scale * gain - rich_deviation)
+            if ratio:  # A base that needs far less than its Gaussian scale has an optimistic separation.
+                gain *= _raise_to_fourth(min(deviation / base.separation / _MIN_GAUSSIAN_SCALE, 1))
+            excess = deviation + parameters.measured_scale * gain - rich_deviation
+            rich_deviation += _raise_to_fourth(fraction) * max(excess, 0)
         return fraction * rich_deviation + (1 - fraction) * scarce_deviation
 
     return choose_deviation
+
+
+def _raise_to_fourth(value: float) -> float:
+    return value * value * value * value
 
 
 def compute_sample_fraction(plan: MergePlan, weight_count: int) -> float:
