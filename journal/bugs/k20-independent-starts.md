@@ -1,4 +1,4 @@
-# The first version from independent starts is worse than the members' models (open)
+# The first version from independent starts is worse than the members' models
 
 **Found by.** The project's records.
 
@@ -30,5 +30,6 @@ their own networks' features, and nobody can evaluate the merged one before it i
 The last is the [sequential regression](../design/merge-accuracy.md) without data. It takes the covariance of a member's outputs with the merged
 ones from the Kronecker factors, passes it through the ReLU's arc-cosine kernel, and expresses the member's next layer in the merged channels.
 
-**Test.** `test_first_version_from_independent_starts_beats_most_members_of_a_deep_network` in `tests/merge/test_trained_networks.py`,
-which is expected to fail.
+**Fix.** The merge measures the class means on [reference inputs](../design/reference-inputs.md).
+
+**Test.** `test_first_version_from_independent_starts_beats_most_members_of_a_deep_network` in `tests/merge/test_trained_networks.py`.
