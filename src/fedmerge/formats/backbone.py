@@ -8,13 +8,15 @@ import math
 import zlib
 from collections.abc import Mapping, Sequence
 from functools import cached_property
-from typing import Self
+from itertools import zip_longest
+from typing import TYPE_CHECKING, Self
 
-import numpy as np
 from pydantic import Field, NonNegativeInt, PositiveInt
 
-from fedmerge.formats.dtypes import Array
 from fedmerge.formats.schema import Schema
+
+if TYPE_CHECKING:  # Commands that only parse a spec start without NumPy.
+    from fedmerge.formats.dtypes import Array
 
 MAX_OPERATION_COUNT = 16_384
 MAX_ELEMENT_COUNT = 1 << 27
@@ -40,13 +42,15 @@ class Constant(Schema):
     values: str
 
     @classmethod
-    def from_array(cls, array: Array) -> Self:
+    def from_array(cls, array: "Array") -> Self:
         content = zlib.compress(array.astype("<f4").tobytes(), 9)
         return cls(shape=array.shape, values=base64.b64encode(content).decode())
 
-    def decode_array(self) -> Array:
+    def decode_bytes(self) -> bytes:
         content = zlib.decompressobj().decompress(base64.b64decode(self.values), 4 * math.prod(self.shape))
-        return np.frombuffer(content, "<f4").reshape(self.shape)
+        if len(content) != 4 * math.prod(self.shape):
+            raise ValueError(f"it has {len(content)} bytes for the shape {self.shape}")
+        return content
 
 
 class FirstLayer(Schema):
@@ -125,7 +129,7 @@ class Backbone(Schema):
             raise ValueError(f"the backbone's constants have {size} bytes; the limit is {MAX_CONSTANT_BYTES}")
         for index, constant in enumerate(self.constants):
             try:
-                constant.decode_array()
+                constant.decode_bytes()
             except (ValueError, zlib.error) as error:
                 raise ValueError(f"backbone constant {index} is invalid: {error}") from None
         shapes, last = self.infer_shapes(tensor_shapes), len(self.operations) - 1
@@ -147,6 +151,13 @@ def infer_shape(operator: str, shapes: Sequence[Shape], attributes: Sequence[int
     return shape
 
 
+def _broadcast_shapes(*shapes: Sequence[int]) -> Shape:
+    axes = [{*lengths} - {1} for lengths in zip_longest(*(shape[::-1] for shape in shapes), fillvalue=1)]
+    if any(len(lengths) > 1 for lengths in axes):
+        raise ValueError(f"the shapes {list(shapes)} do not broadcast")
+    return tuple(max(lengths, default=1) for lengths in reversed(axes))
+
+
 def _check_size(shape: Shape) -> None:
     if len(shape) > _MAX_AXIS_COUNT or not 0 < math.prod(shape) <= MAX_ELEMENT_COUNT:
         raise ValueError(f"a value has the shape {shape}; expected 1 to {MAX_ELEMENT_COUNT} elements")
@@ -157,12 +168,12 @@ def _apply_shape_rule(operator: str, shapes: Sequence[Shape], attributes: Sequen
         case _, [shape], [] if operator in UNARY_OPERATORS:
             return shape
         case _, [_, _], [] if operator in BINARY_OPERATORS:
-            return np.broadcast_shapes(*shapes)
+            return _broadcast_shapes(*shapes)
         case "where", [_, _, _], []:
-            return np.broadcast_shapes(*shapes)
+            return _broadcast_shapes(*shapes)
         case "reshape", [shape], _ if math.prod(shape) == math.prod(attributes):
             return tuple(attributes)
-        case "broadcast", [shape], _ if np.broadcast_shapes(shape, attributes) == tuple(attributes):
+        case "broadcast", [shape], _ if _broadcast_shapes(shape, attributes) == tuple(attributes):
             return tuple(attributes)
         case "permute", [shape], _ if sorted(attributes) == list(range(len(shape))):
             return tuple(shape[axis] for axis in attributes)

@@ -42,7 +42,8 @@ class Interpreter:
                 tensor = read_tensor(backbone.tensor_names[attributes[0]])
                 self._static_values[index] = tensor.astype(np.float32, copy=False)
             elif operator == "constant":
-                self._static_values[index] = backbone.constants[attributes[0]].decode_array()
+                item = backbone.constants[attributes[0]]
+                self._static_values[index] = np.frombuffer(item.decode_bytes(), "<f4").reshape(item.shape)
             elif index not in dependents:
                 self._run_operation(index, self._static_values)
 
