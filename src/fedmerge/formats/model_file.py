@@ -134,7 +134,7 @@ class ModelArrays(ArraysWithMetadata):
         """Name the rows of a model without class names as the first classes of ``spec``, if that has any."""
         if spec is None or spec.class_names is None or self.class_names is not None:
             return self
-        names = spec.class_tensor_names
+        names = ClassTensors(spec.class_tensor_names)
         counts = {names.count_classes(name, np.shape(self.get(name, 0))) for name in names}
         if len(counts) != 1 or not 0 < (class_count := counts.pop()) <= len(spec.class_names):
             return self  # Another architecture, which the validation of the tensors reports.
