@@ -2,12 +2,14 @@ import asyncio
 import hmac
 import time
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from fedmerge.client import OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster import backup
+from fedmerge.cluster.recovery.restore import restore_metadata
 from fedmerge.errors import LimitExceededError
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Put
@@ -17,6 +19,7 @@ from fedmerge.rounds.repository import Repository
 from tests.api.federation import Federation, create_update
 from tests.monitoring.receiver import Receiver
 from tests.support.commands import assert_command_fails, run_command, run_json_command
+from tests.support.restores import delete_commit_logs, delete_metadata
 from tests.support.waiting import wait_until, wait_until_async
 
 
@@ -154,7 +157,7 @@ async def test_outbox_is_bounded_by_coalescing_and_by_retention(tmp_path, receiv
         assert [status.pending_count for status in statuses] == [2] + [1] * (webhooks.MAX_WEBHOOK_COUNT - 1)
 
         later = Repository(store, lambda: time.time() + delivery.RETENTION_SECONDS + 1)
-        task = asyncio.create_task(delivery.deliver_webhooks(later))
+        task = asyncio.create_task(delivery.deliver_webhooks(later, mock.AsyncMock()))
         await wait_until_async(is_outbox_empty)
         task.cancel()
         await asyncio.wait([task])
@@ -176,7 +179,7 @@ async def test_webhook_from_a_backup_with_higher_revisions_receives_new_events(t
         await store.commit([], [Put(key.path, key.encode_record(record))])
         repository = Repository(store, time.time)
         await repository.run_transaction(publish_version)
-        task = asyncio.create_task(delivery.deliver_webhooks(repository))
+        task = asyncio.create_task(delivery.deliver_webhooks(repository, mock.AsyncMock()))
         events = await wait_until_async(receiver.list_accepted_events)
         task.cancel()
         await asyncio.wait([task])
@@ -199,10 +202,10 @@ def test_each_refusal_is_posted_to_the_unchanged_url(start_cluster, tmp_path, re
 @pytest.mark.anyio
 async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_path, receiver):
     cluster = start_cluster(node_count=2)
-    cluster.kill(*cluster.nodes)
+    delete_commit_logs(cluster)
+    delete_metadata(cluster)
     webhook = Webhook(url=receiver.origin, secret="s", events=["version_published"])
-    for name in ("source", "restored"):
-        create_database(tmp_path / name)
+    create_database(tmp_path / "source")
     async with SqliteStore(tmp_path / "source") as store:
         for _ in range(6):  # The restored store gives this revision to a pending event.
             revision = await store.commit([], [Put("unrelated", b"")])
@@ -217,8 +220,8 @@ async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_p
         await store.commit([], [Put(key.path, key.encode_record(record))])
         event_ids = [entry.event.id for entry in await webhooks.read_outbox(store)]
         await backup.back_up_metadata(store, tmp_path / "backup")
-    async with SqliteStore(tmp_path / "restored") as store:
-        await backup.restore_metadata(store, tmp_path / "backup", cluster.nodes["node-1"].config)
+    await restore_metadata(config := cluster.nodes["node-1"].config, tmp_path / "backup")
+    async with config.create_store() as store:
         (subscription,) = await webhooks.read_subscriptions(store)
         pending = filter(subscription.is_pending, await webhooks.read_outbox(store))
         assert [entry.event.id for entry in await webhooks.read_outbox(store)] == event_ids
@@ -229,10 +232,10 @@ async def test_restore_keeps_pending_events_and_their_order(start_cluster, tmp_p
 @pytest.mark.parametrize("has_delivery_attempt", [False, True])
 async def test_restore_sends_no_event_from_before_the_webhook(start_cluster, tmp_path, has_delivery_attempt):
     cluster = start_cluster(node_count=2)
-    cluster.kill(*cluster.nodes)
+    delete_commit_logs(cluster)
+    delete_metadata(cluster)
     webhook = Webhook(url="http://127.0.0.1:1", secret="s", events=["version_published"])
-    for name in ("source", "restored"):
-        create_database(tmp_path / name)
+    create_database(tmp_path / "source")
 
     async def publish_version(transaction, version):
         transaction.add_event("version_published", "f", version=version)
@@ -254,8 +257,8 @@ async def test_restore_sends_no_event_from_before_the_webhook(start_cluster, tmp
         expected_ids = await list_pending_ids(store)
         await backup.back_up_metadata(store, tmp_path / "backup")
     assert {name: len(ids) for name, ids in expected_ids.items()} == {"chat": 3, "deploy": 2}
-    async with SqliteStore(tmp_path / "restored") as store:
-        await backup.restore_metadata(store, tmp_path / "backup", cluster.nodes["node-1"].config)
+    await restore_metadata(config := cluster.nodes["node-1"].config, tmp_path / "backup")
+    async with config.create_store() as store:
         assert await list_pending_ids(store) == expected_ids
 
 
