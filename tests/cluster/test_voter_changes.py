@@ -190,7 +190,7 @@ async def test_survivor_does_not_start_before_force_quorum_has_finished(cluster)
     await wait_for_voters(cluster, A)
     cluster.nodes[A].stop()
     delete_disks(cluster, B, C)
-    with mock.patch.object(recovery, "recover_federations", side_effect=OSError), pytest.raises(OSError):
+    with mock.patch.object(recovery, "recover_metadata", side_effect=OSError), pytest.raises(OSError):
         await recovery.force_single_voter(cluster.nodes[A].config)
     start_with_empty_logs(cluster, A)
     wait_for_message(cluster, A, "did not finish", unexpected="Resuming")
