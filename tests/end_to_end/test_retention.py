@@ -1,11 +1,16 @@
 """``--keep-inputs`` and ``--keep-versions`` bound the disks, and remove nothing that is still needed."""
 
+import asyncio
+import time
 from functools import cache, partial
 
 import pytest
 
 from fedmerge import read_model
 from fedmerge.errors import FedmergeError
+from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.retention import read_retention
+from fedmerge.storage.object_index import CatalogMirror
 from tests.end_to_end.test_deletion import list_stored_ids
 from tests.history.workload import FederationSettings
 from tests.support.commands import assert_command_fails, run_json_command
@@ -26,6 +31,19 @@ def run_fine_tuning_round(federation):
 def list_removed_versions(federation):
     entries = [item for item in federation.operator.list_audit_entries() if item.action == "versions_removed"]
     return sorted(number for entry in entries for number in entry.details["versions"])
+
+
+def wait_for_deleted_files(cluster, federation):
+    """Wait until the removed versions' objects have tombstones, and have left all disks."""
+
+    async def check_deletion():
+        async with cluster.nodes["node-1"].config.create_store() as store:
+            retention = await read_retention(Repository(store, time.time), federation.name)
+            mirror = CatalogMirror(store)
+            await mirror.refresh()
+        return not retention.has_undeleted_files and list_stored_ids(cluster) == mirror.entries.keys()
+
+    wait_until(lambda: asyncio.run(check_deletion()), "the deletion of the removed versions' files")
 
 
 def test_disks_stop_growing_and_keep_the_deployed_version_and_late_bases(start_cluster, tmp_path):
@@ -69,8 +87,13 @@ def test_versions_keep_the_tensors_that_they_share_with_removed_ones(start_clust
         run_fine_tuning_round(federation)
     object_ids = list_stored_ids(cluster)
     federation.operator.change_retention(keep_versions=1)
-    wait_until(lambda: list_stored_ids(cluster) < object_ids, "the removal of unshared objects")
-    assert list_removed_versions(federation) == [1, 2, 3, 4]
+    assert wait_until(lambda: list_removed_versions(federation)) == [1, 2, 3, 4]
+    wait_for_deleted_files(cluster, federation)
+    assert list_stored_ids(cluster) < object_ids
     cluster.restart(*cluster.nodes)  # Empties the caches.
+    assert all(federation.clients["member-00"].download_model(number).exists() for number in range(5, 10))
     run_fine_tuning_round(federation)
-    assert all(federation.clients["member-01"].download_model(number).exists() for number in range(5, 11))
+    wait_until(lambda: list_removed_versions(federation) == [1, 2, 3, 4, 5], "the removal of version 5")
+    wait_for_deleted_files(cluster, federation)
+    cluster.restart(*cluster.nodes)
+    assert all(federation.clients["member-01"].download_model(number).exists() for number in range(6, 11))
