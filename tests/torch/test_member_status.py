@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from fedmerge import UnavailableError, UploadRejectedError
-from fedmerge.rounds.review.score_comparison import Comparison, is_refit_preferred
+from fedmerge.rounds.review.score_comparison import Comparison, can_replace, is_refit_preferred
 from fedmerge.torch import Member, load_model
 from fedmerge.torch.member import base_monitor
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -35,12 +35,27 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
         receipts = [upload_update(index, *arguments)[1] for index in range(4)]
         return alliance.clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
 
+    def measure_scores(version):
+        model = create_model()
+        load_model(model, alliance.operator.download_model(version))
+        for index in range(4):
+            inputs, labels = map(torch.cat, zip(*create_batches(index + 100), strict=True))
+            is_correct = (model(inputs).argmax(dim=1) == labels).double()
+            yield float((labels.bincount(is_correct) / labels.bincount()).mean())
+
+    def select_version(is_preferred, version, reference):
+        """The task is so easy that the versions differ by single held-out samples."""
+        scores = zip(list(measure_scores(version)), list(measure_scores(reference)), strict=True)
+        return version if is_preferred([Comparison(*pair, 96) for pair in scores]) else reference
+
     good, bad = run_round(), run_round((1, 2, 3, 0))
     member, model = create_member(0, create_batches(0))
     deployed = member.load_version()
     assert alliance.operator.get_version(good).status == "approved"
     assert deployed == member.client.get_best_version()
-    assert (deployed.number, deployed.is_refitted) == (good.number, False)
+    refitted = replace(alliance.operator.get_version(0), is_refitted=True)
+    expected = select_version(is_refit_preferred, refitted, good)
+    assert (deployed.number, deployed.is_refitted) == (expected.number, expected.is_refitted)
     np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(deployed))
     inputs, labels = map(torch.cat, zip(*create_batches(7, sample_count=4000), strict=True))
     assert (model(inputs).argmax(dim=1) == labels).float().mean() > 0.95
@@ -57,18 +72,10 @@ def test_members_withdraw_a_version_of_wrong_labels_and_continue_from_the_approv
     loaded = [create_member(index, create_batches(index))[0].load_version() for index in range(4)]
     assert alliance.operator.get_version(recovered).status == "approved"
 
-    def measure_scores(version):
-        load_model(model, alliance.operator.download_model(version))
-        for index in range(4):
-            inputs, labels = map(torch.cat, zip(*create_batches(index + 100), strict=True))
-            is_correct = (model(inputs).argmax(dim=1) == labels).double()
-            yield float((labels.bincount(is_correct) / labels.bincount()).mean())
-
-    # The two candidates for the best version differ by single held-out samples.
     refitted = replace(starts[3], is_refitted=True)
-    scores = [list(measure_scores(version)) for version in (refitted, recovered)]
-    comparisons = [Comparison(*pair, 96) for pair in zip(*scores, strict=True)]
-    assert loaded == [refitted] * 3 + [refitted if is_refit_preferred(comparisons) else recovered]
+    assert loaded[:3] == [deployed if deployed.is_refitted else refitted] * 3
+    candidate = select_version(is_refit_preferred, refitted, recovered)
+    assert loaded[3] == select_version(can_replace, candidate, loaded[0])
 
 
 def test_training_outlasts_an_outage_and_ends_when_its_base_is_withdrawn(

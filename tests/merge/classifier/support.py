@@ -75,10 +75,11 @@ class GaussianFederation:
     def merge_updates(self, updates, **options):
         return merge_updates(self.spec, updates, base_model=self.base, **options)
 
-    def run_round(self, classes=None, change=0.0):
+    def run_round(self, classes=None, change=0.0, step=1.0):
+        """``backbone`` is no tensor of the model, so the caller passes the ``step`` that the merge takes."""
         backbone = self.draw_backbone(change)
         self.base = self.merge_updates(self.create_updates(classes, backbone=backbone)).tensors
-        self.backbone = backbone
+        self.backbone = step * backbone + (1 - step) * self.backbone
 
     def create_best_classifier(self):
         weight = (self.centers - 3) / self.deviations**2

@@ -30,8 +30,8 @@ def test_round_of_mostly_new_classes_learns_them_and_keeps_the_others(old_count)
 
 def test_round_of_only_four_new_classes_keeps_the_others():
     federation = GaussianFederation()
-    for classes in (np.arange(196), np.arange(196), np.arange(196, 200)):
-        federation.run_round(classes, change=0.2)
+    for classes, step in ((np.arange(196), 1), (np.arange(196), 1), (np.arange(196, 200), 1 / 8)):
+        federation.run_round(classes, change=0.2, step=step)
     assert federation.compute_accuracy(federation.base, np.arange(196)) > 0.85
     assert federation.compute_accuracy(federation.base, np.arange(196, 200)) > 0.6
 

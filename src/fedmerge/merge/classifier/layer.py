@@ -239,7 +239,7 @@ def _create_tensors(
         bias = bias - bias_scale * tensors[head.bias]
     if head.has_unit_rows:
         norm = float(np.median(compute_row_norms(sample_evenly(stored_weight, parameters.large_sample_size))))
-        weight = normalize_rows(fit_unit_rows(weight, classes, parameters), norm)
+        weight = normalize_rows(fit_unit_rows(weight, bias, classes, parameters), norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
     tensors[head.weight] = weight

@@ -9,6 +9,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head_rows import compute_row_norms, equalize_row_norms, normalize_rows
+from fedmerge.merge.classifier.discriminant import absorb_bias
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -27,12 +28,29 @@ _MAX_NORM = 0.995
 _POWER_STEP_COUNT = 64
 
 
-def fit_unit_rows(weight: Array, classes: GaussianClasses, parameters: ClassifierParameters) -> Array:
-    """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight``."""
+def fit_unit_rows(
+    weight: Array, bias: Array, classes: GaussianClasses, parameters: ClassifierParameters
+) -> Array:
+    """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight`` and ``bias``."""
+    sample = sample_evenly(classes.measured_classes, parameters.large_sample_size)
+    within = multiply_by_transpose(classes.whitening.root)
+    offsets = multiply_matrices(classes.means[sample], classes.whitening.root)
+    between = multiply_by_transpose(offsets) / np.float32(sample.size)
+    rows = weight.copy()
+    absorb_bias(rows, bias, classes, parameters)
+    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
+    if compute_row_norms(rows).max() > _MAX_NORM:
+        rows = _turn_rows(weight, classes, within, between, parameters)
+    moment = multiply_by_transpose(classes.center[None], add_to=within + between)
+    return equalize_row_norms(rows, _find_unused_axis(moment))
+
+
+def _turn_rows(
+    weight: Array, classes: GaussianClasses, within: Array, between: Array, parameters: ClassifierParameters
+) -> Array:
+    """Return centred rows below the norm 1, for a discriminant whose own rows are longer."""
     sample = sample_evenly(classes.measured_classes, parameters.large_sample_size)
     offsets = multiply_matrices(classes.means, classes.whitening.root)
-    within = multiply_by_transpose(classes.whitening.root)
-    between = multiply_by_transpose(offsets[sample]) / np.float32(sample.size)
     directions = normalize_rows(offsets + classes.center)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     deviation, separation = pairs.measure_margin(weight)
@@ -53,8 +71,7 @@ def fit_unit_rows(weight: Array, classes: GaussianClasses, parameters: Classifie
     rows = _equalize_cosines(rows, directions, sample, biases[:, None] / feature_norm)
     rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
     rows *= np.float32(min(scale, _MAX_NORM / compute_row_norms(rows).max()))
-    moment = multiply_by_transpose(classes.center[None], add_to=within + between)
-    return equalize_row_norms(rows, _find_unused_axis(moment))
+    return rows
 
 
 def _equalize_cosines(rows: Array, directions: Array, sample: Array, offsets: Array | float = 0.0) -> Array:
