@@ -24,6 +24,9 @@ On J₀ alone, the published hidden layers of a small MLP score 1.8 times the mi
 ## Other choices
 
 - **The shrinkage** keeps the inputs' spread ‖T̄ - T_k‖² at ρ = 0. Without it, such a layer would score 0 in either unit order.
+- **The minimum must not depend on ρ.** On seed 12 of the random federations, one reordered member widened the inputs' spread, which
+  raised ρ from 0 to 1. The unaligned layer then scored 58 against 160, and the guard published it. The constant ρ² D leaves the
+  spread around the plain mean as the minimum in both orders. Taking ρ from the aligned order would serialise the two solvers.
 - **Two unit orders.** Against the aligned inputs alone, the aligned candidate would always win. J is the lower of both sums, which
   costs a third pass over a layer whose units moved.
 - **The plain mean competes per layer.** A sum is additive, so that is at least as good, and publishing need not wait for all layers.

@@ -50,7 +50,7 @@ class ManualTerm:
     """One layer's term. ``plain_mean`` is the guard's baseline."""
 
     def __init__(self, layer, base, members):
-        self.layer, self.trust, self.extrapolation = layer, 1, 0
+        self.layer, self.trust, self.extrapolation, self.gain = layer, 1, 0, 0
         self.weights = np.array([read_matrix(member, layer, "weight/") for member in members])
         if f"fisher/{layer.weight}" in members[0]:
             fishers = np.array([read_matrix(member, layer, "fisher/") for member in members])
@@ -89,6 +89,7 @@ class ManualTerm:
         gradient = np.einsum("kij,kj->i", hessians, differences.reshape(len(SHARES), -1))
         offset = np.linalg.solve(hessians.sum(axis=0), gradient).reshape(base.shape)
         self.trust = int((importance * offset**2).sum() <= 2 * (importance * differences**2).sum())
+        self.gain = self.sum_squared_norms(differences) - self.sum_squared_norms(differences - offset)
         mean = moment[-1]
         covariance = moment - np.outer(mean, mean)
         inverse = np.linalg.inv(np.eye(len(mean)) + covariance / covariance.diagonal().mean())
@@ -103,7 +104,7 @@ class ManualTerm:
         matrix, norm = read_matrix(model, self.layer), self.sum_squared_norms
         targets, mean_target = self.weights + self.extrapolation, self.plain_mean + self.extrapolation
         shrinkage = norm(matrix - mean_target) + norm(mean_target - targets)
-        return self.trust * norm(matrix - targets) + (1 - self.trust) * shrinkage
+        return self.trust * norm(matrix - targets) + (1 - self.trust) * shrinkage + self.trust**2 * self.gain
 
 
 def perturb_tensor(model, name, deviation, seed=0):

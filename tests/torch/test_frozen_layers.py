@@ -128,7 +128,7 @@ def test_cluster_merges_replays_and_exports_members_that_freeze_different_layers
     options = ("--config", federation.operator_config_path, "--federation", federation.name)
     for round_index in range(3):
         for index, path in enumerate(federation.config_paths.values()):
-            model = freeze_parameters(create_model("resnet"), (2, 5, 5, 8)[index]).eval()
+            model = freeze_parameters(create_model("resnet"), (2, 8, 8, 11)[index]).eval()
             loader = create_loader(48, seed=index)
             member = Member(
                 path, model, loader, class_names=class_names, validation_loader=None if index else loader
@@ -146,6 +146,7 @@ def test_cluster_merges_replays_and_exports_members_that_freeze_different_layers
         version = member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
         assert len(version.manifest.inputs) == 4
 
+    # Three members train the last 8 parameters. The 3 before them keep the base's values, since one does.
     published = fedmerge.read_model(member.client.download_model(version))
     for name, parameter in freeze_parameters(initial, 8).named_parameters():
         assert np.array_equal(published[name], parameter.detach()) != parameter.requires_grad

@@ -1,9 +1,11 @@
 """The term of J of one layer with Kronecker importance, for W = [weight, bias] with its BatchNorm folded in:
 
-    ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + the activation penalty
+    ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + ρ² D + the activation penalty
 
 with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
-extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs.
+extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs. D is what
+that minimum gains over T. Without it, a worse unit order could score lower, since it spreads the inputs and
+so raises ρ. A layer without corrections has only the first sum.
 """
 
 import numpy as np
@@ -51,8 +53,9 @@ class KroneckerLayer:
             else (self._solve_bias_offset(), 1.0)
         )
         self._offset *= np.float32(self._trust)
-        self._target = self._mean
+        self._target, self._constant = self._mean, 0.0
         if has_shared_base:
+            self._constant = self._trust * self._objective.compute_gain(self._offset)
             factor = parameters.extrapolation_factor / damping_factor
             self._target = compute_extrapolation(
                 folded, self._mean + self._offset, factors.pooled_moments, factor
@@ -65,7 +68,9 @@ class KroneckerLayer:
 
     def evaluate(self, tensors: Arrays) -> float:
         matrix = self._folded.fold_tensors(tensors)
-        value = self._objective.evaluate(subtract_matrices(matrix, self._target), self._trust)
+        value = self._constant + self._objective.evaluate(
+            subtract_matrices(matrix, self._target), self._trust
+        )
         if self._activations:
             value += self._activations.compute_penalty(matrix, self._parameters.activation_penalty)
         return value

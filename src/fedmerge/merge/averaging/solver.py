@@ -180,11 +180,15 @@ class KroneckerObjective:
             total += self._sum_over_rows(partial(compute_right_term, stack)) + left_term
         return total
 
+    def compute_gain(self, offset: Array) -> float:
+        """Return ⟨X, B⟩ for X = ``offset``. For an iterate of the solver, that is J(W₀) - J(W₀ + X)."""
+        return dot_all(offset, self._right_side)
+
     def evaluate(self, offset: Array, trust: float) -> float:
         """Return J(W₀) - 2 ``trust`` ⟨X, B⟩ + ⟨X, H X⟩ for X = ``offset``. At 1, it is J(W₀ + X)."""
         value = self._center_value
         if offset.any():
-            value += self.compute_squared_norm(offset) - 2 * trust * dot_all(offset, self._right_side)
+            value += self.compute_squared_norm(offset) - 2 * trust * self.compute_gain(offset)
         return max(value, 0.0)
 
     def iterate_solver_steps(
