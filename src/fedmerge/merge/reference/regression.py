@@ -87,4 +87,5 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
     regression = fit_regression(features[:, :size], features[:, size:], ridge)
     error = measure_error(multiply_matrices(base_means, regression.matrix) + regression.offset)
     center = multiply_matrices(counts[None] / np.float32(sum_floats(counts)), means)
-    return 1 - error / (min(measure_error(center), measure_error(base_means)) or math.nan)
+    unchanged = base_means.take(read_tensor(keys.base_units), 1)  # In the input's unit order.
+    return 1 - error / (min(measure_error(center), measure_error(unchanged)) or math.nan)
