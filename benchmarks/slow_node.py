@@ -6,8 +6,10 @@ It needs root, iproute2 and etcd. Each node runs in a network namespace, and ``t
 """
 
 import argparse
+import asyncio
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -18,11 +20,20 @@ from pathlib import Path
 import numpy as np
 
 import fedmerge
+from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.formats.tensor_file import write_model_file
+from fedmerge.node.config import NodeConfig
 
 SPEC = fedmerge.create_mlp_spec((*[1024] * 17, 10))
 UPDATE_COUNT = 6
 HOSTS = [f"10.77.0.{index}" for index in range(1, 6)]
+# Whether the faulty node is the coordinator, and whether it is etcd's leader.
+ROLES = {
+    "worker": (False, False),
+    "leader": (False, True),
+    "coordinator": (True, False),
+    "both": (True, True),
+}
 
 
 def run_commands(*commands):
@@ -68,6 +79,22 @@ def start_nodes(directory, cleanup):
     run_commands(f"fedmerge cluster nodes --wait --config {directory}/operator.toml")
 
 
+async def move_leadership(directory, host):
+    """All five nodes vote."""
+    config = NodeConfig.load(directory / host / "node.toml")
+    async with config.create_etcd_gateway() as gateway:
+        members = await (client := MemberClient(gateway)).list_members(config.etcd_url)
+        successor = next(member for member in members if member.url == config.etcd_url)
+        for member in members:
+            await client.transfer_leadership(member, successor)
+
+
+def copy_logs(directory, log_directory):
+    log_directory.mkdir(parents=True, exist_ok=True)
+    for path in directory.glob("*.log"):
+        shutil.copy(path, log_directory)
+
+
 def create_inputs():
     generator = np.random.default_rng(0)
     base = {item.name: generator.standard_normal(item.shape, np.float32) for item in SPEC.tensors}
@@ -82,10 +109,12 @@ def create_inputs():
     return base, [fedmerge.Update.from_arrays(model, fisher, 1000, base_version=0) for model in models]
 
 
-def time_publication(base, updates, role, fault):
+def time_publication(base, updates, role, fault, log_directory):
     """Return the seconds from the fault and the round's deadline to the version, and its digest."""
     with tempfile.TemporaryDirectory() as root, ExitStack() as cleanup:
         start_nodes(directory := Path(root, "cluster"), cleanup)
+        if log_directory:
+            cleanup.callback(copy_logs, directory, log_directory)
         write_model_file(directory / "initial", base)
         operator = fedmerge.OperatorClient(
             directory / "operator.toml", "test", state_directory=f"{root}/state"
@@ -104,7 +133,10 @@ def time_publication(base, updates, role, fault):
         for path, update in zip(paths.values(), updates, strict=False):
             receipt = (client := fedmerge.Client(path, state_directory=f"{path}.state")).upload(update)
         coordinator = operator.get_cluster_status().coordinator
-        host = next(host for host in HOSTS if (host == coordinator) == (role == "coordinator"))
+        is_coordinator, is_leader = ROLES[role]
+        host = next(host for host in HOSTS if (host == coordinator) == is_coordinator)
+        leader = next(other for other in reversed(HOSTS) if (other == host) == is_leader)
+        asyncio.run(move_leadership(directory, leader))
         operator.change_round(deadline_seconds=0.001, round_number=1)
         start_time = time.monotonic()
         if fault == "dead":
@@ -120,14 +152,16 @@ def time_publication(base, updates, role, fault):
 def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", default=["none", "dead", "1mbit", "10mbit"])
-    parser.add_argument("--roles", nargs="+", default=["worker", "coordinator"])
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=list(ROLES))
+    parser.add_argument("--log-directory", type=Path)
     arguments = parser.parse_args()
     create_network()
     base, updates = create_inputs()
     expected_digest = fedmerge.merge_updates(SPEC, updates, base_model=base).model_digest
     for role, fault in itertools.product(arguments.roles, arguments.faults):
         try:
-            seconds, digest = time_publication(base, updates, role, fault)
+            log_directory = arguments.log_directory and arguments.log_directory / f"{role}-{fault}"
+            seconds, digest = time_publication(base, updates, role, fault, log_directory)
         except fedmerge.UnavailableError as error:
             print(f"{role}, {fault}: {error}", flush=True)
         else:

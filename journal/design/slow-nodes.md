@@ -34,6 +34,26 @@ single runs on a 32-core Xeon at a load between 16 and 100, so only large differ
 Two wrong assumptions showed in the logs. Aborting the pending transfers only started those that were queued behind them, which cost 7 s.
 And a slow coordinator marked a fast node, because that node's answer had not got through. It now marks only itself.
 
-**Open.** A coordinator at 1 Mbit/s can cost more than 10 s beyond a dead one. In two more runs on an idle machine, the version was published after 11 s
-(the waiting member saw it after 25 s) and after 97 s. In the second, the successor merged in 2.4 s, but every metadata request was slow, probably
-because the slow node was etcd's leader. Moving the leadership off a marked node has not been tried.
+## A slow coordinator or etcd leader
+
+That left a coordinator at 1 Mbit/s costing 25 to 97 s. The guess was that it also led etcd. The benchmark now chooses both roles, and
+its logs showed three more causes.
+
+1. **A cancelled request kept using the link.** aiohttp closes a connection gracefully, so its transport and the kernel still send every
+   buffered byte. One round of probes alone is 2 MB, or 16 s at that rate: the detector saturated the link that it measured. Abandoned
+   connections are now reset, and a marked node is not probed.
+2. **The slow node's announcement was lost** on its own link, so its successor used it as a worker and had to detect it again. Marks now
+   travel in every heartbeat, which also removed a route.
+3. **The slow node measured badly.** Most answers timed out, so the median was low and nobody was slow. Two voters now measure too, after
+   a late heartbeat. At least one of them is on the fast side.
+
+Single runs at 1 Mbit/s, at a load between 150 and 250, in seconds. A dead node took 9.5 (leader) and 11.2 (both roles).
+
+| Change | Leader | Coordinator | Both |
+| --- | --- | --- | --- |
+| None | 27.4 | 24.3 | 67.2 |
+| Resets, and the leadership moves off a marked node | 10.1 | | 22.9 |
+| Also marks in heartbeats, and no probes of marked nodes | | 17.1 | 17.9, 23.2 |
+| Also two observers | | 12.0, 22.5 | 16.9, 19.7 |
+
+Not built: pausing any leader whose commits are slow. On starved CPUs or slow disks every leader is, and elections would never end.

@@ -10,6 +10,7 @@ import pytest
 from aiohttp import web
 
 from fedmerge.cluster.certificates import CertificateAuthority
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError, UnavailableError
 from fedmerge.membership.peers import PeerClient, PeerUnreachableError, encode_peer_errors
 from fedmerge.membership.records import (
@@ -55,6 +56,16 @@ async def start_node(store, tmp_path):
         async def raise_error(request):
             raise node.error
 
+        async def read_body(request):
+            node.has_request.set()
+            await node.may_read.wait()
+            try:
+                node.body_sizes.put_nowait(len(await request.content.read()))
+            except ConnectionError:
+                node.body_sizes.put_nowait(None)
+            return web.Response()
+
+        node.has_request, node.may_read, node.body_sizes = asyncio.Event(), asyncio.Event(), asyncio.Queue()
         node.tls = authority.issue_certificate(name, "127.0.0.1", tmp_path)
         listener = socket.create_server(("127.0.0.1", 0))
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
@@ -64,6 +75,7 @@ async def start_node(store, tmp_path):
         node.membership = Membership(store, node.peers, node.record, tmp_path)
         application = web.Application(middlewares=[hold_request, encode_peer_errors])
         application.router.add_get("/fail", raise_error)
+        application.router.add_post("/body", read_body)
         node.membership.add_routes(application)
         runner = web.AppRunner(application, shutdown_timeout=0.1)
         await runner.setup()
@@ -87,6 +99,27 @@ async def test_silent_node_is_detected_and_its_pending_requests_fail(start_node)
     assert first.membership.list_live_nodes() == [first.record]
     second.is_answering.set()
     await wait_until_async(lambda: first.membership.is_live("second"))
+
+
+async def test_abandoned_request_stops_sending_its_body(start_node):
+    second, first = await start_node("second"), await start_node("first")
+    request = asyncio.create_task(
+        first.peers.request_bytes(second.record, "POST", "/body", data=bytes(2**25))
+    )
+    await second.has_request.wait()
+    await cancel_tasks([request])
+    second.may_read.set()
+    assert await second.body_sizes.get() is None
+
+
+async def test_slow_mark_reaches_a_node_that_was_silent_when_it_was_reported(start_node):
+    second, first = await start_node("second"), await start_node("first")
+    first.is_answering.clear()
+    await wait_until_async(lambda: not second.membership.is_live("first"))
+    first.membership.report_slow_nodes(["first"])
+    first.is_answering.set()
+    await wait_until_async(lambda: second.membership.is_link_slow("first"))
+    assert not second.membership.is_link_slow("second")
 
 
 async def test_invalid_heartbeat_does_not_end_the_monitoring_of_its_node(start_node, monkeypatch):

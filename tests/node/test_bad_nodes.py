@@ -1,7 +1,8 @@
 """One node that is short of memory, or whose link is slow, stalls no round, even if it is the coordinator."""
 
+import asyncio
 import json
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -9,7 +10,9 @@ from fedmerge import create_mlp_spec, merge_updates
 from fedmerge.formats.tensor_file import write_model_file
 from tests.api.federation import Federation, create_tensors, create_update
 from tests.node.test_coordinator_faults import ControlledCluster, wait_for_version
+from tests.support.etcd import find_leader
 from tests.support.links import Link
+from tests.support.waiting import wait_until
 
 SPEC = create_mlp_spec([400] * 7 + [3])  # Its results are not inline, and it has no early merge.
 SLOW_BYTES_PER_SECOND = 3000  # One layer then takes longer than the test waits.
@@ -56,9 +59,8 @@ def test_node_without_memory_stalls_no_round(held_round, role, control, content)
     held_round.release_and_check()
 
 
-@pytest.mark.parametrize("role", ["coordinator", "worker"])
-def test_node_with_a_slow_link_stalls_no_round(held_round, role):
-    cluster, name = held_round.cluster, held_round.choose_node(role)
+@contextmanager
+def slow_down_link(cluster, name):
     with ExitStack() as links:
 
         def start_relay(target_name):
@@ -70,4 +72,19 @@ def test_node_with_a_slow_link_stalls_no_round(held_round, role):
         cluster.write_control(f"{name}.relays", json.dumps({peer: start_relay(peer) for peer in peer_names}))
         for peer in peer_names:
             cluster.write_control(f"{peer}.relays", json.dumps({name: start_relay(name)}))
+        yield
+
+
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+def test_node_with_a_slow_link_stalls_no_round(held_round, role):
+    with slow_down_link(held_round.cluster, held_round.choose_node(role)):
         held_round.release_and_check()
+
+
+def test_etcd_leader_with_a_slow_link_is_replaced(tmp_path):
+    with ControlledCluster(tmp_path / "cluster", metadata="etcd") as cluster:
+        held_round = HeldRound(cluster, tmp_path)
+        cluster.wait_for_held_merge()
+        with slow_down_link(cluster, leader := asyncio.run(find_leader(cluster))):
+            wait_until(lambda: asyncio.run(find_leader(cluster)) != leader, "another leader")
+            held_round.release_and_check()

@@ -14,6 +14,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.membership.connector import ResettingConnector
 from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.transfers import Transfer, TransferTracker
@@ -68,7 +69,7 @@ class PeerClient:
 
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
+            connector=ResettingConnector(ssl=ssl_context, limit=0),
             read_bufsize=_READ_BUFFER_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),
         )

@@ -10,7 +10,7 @@ import random
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from aiohttp import web
@@ -26,7 +26,6 @@ logger = logging.getLogger(__name__)
 
 _ECHO_PATH = "/internal/links/echo"
 _MEASUREMENT_PATH = "/internal/links/measurement"
-_SLOW_NODES_PATH = "/internal/links/slow-nodes"
 _PROBE_PAYLOAD = bytes(2**19)
 _PROBE_PEER_COUNT = 3
 _WINDOW_SECONDS = 1.5
@@ -68,7 +67,7 @@ def find_slow_nodes(measurements: Mapping[str, LinkMeasurement]) -> set[str]:
 
 
 class LinkMonitor:
-    """Every node has one. It measures for any coordinator, and coordinates in ``detect_slow_nodes``."""
+    """Every node has one. It measures for any node that calls ``detect_slow_nodes``."""
 
     def __init__(self, membership: Membership, peers: PeerClient) -> None:
         self._membership = membership
@@ -78,21 +77,25 @@ class LinkMonitor:
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(_ECHO_PATH, self._handle_echo)
         internal_app.router.add_get(_MEASUREMENT_PATH, self._handle_measurement)
-        internal_app.router.add_post(_SLOW_NODES_PATH, self._handle_slow_nodes)
 
     async def detect_slow_nodes(self) -> None:
-        """Mark the nodes that are slow in two consecutive windows, on all nodes. Concurrent calls return."""
+        """Report the nodes that are slow in two consecutive windows. Concurrent calls return."""
         if self._detection_lock.locked():
             return
         async with self._detection_lock:
-            names = await self._measure_links()
-            if names and (names := names & await self._measure_links()):
+            nodes = self._list_unmarked_nodes()
+            if not (names := await self._measure_links(nodes)):
+                return
+            response_counts = self._peers.response_counts.copy()
+            names &= await self._measure_links(nodes)
+            # A saturated link also loses heartbeats, but only a stopped node answers nothing.
+            if names := names & (self._peers.response_counts - response_counts).keys():
                 # A slow coordinator misses the answers of nodes whose links are fast.
                 names = names & {self._membership.local_node.name} or names
                 logger.warning("Transfers avoid the nodes with slow links: %s", ", ".join(sorted(names)))
-                await self._announce_slow_nodes(names)
+                self._membership.report_slow_nodes(names)
 
-    async def _measure_links(self) -> set[str]:
+    async def _measure_links(self, nodes: Sequence[NodeRecord]) -> set[str]:
         measurements: dict[str, LinkMeasurement] = {}
 
         async def request_measurement(node: NodeRecord) -> None:
@@ -108,41 +111,21 @@ class LinkMonitor:
                         probe_rate=0.0, transfer_rates={}, waiting_names=frozenset()
                     )
 
-        nodes = self._membership.list_live_nodes()
         if len(nodes) > 2:  # Two nodes have no other link.
             await asyncio.gather(*map(request_measurement, nodes))
         return find_slow_nodes(measurements) if measurements else set()
 
-    async def _announce_slow_nodes(self, names: set[str]) -> None:
-        """This node is last, because a slow coordinator then resigns, which cancels this call."""
-        parameters = [("name", name) for name in names]
-
-        async def send_names(node: NodeRecord) -> None:
-            with suppress(FedmergeError):
-                await self._peers.request_bytes(
-                    node,
-                    "POST",
-                    _SLOW_NODES_PATH,
-                    params=parameters,
-                    timeout_seconds=_RESPONSE_TIMEOUT_SECONDS,
-                )
-
-        await asyncio.gather(*(send_names(node) for node in self._list_peers() if node.name not in names))
-        self._mark_slow_nodes(names)
-
-    def _mark_slow_nodes(self, names: Iterable[str]) -> None:
-        for name in names:
-            # A transfer that began after an earlier mark had no other node to choose.
-            if not self._peers.transfers.is_slow(name):
-                self._peers.abort_transfers(name)
-            self._peers.transfers.mark_slow(name)
-
-    def _list_peers(self) -> list[NodeRecord]:
-        local_name = self._membership.local_node.name
-        return [node for node in self._membership.list_live_nodes() if node.name != local_name]
+    def _list_unmarked_nodes(self) -> list[NodeRecord]:
+        """A probe would saturate a slow link again. The node is measured once its mark has expired."""
+        return [
+            node
+            for node in self._membership.list_live_nodes()
+            if not self._peers.transfers.is_slow(node.name)
+        ]
 
     async def _measure_probe_rate(self) -> float:
-        peers, start_time = self._list_peers(), time.monotonic()
+        local_name, start_time = self._membership.local_node.name, time.monotonic()
+        peers = [node for node in self._list_unmarked_nodes() if node.name != local_name]
         probes = [
             asyncio.create_task(
                 self._peers.request_bytes(
@@ -170,7 +153,3 @@ class LinkMonitor:
             probe_rate=probe_rate, transfer_rates=transfer_rates, waiting_names=waiting_names
         )
         return web.json_response(text=measurement.model_dump_json())
-
-    async def _handle_slow_nodes(self, request: web.Request) -> web.Response:
-        self._mark_slow_nodes(request.query.getall("name"))
-        return web.Response(status=204)

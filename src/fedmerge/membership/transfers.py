@@ -13,7 +13,6 @@ STALL_TIMEOUT_SECONDS = 15
 """Below the timeouts of a chunk's transfer, and above the time that a merge waits for one silent worker."""
 
 _SAMPLE_INTERVAL_SECONDS = 1
-_SLOW_MARK_SECONDS = 30
 
 
 @dataclass(eq=False)
@@ -39,8 +38,8 @@ class TransferTracker:
         self._ended_byte_counts: Counter[str] = Counter()
         self._slow_until: dict[str, float] = {}
 
-    def mark_slow(self, node_name: str) -> None:
-        self._slow_until[node_name] = time.monotonic() + _SLOW_MARK_SECONDS
+    def mark_slow(self, node_name: str, seconds: float) -> None:
+        self._slow_until[node_name] = max(time.monotonic() + seconds, self._slow_until.get(node_name, 0.0))
 
     def is_slow(self, node_name: str) -> bool:
         """Such a node runs no tasks, and is the last choice for reading or writing a replica."""

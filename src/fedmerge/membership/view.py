@@ -9,7 +9,7 @@ import logging
 import os
 import time
 import uuid
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
@@ -43,6 +43,9 @@ _MAX_SILENT_STEP_COUNT = 15
 # One missed heartbeat stops new work for a node. Aborting its pending work costs more, so that takes two.
 _ABORT_AFTER_FAILURE_COUNT = 2
 _REFRESH_INTERVAL_SECONDS = 1.0
+_SLOW_MARK_SECONDS = 30.0
+_LATE_HEARTBEAT_SECONDS = 0.5
+_LATE_HEARTBEAT_WINDOW_SECONDS = 3.0
 
 
 class Heartbeat(BaseModel):
@@ -57,6 +60,7 @@ class Heartbeat(BaseModel):
     certificate_expires_at: datetime | None = None
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
+    slow_seconds: dict[str, float] = {}  # The remaining time of each mark that this node has reported.
     is_voter_failing: bool = False
     is_disk_failing: bool = False
     is_disk_stalled: bool = False  # No read of its disk returns.
@@ -95,6 +99,8 @@ class Membership:
         self._revision = 0
         self._heartbeats: dict[str, Heartbeat] = {}
         self._clock_offsets: dict[str, float] = {}  # A peer's wall time minus the local monotonic time.
+        self._reported_slow_until: dict[str, float] = {}
+        self._late_heartbeat_times: dict[str, float] = {}
         self._monitors: dict[str, asyncio.Task[None]] = {}
         self._refresher: asyncio.Task[None] | None = None
 
@@ -164,6 +170,27 @@ class Membership:
 
     def is_link_slow(self, name: str) -> bool:
         return self._peers.transfers.is_slow(name)
+
+    def has_late_heartbeats(self) -> bool:
+        """Whether a live node without a slow mark has recently answered late, or not at all."""
+        horizon = time.monotonic() - _LATE_HEARTBEAT_WINDOW_SECONDS
+        return any(
+            late_time > horizon and self.is_live(name) and not self.is_link_slow(name)
+            for name, late_time in self._late_heartbeat_times.items()
+        )
+
+    def report_slow_nodes(self, names: Iterable[str]) -> None:
+        """Mark the nodes. Each heartbeat repeats the mark, because a saturated link loses single messages."""
+        slow_seconds = dict.fromkeys(names, _SLOW_MARK_SECONDS)
+        self._reported_slow_until |= dict.fromkeys(slow_seconds, time.monotonic() + _SLOW_MARK_SECONDS)
+        self._mark_slow_nodes(slow_seconds)
+
+    def _mark_slow_nodes(self, slow_seconds: Mapping[str, float]) -> None:
+        for name, seconds in slow_seconds.items():
+            # A transfer that began after an earlier mark had no other node to choose.
+            if not self.is_link_slow(name):
+                self._peers.abort_transfers(name)
+            self._peers.transfers.mark_slow(name, seconds)
 
     def get_heartbeat(self, name: str) -> Heartbeat | None:
         """The pid and disk usage that a live node last reported, or ``None`` if it is not live."""
@@ -257,12 +284,16 @@ class Membership:
         await repeat_step(update_liveness, 0)
 
     async def _probe_node(self, node: NodeRecord) -> bool:
+        start_time = time.monotonic()
         heartbeat = await self._fetch_heartbeat(node)
+        if time.monotonic() - start_time > _LATE_HEARTBEAT_SECONDS:
+            self._late_heartbeat_times[node.name] = time.monotonic()
         was_live = self.is_live(node.name)
         if heartbeat is None:
             self._heartbeats.pop(node.name, None)
         else:
             self._heartbeats[node.name] = heartbeat
+            self._mark_slow_nodes(heartbeat.slow_seconds)
             if heartbeat.wall_time is not None and node.name != self._local_node.name:
                 self._clock_offsets[node.name] = heartbeat.wall_time - time.monotonic()
         if self.is_live(node.name) != was_live:
@@ -298,6 +329,7 @@ class Membership:
 
     def _create_heartbeat(self) -> Heartbeat:
         usage, data_usage = read_volume_usages(self._data_directory)
+        now = time.monotonic()
         return Heartbeat(
             disk_id=self._local_node.disk_id,
             pid=os.getpid(),
@@ -312,6 +344,7 @@ class Membership:
             logged_revision=self.logged_revision,
             commit_log_error=self.commit_log_error,
             wall_time=time.time(),
+            slow_seconds={name: end - now for name, end in self._reported_slow_until.items() if end > now},
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,
             is_disk_stalled=self.is_disk_stalled,

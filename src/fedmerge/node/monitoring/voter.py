@@ -1,15 +1,17 @@
 """Checks the node's own etcd member. Requests fail over to the other voters, which hides its failure."""
 
+import asyncio
 from pathlib import Path
 
 from fedmerge.concurrency import repeat_step
 from fedmerge.node.context import NodeContext
+from fedmerge.node.slow_voters import observe_links
 
 _CHECK_INTERVAL_SECONDS = 3.0
 
 
 async def monitor_voter(node: NodeContext) -> None:
-    """Set ``is_voter_failing`` in the node's heartbeat after two failed reads in a row."""
+    """Set ``is_voter_failing`` in the node's heartbeat after two failed reads in a row. Observe the links."""
     if (url := node.config.candidate_url) is None:
         return
     has_failed = False
@@ -23,8 +25,9 @@ async def monitor_voter(node: NodeContext) -> None:
         )
         node.membership.is_voter_failing = had_failed and has_failed
 
-    async with node.config.create_etcd_gateway() as gateway:
-        await repeat_step(check_voter, _CHECK_INTERVAL_SECONDS)
+    async with node.config.create_etcd_gateway() as gateway, asyncio.TaskGroup() as tasks:
+        tasks.create_task(repeat_step(check_voter, _CHECK_INTERVAL_SECONDS))
+        tasks.create_task(observe_links(node, gateway, url))
 
 
 def _has_read_error(crl_path: Path) -> bool:
