@@ -56,4 +56,7 @@ Single runs at 1 Mbit/s, at a load between 150 and 250, in seconds. A dead node 
 | Also marks in heartbeats, and no probes of marked nodes | | 17.1 | 17.9, 23.2 |
 | Also two observers | | 12.0, 22.5 | 16.9, 19.7 |
 
+With three nodes pinned to one core, the detector marked the coordinator, whose busy event loop delayed its probes. A node whose timers
+are late by 50 ms on average now says so in its heartbeat, and is not marked.
+
 Not built: pausing any leader whose commits are slow. On starved CPUs or slow disks every leader is, and elections would never end.

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import time
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
@@ -120,6 +121,16 @@ async def test_slow_mark_reaches_a_node_that_was_silent_when_it_was_reported(sta
     first.is_answering.set()
     await wait_until_async(lambda: second.membership.is_link_slow("first"))
     assert not second.membership.is_link_slow("second")
+
+
+async def test_node_whose_event_loop_is_late_reports_an_overload(start_node):
+    second, first = await start_node("second"), await start_node("first")
+
+    def is_reported_while_blocking():
+        time.sleep(0.3)
+        return (heartbeat := first.membership.get_heartbeat(second.record.name)) and heartbeat.is_overloaded
+
+    await wait_until_async(is_reported_while_blocking)
 
 
 async def test_invalid_heartbeat_does_not_end_the_monitoring_of_its_node(start_node, monkeypatch):

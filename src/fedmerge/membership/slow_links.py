@@ -89,11 +89,17 @@ class LinkMonitor:
             response_counts = self._peers.response_counts.copy()
             names &= await self._measure_links(nodes)
             # A saturated link also loses heartbeats, but only a stopped node answers nothing.
-            if names := names & (self._peers.response_counts - response_counts).keys():
+            names &= (self._peers.response_counts - response_counts).keys()
+            if names := {name for name in names if not self._is_overloaded(name)}:
                 # A slow coordinator misses the answers of nodes whose links are fast.
                 names = names & {self._membership.local_node.name} or names
                 logger.warning("Transfers avoid the nodes with slow links: %s", ", ".join(sorted(names)))
                 self._membership.report_slow_nodes(names)
+
+    def _is_overloaded(self, name: str) -> bool:
+        """The work that overloads a coordinator would overload its successor too."""
+        heartbeat = self._membership.get_heartbeat(name)
+        return heartbeat is not None and heartbeat.is_overloaded
 
     async def _measure_links(self, nodes: Sequence[NodeRecord]) -> set[str]:
         measurements: dict[str, LinkMeasurement] = {}

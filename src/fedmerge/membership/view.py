@@ -7,8 +7,10 @@ Liveness uses only local timeouts, so clocks need not agree.
 import asyncio
 import logging
 import os
+import statistics
 import time
 import uuid
+from collections import deque
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime
@@ -45,6 +47,8 @@ _ABORT_AFTER_FAILURE_COUNT = 2
 _REFRESH_INTERVAL_SECONDS = 1.0
 _SLOW_MARK_SECONDS = 30.0
 _LATE_HEARTBEAT_SECONDS = 0.5
+_LOOP_DELAY_SAMPLE_COUNT = 8
+_MAX_MEAN_LOOP_DELAY_SECONDS = 0.05
 _LATE_HEARTBEAT_WINDOW_SECONDS = 3.0
 
 
@@ -61,6 +65,7 @@ class Heartbeat(BaseModel):
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
     slow_seconds: dict[str, float] = {}  # The remaining time of each mark that this node has reported.
+    is_overloaded: bool = False  # Its event loop is late, so that even a fast link measures as slow.
     is_voter_failing: bool = False
     is_disk_failing: bool = False
     is_disk_stalled: bool = False  # No read of its disk returns.
@@ -101,6 +106,7 @@ class Membership:
         self._clock_offsets: dict[str, float] = {}  # A peer's wall time minus the local monotonic time.
         self._reported_slow_until: dict[str, float] = {}
         self._late_heartbeat_times: dict[str, float] = {}
+        self._loop_delays: deque[float] = deque([0.0], maxlen=_LOOP_DELAY_SAMPLE_COUNT)
         self._monitors: dict[str, asyncio.Task[None]] = {}
         self._refresher: asyncio.Task[None] | None = None
 
@@ -279,7 +285,10 @@ class Membership:
             failure_count = 0 if node.is_member and await self._probe_node(node) else failure_count + 1
             if failure_count >= _ABORT_AFTER_FAILURE_COUNT:
                 self._peers.abort_requests(name)
-            await asyncio.sleep(0 if failure_count == 1 else _HEARTBEAT_INTERVAL_SECONDS)
+            start_time = time.monotonic()
+            await asyncio.sleep(seconds := 0 if failure_count == 1 else _HEARTBEAT_INTERVAL_SECONDS)
+            if name == self._local_node.name:
+                self._loop_delays.append(time.monotonic() - start_time - seconds)
 
         await repeat_step(update_liveness, 0)
 
@@ -345,6 +354,7 @@ class Membership:
             commit_log_error=self.commit_log_error,
             wall_time=time.time(),
             slow_seconds={name: end - now for name, end in self._reported_slow_until.items() if end > now},
+            is_overloaded=statistics.fmean(self._loop_delays) > _MAX_MEAN_LOOP_DELAY_SECONDS,
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,
             is_disk_stalled=self.is_disk_stalled,
