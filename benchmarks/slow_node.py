@@ -20,7 +20,6 @@ from pathlib import Path
 import numpy as np
 
 import fedmerge
-from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.node.config import NodeConfig
 
@@ -83,10 +82,8 @@ async def move_leadership(directory, host):
     """All five nodes vote."""
     config = NodeConfig.load(directory / host / "node.toml")
     async with config.create_etcd_gateway() as gateway:
-        members = await (client := MemberClient(gateway)).list_members(config.etcd_url)
-        successor = next(member for member in members if member.url == config.etcd_url)
-        for member in members:
-            await client.transfer_leadership(member, successor)
+        for url in config.list_bundle_voters():
+            await gateway.transfer_leadership(url, config.etcd_url)
 
 
 def copy_logs(directory, log_directory):

@@ -256,6 +256,17 @@ class EtcdGateway:
         errors = await asyncio.gather(*map(self.confirm_current, urls), return_exceptions=True)
         return [url for url, error in zip(urls, errors, strict=True) if error is None]
 
+    async def transfer_leadership(self, url: str, successor_url: str) -> None:
+        """If the member at ``url`` leads, ask it to hand over. That spares the others an election."""
+        status = await self.call_member(successor_url, "/v3/maintenance/status", {})
+        members = (await self.call_member(successor_url, "/v3/cluster/member/list", {}))["members"]
+        if (status.get("leader"), derive_member_name(url)) in (
+            (item["ID"], item.get("name")) for item in members
+        ):
+            with suppress(FedmergeError):
+                request = {"targetID": status["header"]["member_id"]}
+                await self.call_member(url, "/v3/maintenance/transfer-leadership", request)
+
     async def list_member_urls(self) -> list[str]:
         """A first voter that never ran has a name, but no client URL. A new learner has neither."""
         members = (await self.call("/v3/cluster/member/list", {}))["members"]

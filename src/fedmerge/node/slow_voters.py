@@ -5,7 +5,6 @@ A slow coordinator loses most answers to its own measurement, and a slow leader 
 
 from contextlib import suppress
 
-from fedmerge.cluster.etcd.members import MemberClient
 from fedmerge.concurrency import repeat_step
 from fedmerge.errors import FedmergeError
 from fedmerge.metadata.etcd_gateway import EtcdGateway
@@ -17,7 +16,7 @@ _OBSERVER_COUNT = 2  # One of them can be the slow node.
 
 async def observe_links(node: NodeContext, gateway: EtcdGateway, url: str) -> None:
     """The first fast voters by name measure the links after a late heartbeat, and replace a slow leader."""
-    membership, client = node.membership, MemberClient(gateway)
+    membership = node.membership
 
     async def check_links() -> None:
         voters = {record.name: record.etcd_url for record in membership.list_nodes() if record.is_voter}
@@ -25,10 +24,8 @@ async def observe_links(node: NodeContext, gateway: EtcdGateway, url: str) -> No
         fast_names = sorted(filter(membership.is_live, voters.keys() - slow_names))
         if slow_names and fast_names[:1] == [node.config.name]:
             with suppress(FedmergeError):
-                members = {member.url: member for member in await client.list_members(url)}
-                for member in members.values():
-                    if url in members and member.url in map(voters.get, slow_names):
-                        await client.transfer_leadership(member, members[url])
+                for name in slow_names:
+                    await gateway.transfer_leadership(str(voters[name]), url)
         if node.config.name in fast_names[:_OBSERVER_COUNT] and membership.has_late_heartbeats():
             await node.executor.link_monitor.detect_slow_nodes()
 

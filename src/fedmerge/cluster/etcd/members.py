@@ -3,7 +3,6 @@
 import asyncio
 import base64
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 
 from fedmerge.cluster.etcd.process import derive_client_url, derive_peer_url
@@ -67,14 +66,6 @@ class MemberClient:
 
     async def remove_member(self, url: str, member_id: str) -> None:
         await self.gateway.call_member(url, "/v3/cluster/member/remove", {"ID": member_id})
-
-    async def transfer_leadership(self, member: EtcdMember, successor: EtcdMember) -> None:
-        """If ``member`` leads, spare the others the election that its removal would cause."""
-        status = await self.gateway.call_member(successor.url, "/v3/maintenance/status", {})
-        if status.get("leader") == member.member_id:
-            with suppress(FedmergeError):
-                request = {"targetID": successor.member_id}
-                await self.gateway.call_member(member.url, "/v3/maintenance/transfer-leadership", request)
 
     async def find_quorum(self, urls: Sequence[str]) -> str | None:
         """Write a barrier through one of ``urls`` and return it, or ``None`` if none has a quorum."""

@@ -42,7 +42,7 @@ class MemberRemover:
             if is_retired or is_replaced or not await self._client.gateway.find_current_members([member.url]):
                 logger.info("Removing the etcd member %s, whose node is no longer a voter", member.url)
                 successor = next(other for other in members if other.url == current_urls[0])
-                await self._client.transfer_leadership(member, successor)
+                await self._client.gateway.transfer_leadership(member.url, successor.url)
                 await self._client.remove_member(successor.url, member.member_id)
                 return
 
