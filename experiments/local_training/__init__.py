@@ -1,0 +1,1 @@
+"""Screens changes to local training on a proxy task. See journal/design/local-training.md."""
