@@ -62,7 +62,8 @@ def test_versions_replay_and_members_continue_from_their_stored_state(archive_pa
 
 
 def test_prune_spares_a_carried_update_until_the_version_that_carried_it_is_pruned(tmp_path):
-    with resume_archive(ARCHIVE_PATHS[-1], tmp_path) as (cluster, (stored, *_)):
+    archive_path = ARCHIVE_DIRECTORY / "members-storage-2-algorithm-2-sqlite.tar.xz"
+    with resume_archive(archive_path, tmp_path) as (cluster, (stored, *_)):
         operator = OperatorClient(cluster.bundles.operator_config_path, stored["name"])
         first_export = operator.export_version(1, tmp_path / "first")
         superseded, *_, carried = first_export.load_request(operator.get_version(1).manifest).inputs
