@@ -14,5 +14,10 @@ NFC, and a node refuses other ones. A members file with several columns needs a 
 **Cost.** A typed list with several names on each of several lines is refused as a table, unless they differ only in a
 final number. A title above class names that are free text cannot be told from a name.
 
+**Unknown headings.** A column `city` gave the member `city`, and a column `Produkt` a permanent class. A longer list of headings
+cannot end that. Requiring a heading in every file would refuse the typed lists of all releases. So the file's type decides: the first
+row of a `.csv` or `.tsv` file is never a name by default. The same trial found an unmatched quote that dropped the next rows, a line
+`barcode` that dropped those above it, a barcode of zeros, and a UPC-E beside its UPC-A.
+
 **Test.** `tests/formats/test_class_list.py`, `tests/cli/test_user_files.py`,
 `tests/end_to_end/test_unusual_documents.py`.

@@ -80,6 +80,21 @@ def test_an_ambiguous_members_file_is_refused_with_its_cause(create_command, con
     assert_command_fails("invalid_members_file", text, *create_command, "--members-file=names")
 
 
+@pytest.mark.parametrize("name", ["members.csv", "MEMBERS.TSV"])
+@pytest.mark.parametrize("text", ["city\noslo\nrome\nriga", "Ort\nOslo\nRom\nRiga", "oslo\noslo1\noslo2"])
+def test_the_first_row_of_a_table_is_never_a_member(create_command, name, text):
+    Path(name).write_text(text)
+    message = "Put the header 'name' above"
+    assert_command_fails("invalid_members_file", message, *create_command, f"--members-file={name}")
+
+
+@pytest.mark.parametrize("text", ["name\nc1\nc2\nc3", "c1\nc2\nc3", "c1, c2, c3\r\n\r\n"])
+def test_a_table_without_a_possible_other_header_is_accepted(create_command, text):
+    Path("members.csv").write_text(text)
+    document = run_json_command(*create_command, "--members-file=members.csv")
+    assert [item["member"] for item in document["credentials"]] == ["c1", "c2", "c3"]
+
+
 def test_numbered_names_may_wrap_over_several_lines(create_command):
     Path("names").write_text("chain-1, chain-2,\nchain-3, chain-4,\nchain-5")
     document = run_json_command(*create_command, "--members-file=names")

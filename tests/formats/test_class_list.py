@@ -1,8 +1,11 @@
 """Files of class names, as people and spreadsheets save them."""
 
+import itertools
+
 import pytest
 
 from fedmerge import InvalidInputError, LimitExceededError
+from fedmerge.formats.barcodes import find_repeated_gtin
 from fedmerge.formats.class_list import MAX_CLASS_FILE_BYTES, read_class_list
 
 CATALOG = ("00012345678905", "04006381333931")
@@ -59,12 +62,39 @@ def test_column_of_a_table_follows_the_catalog_or_the_option(tmp_path):
         ("Sortiment\n\nOat milk\nRye bread", ["tea"], "Line 1 .* title"),
         ("Sortiment\nname\nOat milk", ["tea"], "Line 2 .* heading"),
         ("Oat milk\nRye bread\nTotal: 2", ["tea"], "Line 3 .* summary"),
+        ("Produkt\nOat milk\nRye bread", ["tea"], "Line 1 .* may be a heading"),
+        ("Artikel\nA-17\nA-18", ["A-1"], "Line 1 .* may be a heading"),
+        ("0\nOat milk\nRye bread", ["tea"], "Line 1 .* may be a heading"),
+        (f'{NAMES[0]},"Big pizza\n{NAMES[1]},Milk', CATALOG, "Line 2 .* not CSV"),
+        (f'{NAMES[0]},"Big pizza\n{NAMES[1]},12" thin\n{NAMES[2]},Milk', CATALOG, "Line 2 .* not CSV"),
     ],
 )
 def test_ambiguous_table_is_refused(tmp_path, text, catalog, message):
     (path := tmp_path / "classes.csv").write_text(text)
     with pytest.raises(InvalidInputError, match=message):
         read_class_list(path, catalog)
+
+
+@pytest.mark.parametrize(
+    ("text", "column", "expected"),
+    [
+        ("Produkt\nOat milk\nRye bread", "Produkt", ["Oat milk", "Rye bread"]),
+        ("Oat milk\nRye bread", "1", ["Oat milk", "Rye bread"]),
+        ("tea\nRye bread", None, ["tea", "Rye bread"]),
+        ("A-17\nBC-180", None, ["A-17", "BC-180"]),
+    ],
+)
+def test_first_row_of_a_table_is_settled_by_the_option_or_its_form(tmp_path, text, column, expected):
+    (path := tmp_path / "classes.csv").write_text(text)
+    assert read_class_list(path, ["tea"], column) == expected
+
+
+def test_compressed_and_full_form_of_a_barcode_are_one_product(tmp_path):
+    for name, known_name in itertools.permutations(["04252614", "0042100005264"]):
+        assert find_repeated_gtin([name], [known_name]) == (name, known_name)
+        (path := tmp_path / "classes.txt").write_text(name)
+        with pytest.raises(InvalidInputError, match=known_name):
+            read_class_list(path, [known_name])
 
 
 def test_any_text_is_a_name(tmp_path):
@@ -94,6 +124,11 @@ def test_any_text_is_a_name(tmp_path):
         (f"{NAMES[0]};Milk", "invalid_class_file", "columns"),
         ("# Exported on Monday\nmilk", "invalid_class_file", "Line 1 .* comment"),
         ('milk\n"olive oil\n1 l"', "invalid_class_file", "Line 2 .* several lines"),
+        ("milk\nbarcode\nsalt", "invalid_class_file", "Line 2 .* heading"),
+        ("name,price\nmilk,1.99", "invalid_class_file", "Line 1 .* columns"),
+        ('["milk", "salt"]', "invalid_class_file", "Line 1 .* heading"),
+        ("cr\ufffdme", "invalid_class_file", "FFFD"),
+        (f"{TEXT}\n0000000000000", "invalid_class_file", "Line 4 .* spreadsheet"),
         ("olive\xa0oil", "invalid_class_file", "00A0"),
         (",".join(NAMES), "invalid_class_file", "columns"),
         ("5.00011E+12", "invalid_class_file", "spreadsheet"),

@@ -7,6 +7,7 @@ from pathlib import Path
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.files import read_text_file
 
+_TABLE_SUFFIXES = (".csv", ".tsv")
 _NAME_HEADER = re.compile(r"(member[ _-]?)?names?|members?", re.IGNORECASE)
 # A header that is taken for a member makes every round wait for its deadline.
 _OTHER_HEADER = re.compile(
@@ -19,9 +20,9 @@ _ADVICE = "Put the header 'name' above the column of names, or pass them with --
 
 
 def read_member_list(path: Path) -> list[str]:
-    """Return the column with the header ``name`` or ``member``, or every cell of a file without a header."""
+    """Return the column with the header ``name`` or ``member``, or every cell of a typed list."""
     source = f"The members file {path}"
-    names = _select_names(_read_rows(path, source), source)
+    names = _select_names(_read_rows(path, source), source, path.suffix.lower() in _TABLE_SUFFIXES)
     if not names:
         raise InvalidInputError("invalid_members_file", f"{source} holds no name.")
     if names[-1].lower() in ("total", "totals", "sum"):
@@ -32,13 +33,15 @@ def read_member_list(path: Path) -> list[str]:
     return names
 
 
-def _select_names(rows: list[list[str]], source: str) -> list[str]:
+def _select_names(rows: list[list[str]], source: str, requires_header: bool) -> list[str]:
     header_row = next((index for index, row in enumerate(rows) if _find_name_columns(row)), None)
     if header_row is not None:
         return _select_column(rows, header_row, source)
     is_table = _resembles_table(rows)
+    # Any word can be a header, so only the file's type can tell that its first row is none.
+    requires_header = requires_header and len(rows) > 1 and not _has_numbered_names(rows)
     rows = [[cell for cell in row if cell] for row in rows]
-    if len(rows) > 1 and _resembles_header(rows):
+    if requires_header or (len(rows) > 1 and _resembles_header(rows)):
         raise InvalidInputError(
             "invalid_members_file",
             f"{source} starts with {rows[0][0]!r:.80}, which may be a header. {_ADVICE}",
@@ -82,13 +85,18 @@ def _select_column(rows: list[list[str]], header_row: int, source: str) -> list[
     return [row[columns[0]] for row in rows[1:]]
 
 
+def _has_numbered_names(rows: list[list[str]]) -> bool:
+    """Whether all cells have one stem and a final number, which excludes a header."""
+    matches = [re.fullmatch("(.*[^0-9])[0-9]+", cell) for row in rows for cell in row if cell]
+    return all(matches) and len({match[1] for match in matches if match}) == 1
+
+
 def _resembles_table(rows: list[list[str]]) -> bool:
     """Whether the rows have several columns. A short typed list, such as ``a,b`` and ``c``, has none.
 
     Neither has a wrapped list of numbered names, such as ``chain-01`` to ``chain-60``.
     """
-    stems = {re.sub("[0-9]+$", "", cell) for row in rows for cell in row if cell}
-    if len(stems) == 1 and "" not in stems:
+    if _has_numbered_names(rows):
         return False
     column_count = len({index for row in rows for index, cell in enumerate(row) if cell})
     is_rectangular = len(rows) > 1 and len({*map(len, rows)}) == 1

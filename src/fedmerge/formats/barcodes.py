@@ -13,17 +13,25 @@ def has_check_digit(number: str) -> bool:
     return any(map(_has_gtin_check_digit, (number, _expand_upc_e(number))))
 
 
+def list_gtin_keys(number: str) -> list[str]:
+    """Return the digits without leading zeros, and for a UPC-E also those of its UPC-A."""
+    expanded = _expand_upc_e(number)
+    is_compressed = expanded != number and _has_gtin_check_digit(expanded)
+    return [item.lstrip("0") for item in ([number, expanded] if is_compressed else [number])]
+
+
 def index_gtins(names: Iterable[str]) -> dict[str, str]:
-    """Return the GTINs among ``names``, by their digits without leading zeros."""
-    return {name.lstrip("0"): name for name in filter(GTIN.fullmatch, names)}
+    """Return the GTINs among ``names``, by each of their keys."""
+    return {key: name for name in filter(GTIN.fullmatch, names) for key in list_gtin_keys(name)}
 
 
 def find_repeated_gtin(new_names: Iterable[str], known_names: Iterable[str]) -> tuple[str, str] | None:
     """Return a new name and an earlier one that are one GTIN in two lengths."""
     gtins = index_gtins(known_names)
     for name in filter(GTIN.fullmatch, new_names):
-        if (other := gtins.setdefault(name.lstrip("0"), name)) != name:
-            return name, other
+        for key in list_gtin_keys(name):
+            if (other := gtins.setdefault(key, name)) != name:
+                return name, other
     return None
 
 

@@ -6,9 +6,9 @@ from functools import partial
 from pathlib import Path
 
 from fedmerge.errors import LimitExceededError
-from fedmerge.formats.barcodes import GTIN, PRODUCE_CODE, has_check_digit, index_gtins
+from fedmerge.formats.barcodes import GTIN, PRODUCE_CODE, has_check_digit, index_gtins, list_gtin_keys
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES, decode_class_names, validate_class_names
-from fedmerge.formats.class_table import HEADING, Cell, create_line_error, select_name_cells
+from fedmerge.formats.class_table import HEADING, Cell, create_line_error, is_table_file, select_name_cells
 from fedmerge.formats.files import read_text_file
 
 MAX_CLASS_FILE_BYTES = 4 * MAX_CATALOG_BYTES
@@ -27,12 +27,13 @@ _SUMMARY = re.compile(r"(?i)((grand )?totals?|sum|count)\W*[0-9]*|\W*[0-9]+ (row
 _SPREADSHEET_SYNTAX = re.compile(
     r"""(?ix)
     sep=.? | =.+ | \#+ | \#[^\W\d]+([/.]\w+)?[!?]? | Err:[0-9]+ | n/a | nan | null  # Directives and errors
+    | 0{8,14}  # The placeholder of a product without a barcode
     | [0-9][.,]?[0-9]*e\+[0-9]+ | [0-9]{7,}[.,]0+ | [0-9]{1,3}([,.\s'’][0-9]{3}){2,}  # Formatted numbers
     | \W+[0-9]{8,14}\W* | [0-9]{8,14}\W+
     """
 )
 _SEVERAL_CELLS = re.compile(r"\t|(^|[,;|])[ \"]*[0-9]{8,14}[ \"]*[,;|]|[;|,]\"?[0-9]{8,14}\"?$|^[,;]|[,;]$")
-_MARKUP = re.compile(r'#\s.*|```.*|"[^"]*|.*\n.*', re.DOTALL)
+_MARKUP = re.compile(r'#\s.*|```.*|"[^"]*|\[".*|.*\n.*', re.DOTALL)
 _UNUSUAL_SPACE = re.compile(r"[^\S \u3000]|\u200b")
 _MIN_FORM_SHARE = 0.75
 
@@ -53,11 +54,13 @@ def read_class_list(path: Path, catalog: Sequence[str] = (), column: str | None 
         return [*map(str, listed)]
     cells, has_heading = select_name_cells(text, path, catalog, column)
     names, known_names = [cell.text for cell in cells], set(catalog)
+    may_have_heading = is_table_file(path) and column is None and not has_heading
     for find_problem in (
         _find_syntax_problem,
         partial(_find_other_length, index_gtins(names) | index_gtins(catalog)),
         _create_form_check(names, catalog),
         partial(_find_title_problem, cells, has_heading),
+        partial(_find_unknown_heading, cells, may_have_heading),
     ):
         for cell in cells:
             if cell.text not in known_names and (problem := find_problem(cell)):
@@ -69,18 +72,26 @@ def read_class_list(path: Path, catalog: Sequence[str] = (), column: str | None 
 def _find_syntax_problem(cell: Cell) -> str | None:
     if _SPREADSHEET_SYNTAX.fullmatch(cell.text):
         return "is a spreadsheet's directive, error value or reformatted number"
-    if not cell.is_delimited and _SEVERAL_CELLS.search(cell.text):
+    if not cell.is_delimited and (_SEVERAL_CELLS.search(cell.text) or _is_heading_row(cell)):
         return "has several columns, of which --column selects one"
     if _MARKUP.fullmatch(cell.text) or HEADING.fullmatch(cell.text):
         return "looks like a heading, a comment or a cell with several lines"
+    if "\ufffd" in cell.text:
+        return "has the character U+FFFD, which replaces one that an earlier program could not decode"
     if space := _UNUSUAL_SPACE.search(cell.text):
         return f"has the character U+{ord(space[0]):04X}, which looks like a space or is invisible"
     return None
 
 
+def _is_heading_row(cell: Cell) -> bool:
+    parts = re.split("[,;|]", cell.text)
+    return cell.line_number == 1 and len(parts) > 1 and any(HEADING.fullmatch(part.strip()) for part in parts)
+
+
 def _find_other_length(gtins: dict[str, str], cell: Cell) -> str | None:
-    if (other := gtins.get(cell.text.lstrip("0"), cell.text)) != cell.text:
-        return f"differs from {other!r} only in its leading zeros"
+    for key in list_gtin_keys(cell.text) if _NUMBER.fullmatch(cell.text) else ():
+        if (other := gtins.get(key, cell.text)) != cell.text:
+            return f"differs from {other!r} only in its leading zeros, or those that UPC-E suppresses"
     return None
 
 
@@ -95,6 +106,16 @@ def _find_title_problem(cells: Sequence[Cell], has_heading: bool, cell: Cell) ->
         if is_set_apart or _TITLE.search(cell.text):
             return "looks like a title"
     return "looks like a summary row" if cell is cells[-1] and _SUMMARY.fullmatch(cell.text) else None
+
+
+def _find_unknown_heading(cells: Sequence[Cell], may_have_heading: bool, cell: Cell) -> str | None:
+    """Any word can be a table's heading. A code with the form of the next row's is none."""
+    if not may_have_heading or cell is not cells[0] or len(cells) < 2:
+        return None
+    form, next_form = (re.sub("[0-9]+", "0", re.sub(r"[^\W\d]+", "a", item.text)) for item in cells[:2])
+    if "0" in form and form == next_form:
+        return None
+    return "may be a heading; --column with that text skips it, and --column 1 reads it as a name"
 
 
 def _is_barcode(number: str, max_length: int) -> bool:

@@ -37,6 +37,10 @@ def create_line_error(path: Path, cell: Cell, problem: str) -> InvalidInputError
     )
 
 
+def is_table_file(path: Path) -> bool:
+    return path.suffix.lower() in (".csv", ".tsv")
+
+
 def select_name_cells(
     text: str, path: Path, catalog: Sequence[str], column: str | None
 ) -> tuple[list[Cell], bool]:
@@ -44,7 +48,7 @@ def select_name_cells(
 
     ``column`` is a heading, or a number from 1. By default it is the only one of ``catalog``'s kind.
     """
-    is_table = column is not None or path.suffix.lower() in (".csv", ".tsv")
+    is_table = column is not None or is_table_file(path)
     rows = _parse_table(text, path) if is_table else _parse_lines(text)
     headings, rows = _split_headings([row for row in rows if any(cell.text for cell in row)], catalog, column)
     if not rows:
@@ -76,7 +80,14 @@ def _parse_table(text: str, path: Path) -> list[list[Cell]]:
     text = re.sub(r"(?i)\Asep=.", "", text)
     lines = _QUOTED_CELL.sub("", text).split("\n")
     delimiter = max("\t;,|", key=lambda character: sum(character in line for line in lines))
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+    rows = _read_rows(text, path, delimiter, is_strict=False)
+    if any("\n" in cell.text for row in rows for cell in row):  # An unmatched quote includes the next rows.
+        _read_rows(text, path, delimiter, is_strict=True)
+    return rows
+
+
+def _read_rows(text: str, path: Path, delimiter: str, is_strict: bool) -> list[list[Cell]]:
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=is_strict)
     try:
         return [[Cell(reader.line_num, _unquote_cell(cell.strip()), True) for cell in row] for row in reader]
     except csv.Error as error:
@@ -97,9 +108,11 @@ def _split_headings(
         texts = [cell.text for cell in row]
         if any(text.isdecimal() for text in texts):
             break
+        is_above_number = any(cell.text.isdecimal() for row in rows[index + 1 : index + 2] for cell in row)
         pattern = _BARCODE_HEADING if index else HEADING
-        if any(
-            _is_selected(text, column) or (pattern.fullmatch(text) and text not in catalog) for text in texts
+        if any(_is_selected(text, column) for text in texts) or (
+            (is_above_number or not index)
+            and any(pattern.fullmatch(text) and text not in catalog for text in texts)
         ):
             return texts, rows[index + 1 :]
     return [], rows
