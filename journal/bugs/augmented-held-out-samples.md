@@ -11,7 +11,15 @@ samples of a single read if the loader has no indices. The classifier's fit then
 
 **Cost.** One more selection of 2,048 samples, and two with an augmentation. A stream keeps 4,096 samples in memory.
 
-**Open.** Nothing identifies the augmented copies of a sample within one pass, as in an endless stream over a small data set.
-Fitting nothing there would also end personalisation for streams of new samples, which look the same.
+**Copies within one pass** have neither an index nor a hash in common: a stream that repeats, or stored augmentations.
 
-**Test.** `test_augmented_copies_of_held_out_samples_are_not_fitted` in tests/torch/test_personalization.py.
+| Option | Result |
+| --- | --- |
+| Refuse an augmenting stream without a `validation_loader`, or fit nothing | Ends personalisation for streams of new samples, and misses stored copies. |
+| Hold out the samples within 0.55 of a class's upper-quartile distance together, in the version's features | With 8 copies at a tenth and a third of that distance, 47% to 54% rose to the version's own 67% to 71% (two seeds). A poor version of 22% still reached 32%, against 32% to 36%. But in two dimensions, distinct samples counted as copies, and a useful fine-tuning was discarded. |
+| The same, only if the distances have a gap below that radius (chosen) | Samples without copies are split as before. |
+
+Copies that are over half as far apart as distinct samples still overfit (44% to 48%). No distance tells them from new samples.
+
+**Test.** `test_augmented_copies_of_held_out_samples_are_not_fitted` and
+`test_stored_near_copies_of_held_out_samples_are_not_fitted` in tests/torch/test_personalization.py.

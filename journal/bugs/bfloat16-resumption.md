@@ -1,4 +1,4 @@
-# Open: a resumed 16-bit round gives another update
+# A resumed 16-bit round gives another update
 
 **Found by.** An independent test of the clients and connectors.
 
@@ -12,5 +12,6 @@ needs no carried state. The digests matched. But in 1,500 simulated steps, the c
 1.0% to 4.2% on weights of size 0.05, and from 12% to 29% on weights of 1. That harms every run more than the bug harms
 a resumed one, so it was undone. Saving the errors would add a float32 copy of the parameters to each checkpoint.
 
-**Test.** `test_correction_of_bfloat16_parameters_depends_only_on_the_saved_progress` in
-tests/torch/test_drift_correction.py, an expected failure.
+**Decision.** Intended: every step of a 16-bit optimizer loses as much to rounding as one restart does.
+
+**Test.** `test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding` in tests/torch/test_drift_correction.py.

@@ -7,7 +7,7 @@
 **Cause.** If all labels are below the output's width, the same model and data are also a valid classifier with an
 untrained head. The call does not see the training loss.
 
-**Open.** No rule on those arguments can refuse one and accept the other.
+**Fix.** `Member` sees the first step's gradient, and [refuses](../design/member-ambiguity.md) one that no softmax gives. No rule on
+the arguments of `create_update` can refuse one and accept the other, so the manual states that limit.
 
-**Test.** `test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` in tests/torch/test_other_tasks.py
-is expected to fail.
+**Test.** `test_embedding_loss_without_loss_function_is_refused_in_the_first_step` in tests/torch/test_member_environment.py.

@@ -8,7 +8,9 @@
 distinct images.
 
 **Fix.** If a sampler draws some indices more often than others, the update's samples are read by index, as in
-`create_update`. Ranks with different data sets still record them, and need `class_counts`.
+`create_update`. Ranks with different data sets still record them, and count the labels of their distinct indices.
+`class_counts` did not help with a stream that ends within the first read, or in `create_update`: only recorded samples were
+limited by it. Now it bounds the count behind each class's noise.
 
 **Cost.** Without `targets` or `sample_labels`, `finish_round` may read such a data set once in full.
 

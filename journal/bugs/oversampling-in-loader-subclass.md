@@ -12,6 +12,7 @@ of that sampler. An endless `__iter__` is read for one pass.
 
 **Cost.** Each probe loads three batches.
 
-**Open.** An `__iter__` that fails the probe, such as an endless one that prefetches, needs `class_counts`, as a stream does.
+**Limit.** An `__iter__` that fails the probe, such as an endless one that prefetches, may change the labels, so reading the data set
+without it could count other classes. `start_round` refuses it without `class_counts`.
 
 **Test.** `test_augmented_copies_from_a_balancing_sampler_count_as_one_image` in tests/torch/test_member_streams.py.

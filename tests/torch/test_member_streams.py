@@ -25,6 +25,7 @@ from tests.torch.stream_training import (
     create_batch,
     create_model,
     read_update,
+    run_ranks,
     train_batches,
 )
 
@@ -228,6 +229,22 @@ class PrefetchingLoader(EndlessLoader):
         return (item for item, _ in itertools.pairwise(super().__iter__()))
 
 
+SKEWED_LABELS = torch.cat([torch.arange(5000) % 3, torch.tensor([3])])
+
+
+class AugmentedDataset(data.Dataset):
+    def __len__(self):
+        return len(SKEWED_LABELS)
+
+    def __getitem__(self, index):
+        return CENTERS[SKEWED_LABELS[index]] + torch.randn(6), SKEWED_LABELS[index]
+
+
+def create_balanced_loader(loader_type, draw_count):
+    sampler = data.WeightedRandomSampler(1 / SKEWED_LABELS.bincount()[SKEWED_LABELS], draw_count)
+    return loader_type(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
+
+
 @pytest.mark.parametrize(
     ("loader_type", "draw_count", "epoch_count"),
     [
@@ -236,33 +253,47 @@ class PrefetchingLoader(EndlessLoader):
         (CustomLoader, 5001, 1),
         (CustomLoader, 2, 100),
         (EndlessLoader, 5001, 1),
-        pytest.param(
-            PrefetchingLoader,
-            5001,
-            1,
-            marks=pytest.mark.xfail(
-                reason="An endless __iter__ that prefetches hides the indices.", strict=True
-            ),
-        ),
     ],
 )
 def test_augmented_copies_from_a_balancing_sampler_count_as_one_image(
     paths, loader_type, draw_count, epoch_count
 ):
-    labels = torch.cat([torch.arange(5000) % 3, torch.tensor([3])])
-
-    class AugmentedDataset(data.Dataset):
-        def __len__(self):
-            return len(labels)
-
-        def __getitem__(self, index):
-            return CENTERS[labels[index]] + torch.randn(6), labels[index]
-
-    sampler = data.WeightedRandomSampler(1 / labels.bincount()[labels], draw_count)
-    loader = loader_type(AugmentedDataset(), BATCH_SIZE, sampler=sampler)
+    loader = create_balanced_loader(loader_type, draw_count)
     batches = itertools.islice(itertools.chain(*[loader] * epoch_count), len(loader) * epoch_count)
     update = TrainingProcess(paths[0], loader).train_batches(batches).finish_round()
     assert update.arrays[KEYS.counts][0 if loader_type is CustomLoader else 3] == pytest.approx(1 / 5)
+
+
+def test_balancing_sampler_that_cannot_be_read_by_index_requires_class_counts(paths):
+    loader = create_balanced_loader(PrefetchingLoader, 5001)
+    with pytest.raises(fedmerge.InvalidInputError, match="Pass class_counts"):
+        TrainingProcess(paths[0], loader)
+    process = TrainingProcess(paths[0], loader, class_counts=SKEWED_LABELS.bincount())
+    update = process.train_batches(itertools.islice(loader, len(loader))).finish_round()
+    assert update.arrays[KEYS.counts][3] == pytest.approx(1 / 5)
+
+
+@pytest.mark.parametrize("batch_count", [4, 24], ids=["within_first_read", "recorded"])
+def test_class_counts_give_noise_to_a_rare_class_that_a_stream_oversamples(paths, batch_count):
+    stream = Stream([[0, 1, 2, 3]] * batch_count)
+    process = TrainingProcess(paths[0], stream, class_counts=[300, 300, 300, 2])
+    counts = process.train_batches(stream).finish_round().arrays[KEYS.counts]
+    assert counts[3] == pytest.approx(4 / 5)
+    assert (counts[:3] >= 64).all()
+
+
+def create_update_from_balanced_shards(rank, directory, config):
+    torch.manual_seed(rank)
+    loader = create_balanced_loader(data.DataLoader, 1000)
+    process = TrainingProcess(config, loader).train_batches(loader)
+    process.member.finish_round()
+    counts = read_update(process.member).arrays[KEYS.counts]
+    assert counts[3] == pytest.approx(4 / 5)
+    assert (counts[:3] >= 64).all()
+
+
+def test_ranks_that_balance_their_own_data_sets_count_each_image_once(paths, tmp_path):
+    run_ranks(create_update_from_balanced_shards, tmp_path, paths[0])
 
 
 class TruncatedLoader(data.DataLoader):

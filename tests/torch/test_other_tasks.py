@@ -88,9 +88,3 @@ def test_embedding_model_is_refused(convert_output, labels, code, importance):
 def test_hard_and_soft_class_labels_are_accepted(output_count, labels, importance):
     update = create_update(create_linear_model(output_count), [(INPUTS, labels)], importance=importance)
     assert update.sample_count == 40
-
-
-@pytest.mark.xfail(reason="The model and its labels are also those of an untrained classifier.", strict=True)
-def test_unnormalized_embedding_model_with_labels_below_its_width_is_refused():
-    with pytest.raises(InvalidInputError, match=r"(?i)embedding"):
-        create_update(create_linear_model(8), [(INPUTS, LABELS)])

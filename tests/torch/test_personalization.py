@@ -163,15 +163,21 @@ class NoisyStream(torch.utils.data.IterableDataset):
             yield from map(self.dataset.__getitem__, torch.randperm(len(self.dataset)))
 
 
-@pytest.mark.parametrize(
-    "epoch_count",
-    [None, 1, pytest.param(8, marks=pytest.mark.xfail(strict=False, reason="A pass repeats its samples."))],
-    ids=["indexed", "stream", "repeating_stream"],
-)
+@pytest.mark.parametrize("epoch_count", [None, 1, 8], ids=["indexed", "stream", "repeating_stream"])
 def test_augmented_copies_of_held_out_samples_are_not_fitted(epoch_count):
     def create_loader(inputs, labels):
         dataset = NoisyDataset(inputs, labels)
         return torch.utils.data.DataLoader(NoisyStream(dataset, epoch_count) if epoch_count else dataset, 32)
+
+    assert_accuracy_is_preserved(create_loader, nn.Sequential)
+
+
+@pytest.mark.parametrize("copy_count", [2, 8])
+def test_stored_near_copies_of_held_out_samples_are_not_fitted(copy_count):
+    def create_loader(inputs, labels):
+        copies = torch.cat([inputs + 0.5 * torch.randn_like(inputs) for _ in range(copy_count)])
+        dataset = torch.utils.data.TensorDataset(copies, labels.repeat(copy_count))
+        return torch.utils.data.DataLoader(dataset, 32, shuffle=True)
 
     assert_accuracy_is_preserved(create_loader, nn.Sequential)
 

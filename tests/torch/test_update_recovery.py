@@ -89,6 +89,30 @@ def test_many_non_finite_samples_are_refused():
     assert error.value.code == "non_finite_value"
 
 
+@pytest.mark.parametrize("value", [torch.nan, 1e30])
+def test_running_statistics_that_a_skipped_batch_made_non_finite_are_measured_again(
+    create_federation, tmp_path, value, caplog
+):
+    model, (inputs, labels) = create_model(nn.BatchNorm1d(8)), create_samples()
+    config = CatalogFederation(create_federation, tmp_path, model).paths[0]
+    clean_inputs, inputs[77] = inputs.clone(), value
+    loader = data.DataLoader(data.TensorDataset(inputs, labels), 20)
+    member = fedmerge.torch.Member(config, model, loader, class_names=stream_training.CLASS_NAMES)
+    member.start_round()
+    member.attach_optimizer(optimizer := torch.optim.SGD(model.parameters(), 0.1))
+    for batch_inputs, batch_labels in loader:
+        optimizer.zero_grad()
+        loss = member.compute_loss(model(batch_inputs), batch_labels)
+        if (batch_inputs.abs() < 100).all():
+            loss.backward()
+            optimizer.step()
+    assert not model[1].running_var.isfinite().all()
+    assert member.finish_round().round == 1
+    variances = stream_training.read_update(member).tensors["1.running_var"]
+    np.testing.assert_allclose(variances, model[0](clean_inputs).var(dim=0).detach(), rtol=0.1)
+    assert "measured again" in caplog.text
+
+
 def test_round_completes_if_the_loop_skipped_a_non_finite_sample(create_federation, tmp_path):
     inputs, labels = create_samples()
     inputs[77] = torch.nan

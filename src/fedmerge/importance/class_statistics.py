@@ -68,19 +68,25 @@ class ClassStatistics:
         counts = np.where(self._label_counts < MIN_EXACT_SAMPLE_COUNT, 0, self._label_counts)
         return (counts * (sample_count / int(self._label_counts.sum()))).astype(np.float32)
 
-    def compute_arrays(self, noise_seed: int | None = None, model_bytes: int = 0) -> dict[str, Array]:
+    def compute_arrays(
+        self, noise_seed: int | None = None, model_bytes: int = 0, distinct_counts: Array | None = None
+    ) -> dict[str, Array]:
         """Return the ``class_statistics/`` and ``feature_map/`` arrays; none if no class can be described.
 
         The mean of n < 5 samples gets noise with (5 / n² - 1 / n) times the covariance. It then tells as
         little about one of its images as the mean of 5 does, and counts as n² / 5 samples. A secret
         ``noise_seed`` repeats the noise in every round, so that it cannot be averaged away; by default the
         seed is a hash of the features. With too few samples for a covariance, such classes are omitted.
+        If the samples can be augmented copies, ``distinct_counts`` (C,) gives each class's n.
 
         The covariance and the map have a rank above 128 while a basis takes at most 1% of ``model_bytes``.
         """
         size, samples = self._size, (self._uniform, self._stratified)
         degrees_of_freedom = max(sample.degrees_of_freedom for sample in samples)
-        counts = np.maximum(self._stratified.counts, self._uniform.counts)
+        counts = read_counts = np.maximum(self._stratified.counts, self._uniform.counts)
+        if distinct_counts is not None:
+            limits = np.maximum(np.rint(distinct_counts), 1).astype(counts.dtype)
+            counts = np.where(limits < MIN_EXACT_SAMPLE_COUNT, np.minimum(counts, limits), counts)
         has_noise = degrees_of_freedom >= _MIN_NOISE_DEGREES_OF_FREEDOM
         classes = np.flatnonzero(counts >= (1 if has_noise else MIN_EXACT_SAMPLE_COUNT))
         if not classes.size or size > MAX_FEATURE_COUNT:
@@ -89,10 +95,10 @@ class ClassStatistics:
             sample.flush_rows()
             if not np.isfinite(sample.square_sums).all():
                 raise InvalidInputError("non_finite_value", "The classifier's input holds NaN or infinity.")
-        counts = counts[classes]
-        is_uniform = self._uniform.counts[classes] == counts
+        counts, read_counts = counts[classes], read_counts[classes]
+        is_uniform = self._uniform.counts[classes] == read_counts
         means = np.where(is_uniform[:, None], self._uniform.sums[classes], self._stratified.sums[classes])
-        means = means / counts[:, None].astype(np.float32) + self._origin
+        means = means / read_counts[:, None].astype(np.float32) + self._origin
         means, member_means = means[:, :size], means[:, size:]
 
         affordable_rank = int(_MAX_BASIS_MODEL_FRACTION * model_bytes / (2 * size))

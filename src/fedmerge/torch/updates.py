@@ -51,6 +51,7 @@ from fedmerge.torch.data.batches import (
 )
 from fedmerge.torch.data.class_mapping import ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.data.input_scale import InputScale
+from fedmerge.torch.data.samplers import can_rebuild_loader, is_indexed_loader
 from fedmerge.torch.data.stratification import create_stratified_loader, select_class_samples
 from fedmerge.torch.data.streams import limit_stream
 from fedmerge.torch.importance.classification import refuse_embedding_output
@@ -350,7 +351,11 @@ class _UpdateBuilder:
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 selected = self.screen.select_samples(root, select_class_samples(candidates, missing_counts))
                 stratified = share_statistics(root, merge_batches(selected, batch_size), largest_batch)
-            importance_arrays.update(collector.compute_arrays(stratified, sample_count, self.noise_seed))
+            # Samples that are not read by index can be augmented copies of one image.
+            distinct_counts = None if is_indexed_loader(loader) and can_rebuild_loader(loader) else counts
+            importance_arrays |= collector.compute_arrays(
+                stratified, sample_count, self.noise_seed, distinct_counts
+            )
         _validate_arrays(layout, importance_arrays)
         arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
         if collector is not None and spec is not None:

@@ -23,7 +23,7 @@ from fedmerge.torch.data.samplers import (
     pad_indices,
     rebuild_loader,
 )
-from fedmerge.torch.data.stratification import read_dataset_labels
+from fedmerge.torch.data.stratification import create_stratified_loader, read_dataset_labels
 from fedmerge.torch.data.streams import LabelReader
 
 _PROBE_SAMPLE_COUNT = 64
@@ -38,12 +38,16 @@ class LoaderSummary:
         sample_count: The distinct labelled samples; None for a stream that exceeds the read limit.
         is_searchable: Whether this rank alone looks up the update's samples, instead of recording them.
         declared_count: The length of a stream that has one.
+        is_oversampled: Whether the sampler draws some indices more often than others.
+        hides_indices: Whether the loader has indices, but its own ``__iter__`` prevents reading by them.
     """
 
     label_counts: Counter[int]
     sample_count: int | None
     is_searchable: bool
     declared_count: int | None = None
+    is_oversampled: bool = False
+    hides_indices: bool = False
 
 
 def summarize_loader(loader: Iterable[Any], read_labels: LabelReader, read_limit: int) -> LoaderSummary:
@@ -81,12 +85,9 @@ def _summarize_indexed_loader(
         positions = select_sample_indices(len(drawn_indices), read_limit, np.random.default_rng(0))
         drawn_labels = load_labels([drawn_indices[position] for position in positions])
     # Among recorded samples, the augmented copies of an oversampled image would count as distinct images.
-    is_searchable = (
-        labels is not None
-        or len(indices) <= read_limit
-        or is_oversampled(loader, drawn_indices, len(indices))
-    )
-    return LoaderSummary(Counter(drawn_labels.tolist()), len(indices), is_searchable)
+    repeats_indices = is_oversampled(loader, drawn_indices, len(indices))
+    is_searchable = labels is not None or len(indices) <= read_limit or repeats_indices
+    return LoaderSummary(Counter(drawn_labels.tolist()), len(indices), is_searchable, None, repeats_indices)
 
 
 def _summarize_stream(
@@ -101,17 +102,27 @@ def _summarize_stream(
         labels = read_labels(item)
         label_counts.update(labels.tolist())
         read_count += len(labels)
-    if indices and has_index_batches(
-        loader
-    ):  # A subclass of DataLoader, which cannot be given other indices.
+    if indices and isinstance(loader, data.DataLoader) and has_index_batches(loader):
         is_searchable = is_exhausted and not is_sharded_by_rank(loader)
-        return LoaderSummary(label_counts, len(indices), is_searchable)
+        repeats_indices = is_oversampled(loader, list_drawn_indices(loader) or indices, len(indices))
+        return LoaderSummary(label_counts, len(indices), is_searchable, None, repeats_indices, True)
     if is_exhausted:
         return LoaderSummary(label_counts, read_count, True)
     declared_count = None
     if isinstance(loader, data.DataLoader) and loader.batch_size and isinstance(loader.dataset, Sized):
         declared_count = len(loader.dataset)
     return LoaderSummary(label_counts, None, False, declared_count)
+
+
+def count_distinct_samples(loader: data.DataLoader[Any], read_labels: LabelReader, label_count: int) -> Array:
+    """Return float64 [label_count], the samples of each label, of which it may omit those beyond 64.
+
+    If the data set does not expose its labels, this reads all of it.
+    """
+    counts = np.zeros(label_count)
+    for labels in map(read_labels, create_stratified_loader(loader, None, 0, np.random.default_rng(0))):
+        np.add.at(counts, labels[(labels >= 0) & (labels < label_count)], 1)
+    return counts
 
 
 def expand_label_counts(counts: Counter[int], label_count: int) -> Array:

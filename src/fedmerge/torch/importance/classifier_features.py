@@ -81,7 +81,11 @@ class FeatureCollector:
         return self._statistics.count_missing_samples()
 
     def compute_arrays(
-        self, stratified_batches: Iterable[Batch], sample_count: int, noise_seed: int | None
+        self,
+        stratified_batches: Iterable[Batch],
+        sample_count: int,
+        noise_seed: int | None,
+        distinct_counts: Array | None,
     ) -> dict[str, Array]:
         """Return the class statistics and the comparison with the base, under their update keys."""
         for batch in stratified_batches:
@@ -98,6 +102,6 @@ class FeatureCollector:
             self._arrays |= self._curve.compute_arrays()
         if (bias_scales := (self._base_head.bias_scale, self._head.bias_scale)) != (1, 1):
             self._arrays[BIAS_SCALES_KEY] = np.array(bias_scales, np.float32)
-        if statistics := self._statistics.compute_arrays(noise_seed, self._model_bytes):
+        if statistics := self._statistics.compute_arrays(noise_seed, self._model_bytes, distinct_counts):
             statistics[CLASS_COUNTS_KEY] = self._statistics.estimate_class_counts(sample_count)
         return self._arrays | statistics

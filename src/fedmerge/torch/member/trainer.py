@@ -30,7 +30,8 @@ from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
 from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_label_hook
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
-from fedmerge.torch.member.rebasing import rebase_model, recompute_statistics
+from fedmerge.torch.member.rebasing import rebase_model
+from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
 from fedmerge.torch.model.inference import expand_logits, extract_logits
 from fedmerge.torch.model.losses import LossFunction
 from fedmerge.torch.model.modes import use_training_mode
@@ -295,6 +296,7 @@ class RoundTrainer:
             **update_options,
         }
         with unwrap_model(self.model) as root, ExitStack() as stack:
+            repair_statistics(root, loader, options.get("unpack_batch"), options["loss_function"])
             row_names = current.mapping.row_names if current.mapping else None
             read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
             base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
@@ -304,6 +306,7 @@ class RoundTrainer:
                 version, model = newer.version, newer.model
                 new_base = read_arrays(model, spec=start.spec)
                 weights = stack.enter_context(rebase_model(root, start.spec, base, new_base, newer.age))
+                # Their change includes the shift to the members' data, which the new base has already.
                 changed_names = {name for name in weights if not np.array_equal(weights[name], base[name])}
                 recompute_statistics(
                     root, changed_names, loader, options.get("unpack_batch"), options["loss_function"]

@@ -21,10 +21,11 @@ from torch import Tensor, nn
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.importance import IMPORTANCE_SAMPLE_COUNT
+from fedmerge.importance import CLASS_SAMPLE_COUNT, IMPORTANCE_SAMPLE_COUNT
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, LabeledBatches, parse_batch, read_item_labels
 from fedmerge.torch.data.input_scale import InputScale
 from fedmerge.torch.data.label_counts import (
+    count_distinct_samples,
     expand_label_counts,
     summarize_loader,
 )
@@ -124,7 +125,7 @@ class TrainingData:
         self._previous_counts = np.zeros(label_count)
         self._shards = [summaries[rank] for rank in shard_ranks]
         self._has_own_shard = ranks.rank in shard_ranks
-        self._is_own_loader_searchable = summaries[ranks.rank].is_searchable
+        self._own_summary = summaries[ranks.rank]
         self._own_counts, self._trained_counts = np.zeros((2, label_count))
         self._recorder: SampleRecorder | None = None
         self._monitor: LoopMonitor | None = None
@@ -220,6 +221,7 @@ class TrainingData:
         """
         template = None
         if self._source.has_labels:
+            self._refuse_uncounted_copies()
             with isolate_model(self._model) as root:
                 batch = parse_batch(root, item, self._source.unpack_batch)
             template = batch.inputs
@@ -232,6 +234,17 @@ class TrainingData:
             self._unlabeled_batch_size = count_batch_samples(item)
         if self._reads_inputs:
             self._monitor = LoopMonitor(self._model, self._loader_inputs, template)
+
+    def _refuse_uncounted_copies(self) -> None:
+        if self._source.class_counts is None and any(
+            shard.is_oversampled and shard.hides_indices for shard in self._shards
+        ):
+            raise InvalidInputError(
+                "invalid_loader",
+                "The sampler of loader repeats samples, and the loader's own __iter__ prevents reading them "
+                "by index, so a rare class would get no noise. Pass class_counts, the number of distinct "
+                "samples of each label.",
+            )
 
     def stop_recording(self) -> None:
         if self._recorder is not None:
@@ -312,11 +325,24 @@ class TrainingData:
             sample_count = update_options.get("sample_count") or options.get("sample_count") or counts.sum()
             batches = source.read_first_batches(root, self._read_limit)
             distinct_counts = counts * (float(sample_count) / counts.sum())
+            if source.class_counts is None and any(shard.is_oversampled for shard in self._shards):
+                shard_counts = self._ranks.run_on_all_ranks(partial(self._count_distinct_samples, root))
+                distinct_counts = np.minimum(distinct_counts, np.sum(shard_counts, axis=0))
             return self._recorder.collect_samples(self._ranks, batches, distinct_counts), options
+
+    def _count_distinct_samples(self, root: nn.Module) -> Array:
+        """Return an upper bound for the distinct samples of each label in this rank's shard."""
+        loader, label_count = self._source.loader, len(self._label_names)
+        if not self._has_own_shard:
+            return np.zeros(label_count)
+        if not (is_indexed_loader(loader) and can_rebuild_loader(loader)):
+            return self._own_counts
+        counts = count_distinct_samples(loader, partial(self._source.read_labels, root), label_count)
+        return np.where(counts < CLASS_SAMPLE_COUNT, counts, np.inf)
 
     def _limit_epoch(self) -> Iterable[Any]:
         """Return this rank's loader, with an end if it has indices. A searchable loader has one already."""
-        if self._is_own_loader_searchable:
+        if self._own_summary.is_searchable:
             return self._source.loader
         with isolate_model(self._model, self._source.loader) as root:
             return limit_epoch(self._source.loader, partial(self._source.read_labels, root))

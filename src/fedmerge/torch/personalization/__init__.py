@@ -52,6 +52,9 @@ def personalize_model(
         )
         data = MemberData(root, loader, validation_loader, unpack_batch, mapping)
         published = dict(values)
+        if validation_loader is None and data.held_out:
+            function = measure_head(root, spec, published, data.held_out[0].inputs)
+            data.exclude_near_copies(lambda batch: function.compute_features(root, batch, published)[0])
         values |= fine_tune_model(data, log_prior, head.tensor_names)
         inputs = spec.head and next(data.draw_batches(2)).inputs
         fit = fit_classifier(data, values, measure_head(root, spec, values, inputs), log_prior)

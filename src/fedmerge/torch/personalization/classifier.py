@@ -95,7 +95,7 @@ def fit_classifier(
         if not is_fitted.all():
             withheld_batches.append((features[~is_fitted], labels[~is_fitted]))
     discriminant = samples.moments.compute_discriminant()
-    held_out = list(map(read_features, data.held_out)) if data.has_stable_keys else withheld_batches
+    held_out = list(map(read_features, data.held_out)) if data.identifies_held_out else withheld_batches
     published = torch.column_stack([weight, bias])
     fit = ClassifierFit(function, tensors, samples.moments, published)
     prior = nn.functional.pad(log_prior[:, None], (weight.shape[1], 0))

@@ -35,6 +35,7 @@ from fedmerge.torch.data.samplers import (
 )
 from fedmerge.torch.importance.classification import validate_targets
 from fedmerge.torch.model.inference import compute_logits
+from fedmerge.torch.personalization.near_copies import NearCopies
 
 logger = logging.getLogger("fedmerge")
 
@@ -50,7 +51,7 @@ class MemberData:
 
     ``held_out`` comes from ``validation_loader``, or else is at most a quarter of the training samples.
     ``has_stable_keys`` is false if a sample's inputs vary between reads, by augmentation or by padding.
-    A hash of the inputs then does not identify a held-out sample.
+    A hash of the inputs then does not identify a held-out sample. Nor does it identify a near copy.
     """
 
     def __init__(
@@ -85,6 +86,29 @@ class MemberData:
         self._held_out_keys = {
             key for batch in self.held_out if validation_loader is None for key in _compute_keys(batch)
         }
+        self._is_copy: Callable[[Batch], list[bool]] | None = None
+
+    @property
+    def identifies_held_out(self) -> bool:
+        """Whether ``list_fitted_rows`` recognises the held-out samples in any pass."""
+        return self.has_stable_keys or self._is_copy is not None
+
+    def exclude_near_copies(self, compute_features: Callable[[Batch], Tensor]) -> None:
+        """If ``held_out`` has near copies, keep only a part of it, and fit no near copy of that part."""
+
+        def describe_batch(batch: Batch) -> tuple[Tensor, Tensor]:
+            return compute_features(batch).cpu(), torch.from_numpy(batch.get_class_indices())
+
+        if not self.held_out or uses_batch_statistics(self.root):  # Features would depend on their batch.
+            return
+        features, labels = map(torch.cat, zip(*map(describe_batch, self.held_out), strict=True))
+        if (all_copies := NearCopies.find_copies(features, labels)) is None:
+            return
+        copies, is_held_out = all_copies.select_held_out(self._generator.permutation(len(labels)).tolist())
+        rows = itertools.compress(_split_rows(self.held_out), is_held_out.tolist())
+        self.held_out = list(merge_batches(rows, self.batch_size))
+        self._held_out_keys = {*_count_keys(self.held_out)}
+        self._is_copy = lambda batch: copies.match_samples(*describe_batch(batch)).any(dim=1).tolist()
 
     def _compare_reads(self, rows: list[Batch]) -> bool:
         """Return whether two reads of the same samples have equal keys. ``rows`` is the first selection.
@@ -135,7 +159,12 @@ class MemberData:
         return held_out
 
     def _prepare_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
-        batches = self._mapping.map_batches(batches) if self._mapping else batches
+        return self._merge_batches(self._map_labels(batches))
+
+    def _map_labels(self, batches: Iterable[Batch]) -> Iterable[Batch]:
+        return self._mapping.map_batches(batches) if self._mapping else batches
+
+    def _merge_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
         return merge_single_samples(self.root, merge_batches(batches, self.batch_size))
 
     def draw_batches(self, sample_limit: int, loader: Iterable[Any] | None = None) -> Iterator[Batch]:
@@ -151,14 +180,18 @@ class MemberData:
 
     def list_fitted_rows(self, batch: Batch) -> list[int]:
         """Return the indices of the samples of ``batch`` whose inputs are not in ``held_out``."""
-        return [row for row, key in enumerate(_compute_keys(batch)) if key not in self._held_out_keys]
+        rows = [row for row, key in enumerate(_compute_keys(batch)) if key not in self._held_out_keys]
+        if self._is_copy is None:
+            return rows
+        is_copy = self._is_copy(batch)
+        return [row for row in rows if not is_copy[row]]
 
     def split_pass(self, batch: Batch, pass_sample_count: int) -> list[int]:
         """Return the rows of ``batch`` to fit, in a single pass of ``pass_sample_count`` samples.
 
-        Without stable keys, the pass holds out samples of its own. Equal inputs stay on the same side.
+        Unless ``identifies_held_out``, the pass holds out samples of its own, with their exact copies.
         """
-        if self.has_stable_keys:
+        if self.identifies_held_out:
             return self.list_fitted_rows(batch)
         divisor = max(_HELD_OUT_DIVISOR, pass_sample_count // _MAX_HELD_OUT_COUNT)
         return [row for row, key in enumerate(_compute_keys(batch)) if int(key, 16) % divisor]
@@ -168,12 +201,13 @@ class MemberData:
 
         def read_epoch() -> Iterator[Batch]:
             items = self._loader if include_held_out else self._read_fitted_items()
-            for batch in LabeledBatches(self.root, items, self._unpack_batch, is_subset=True):
+            batches = LabeledBatches(self.root, items, self._unpack_batch, is_subset=True)
+            for batch in self._map_labels(batches):
                 rows = list(range(len(batch))) if include_held_out else self.list_fitted_rows(batch)
                 if rows:
                     yield batch.select_rows(self._generator.permutation(rows).tolist())
 
-        while first_batches := list(itertools.islice(epoch := self._prepare_batches(read_epoch()), 1)):
+        while first_batches := list(itertools.islice(epoch := self._merge_batches(read_epoch()), 1)):
             yield from itertools.chain(first_batches, epoch)
 
 
