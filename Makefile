@@ -11,6 +11,7 @@ demo: .venv/installed
 test: .venv/installed-dev
 	scripts/install-etcd .venv/bin
 	scripts/install-chromium
+	scripts/install-seaweedfs .venv/bin
 	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'
 	$(PYTEST)
 

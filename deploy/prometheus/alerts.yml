@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "The commit log of {{ $labels.subject }} does not follow the metadata."
           runbook: commit_log_failing
+      - alert: FedmergeArchiveLagging
+        expr: max by (job, subject, severity) (fedmerge_alert{alert="archive_lagging"})
+        for: 2m
+        annotations:
+          summary: "The off-site archive does not follow the cluster."
+          runbook: archive_lagging
       - alert: FedmergeWebhookFailing
         expr: max by (job, subject, severity) (fedmerge_alert{alert="webhook_failing"})
         for: 10m

@@ -2,15 +2,15 @@
 
 **Found by** an independent test of backup and recovery.
 
-**Symptom.** Without a revocation record, a restore on a machine whose clock was a day behind succeeded, although only
+**Symptom.** Without a commit log, a restore on a machine whose clock was a day behind succeeded, although only
 that clock bounds the used version numbers.
 
 **Cause.** Nothing compared the clock with the backup.
 
 **Fix.** Such a restore fails with `clock_behind`, and can be repeated. A number can still recur if an earlier restore
-ran with a clock that was ahead, and neither the backup nor a record shows it: nothing then survives from which to learn
+ran with a clock that was ahead, and neither the backup nor a log shows it: nothing then survives from which to learn
 that number.
 
 **Cost.** If the clocks that wrote the backup were ahead, the restore waits for that time.
 
-**Test.** `test_restore_without_a_record_refuses_a_clock_that_precedes_the_backup`.
+**Test.** `tests/recovery/test_missing_logs.py`, whose `xfail` test shows the remaining case.

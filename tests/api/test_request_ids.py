@@ -11,11 +11,13 @@ import pytest
 from safetensors.numpy import save, save_file
 
 from fedmerge import Client, create_mlp_spec
+from fedmerge.client.archive import ArchiveClient
 from fedmerge.client.connection import ConnectionFailedError, Endpoint
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.transport import RetryTimeoutError
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.metadata.request_log import MAX_MEMBER_ENTRY_COUNT
+from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState, NewNode, Topology
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
@@ -183,7 +185,16 @@ def confirm_erasure(federation):
     federation.operator.transport.send_request("forget_absent_volumes", node="node-3")
 
 
-FILE_ROUTES = ("stage_model", "repair_from_file")  # They store bytes, and override no decision.
+def configure_archive(federation):
+    settings = ArchiveSettings(url=(federation.directory / "archive").as_uri(), key="ab" * 32)
+    ArchiveClient(federation.operator).configure_archive(settings)
+
+
+def disable_archive(federation):
+    ArchiveClient(federation.operator).disable_archive()
+
+
+FILE_ROUTES = ("stage_model", "repair_from_file", "verify_archive")  # They override no decision.
 # By route: the setup, the delayed call, and a later call that the delayed one would override.
 SCENARIOS = {
     "start_upload": (None, upload_in_chunks, lambda f: (f.upload("a"), f.operator.reject_input("a"))),
@@ -195,6 +206,8 @@ SCENARIOS = {
     ),
     "add_webhook": (None, add_webhook, remove_webhook),
     "remove_webhook": (add_webhook, remove_webhook, lambda f: (remove_webhook(f), add_webhook(f))),
+    "configure_archive": (None, configure_archive, lambda f: (configure_archive(f), disable_archive(f))),
+    "disable_archive": (configure_archive, disable_archive, configure_archive),
     "add_node": (
         None,
         add_node,
@@ -328,7 +341,7 @@ def test_every_writing_route_takes_a_request_id_or_names_an_upload():
 @pytest.mark.parametrize("is_delivered", [True, False], ids=["completed_elsewhere", "caller_gave_up"])
 @pytest.mark.parametrize("route_name", SCENARIOS)
 def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path, route_name, is_delivered):
-    needs_own_cluster = any(word in route_name for word in ("node", "webhook", "topology"))
+    needs_own_cluster = any(word in route_name for word in ("node", "webhook", "topology", "archive"))
     cluster = (
         request.getfixturevalue("start_cluster")()
         if needs_own_cluster

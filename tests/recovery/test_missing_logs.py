@@ -152,3 +152,18 @@ def test_restore_without_a_log_refuses_a_clock_that_precedes_the_backup(start_cl
     run_cluster_command(cluster, "restore", tmp_path / "backup")
     cluster.restart(*cluster.nodes)
     assert federation.operator.get_status().latest_version > seen_number
+
+
+@pytest.mark.xfail(reason="Without a commit log, only the clock bounds the used numbers.", strict=True)
+def test_restore_without_a_log_skips_version_numbers_that_are_ahead_of_the_clock(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=4)
+    federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    delete_commit_logs(cluster)
+    with shift_clock(1800):
+        restore_backup(cluster, tmp_path / "backup")
+    seen_number = federation.operator.get_status().latest_version
+    delete_commit_logs(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+    assert federation.operator.get_status().latest_version > seen_number

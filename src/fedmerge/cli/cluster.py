@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmerge.cli import recovery, storage
+from fedmerge.cli import archive, recovery, storage
 from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.nodes import DEFAULT_PORT, NodeConfigOption, PortOption, commands
 from fedmerge.cli.options import ConfigOption, JsonOption, split_names
@@ -20,6 +20,7 @@ cluster_app = typer.Typer(no_args_is_help=True, help="Create, inspect and change
 cluster_app.add_typer(commands)
 cluster_app.add_typer(storage.commands)
 cluster_app.add_typer(recovery.commands)
+cluster_app.add_typer(archive.app, name="archive")
 app.add_typer(cluster_app, name="cluster")
 
 _POLL_INTERVAL_SECONDS = 0.2

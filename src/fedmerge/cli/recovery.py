@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
+from fedmerge.cli.archive import KEY_FILE_NAME
 from fedmerge.cli.nodes import NodeConfigOption
 from fedmerge.cli.options import JsonOption, parse_duration
-from fedmerge.cli.output import print_result
+from fedmerge.cli.output import print_result, show_progress
+from fedmerge.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedmerge.cluster.recovery.procedure import RecoveryReport
@@ -82,6 +84,18 @@ def restore_cluster(
     backup_path: Annotated[
         Path | None, typer.Argument(metavar="[FILE]", help="A backup, in case no later commit log survives.")
     ] = None,
+    archive_url: Annotated[
+        str | None,
+        typer.Option(
+            "--from-archive", metavar="URL", help="The off-site archive, after the loss of all disks."
+        ),
+    ] = None,
+    key_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--key-file", metavar="FILE", help=f"Default: {KEY_FILE_NAME} in the bundle or above it."
+        ),
+    ] = None,
     undo_revocations: Annotated[
         bool,
         typer.Option(
@@ -95,8 +109,34 @@ def restore_cluster(
     from fedmerge.cluster.recovery.restore import restore_metadata
     from fedmerge.node.config import NodeConfig
 
+    if archive_url is not None:
+        if backup_path or undo_revocations:
+            raise InvalidInputError(
+                "invalid_arguments", "--from-archive excludes FILE and --undo-revocations."
+            )
+        _print_recovery(
+            {"archive": archive_url}, _restore_archive(config_path, archive_url, key_path), as_json
+        )
+        return
     report = asyncio.run(restore_metadata(NodeConfig.load(config_path), backup_path, undo_revocations))
     _print_recovery({"backup": backup_path and str(backup_path)}, report, as_json)
+
+
+def _restore_archive(config_path: Path, url: str, key_path: Path | None) -> "RecoveryReport":
+    from fedmerge.client.archive import load_settings
+    from fedmerge.cluster.recovery.restore import restore_archive
+    from fedmerge.node.config import NodeConfig
+
+    # operator.toml is one level above a bundle of `cluster init`, and two above one of `cluster up`.
+    default_paths = (directory / KEY_FILE_NAME for directory in config_path.absolute().parents[:3])
+    if (key_path := key_path or next(filter(Path.exists, default_paths), None)) is None:
+        raise InvalidInputError("invalid_arguments", f"Pass --key-file with the archive's {KEY_FILE_NAME}.")
+    config, settings = NodeConfig.load(config_path), load_settings(url, key_path)
+    with show_progress("Restoring"):
+        report, problem = asyncio.run(restore_archive(config, settings))
+    if problem:
+        typer.echo(f"{problem} The changes from that file on were not restored.", err=True)
+    return report
 
 
 @commands.command("force-quorum")

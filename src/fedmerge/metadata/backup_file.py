@@ -33,11 +33,13 @@ def encode_backup(snapshot: Snapshot) -> bytes:
     return gzip.compress(backup.model_dump_json().encode(), compresslevel=6)
 
 
-def decode_backup(content: bytes, source: str) -> Snapshot:
-    """The revisions of the returned entries only give their order. ``source`` names the file in errors."""
+def decode_backup(content: bytes, source: str, first_index: int = 0) -> Snapshot:
+    """The entries' revisions are indices from ``first_index``. ``source`` names the file in errors."""
     try:
         backup = _Backup.parse_document(gzip.decompress(content), "invalid_backup", source)
     except (gzip.BadGzipFile, EOFError, zlib.error) as error:
         raise InvalidInputError("invalid_backup", f"{source} is damaged: {error}") from None
-    entries = {key: Entry(key, value, index) for index, (key, value) in enumerate(backup.records)}
+    entries = {
+        key: Entry(key, value, index) for index, (key, value) in enumerate(backup.records, first_index)
+    }
     return Snapshot(entries, backup.revision, backup.time)

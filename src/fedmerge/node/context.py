@@ -17,6 +17,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.batching import BatchingStore
 from fedmerge.node.activity import ClusterActivity
+from fedmerge.node.archive.chunk_transfers import ChunkTransfers
 from fedmerge.node.availability import VersionAvailability
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.commit_log.service import CommitLogService
@@ -76,6 +77,7 @@ class NodeContext:
             partial(cleanup.list_upload_ids, self.repository),
         )
         self.availability = VersionAvailability(self.repository, self.storage)
+        self.archive_transfers = ChunkTransfers(self.storage, self.membership, peers)
         self.spool_directory = config.data_directory / "spool"
         self.executor = ClusterExecutor(
             config.name, self.membership, peers, self.storage, config.thread_count, self.spool_directory

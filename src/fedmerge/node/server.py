@@ -83,7 +83,7 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
 
         services = (node.membership, node.activity, node.storage, node.executor, node.commit_log)
         internal_app = web.Application(middlewares=[encode_peer_errors, node.membership.authenticate_peer])
-        for service in services:
+        for service in (*services, node.archive_transfers):
             service.add_routes(internal_app)
         peer_context = config.tls.create_peer_server_context()
         await stack.enter_async_context(

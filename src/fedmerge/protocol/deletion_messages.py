@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from pydantic import Field
+
 from fedmerge.formats.schema import Digest, Identifier, Schema
 
 
@@ -24,6 +26,7 @@ class DeletionStatus(Schema):
     member: Identifier | None
     state: Literal["purging", "held", "collecting", "complete"]
     pending_nodes: tuple[str, ...] = ()
+    is_archive_pending: bool = Field(default=False, exclude_if=lambda value: not value)
     absent_volume_nodes: tuple[str, ...] = ()
 
 

@@ -6,6 +6,7 @@ from pydantic import AfterValidator, AwareDatetime, Field, HttpUrl, JsonValue
 
 from fedmerge.formats.credentials import Token
 from fedmerge.formats.schema import Identifier, Schema, StoredDocument
+from fedmerge.protocol.archive_messages import ArchiveStatus
 from fedmerge.protocol.operator_messages import Overview
 
 SIGNATURE_HEADER = "Fedmerge-Signature"
@@ -20,6 +21,7 @@ AlertName = Literal[
     "disk_filling",
     "metadata_filling",
     "commit_log_failing",
+    "archive_lagging",
     "under_replicated",
     "fault_tolerance_reduced",
     "data_unavailable",
@@ -101,4 +103,5 @@ class MonitoringReport(Overview):
     round_bytes_per_node: int
     webhooks: tuple[WebhookStatus, ...]
     metadata_usage: MetadataUsage | None = None
+    archive: ArchiveStatus | None = Field(default=None, exclude_if=lambda value: not value)
     alerts: tuple[Alert, ...] = ()

@@ -13,6 +13,7 @@ from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol import (
+    archive_messages,
     catalog_messages,
     deletion_messages,
     messages,
@@ -169,6 +170,18 @@ _ROUTES = (
     Route("remove_webhook", "DELETE", "/v1/webhooks/{webhook}", "operator",
           "Remove a webhook if it exists.",
           subjects=("/v1/webhooks/{webhook}",)),
+    Route("get_archive", "GET", "/v1/archive", "operator",
+          "Get the archive's URL and lag.", response=archive_messages.ArchiveStatus),
+    Route("configure_archive", "PUT", "/v1/archive", "operator",
+          "Start or resume archiving.",
+          request=archive_messages.ArchiveSettings, subjects=("/v1/archive",)),
+    Route("disable_archive", "POST", "/v1/archive/disabling", "operator",
+          "Stop archiving. The archive's files stay.", request=archive_messages.ArchiveDisabling,
+          subjects=("/v1/archive",)),
+    Route("verify_archive", "POST", "/v1/archive/verification", "operator",
+          "Read and check one page of the archive's files, and have the damaged ones written again.",
+          request=archive_messages.ArchiveVerificationRequest, response=archive_messages.ArchiveVerification,
+          subjects=("/v1/archive-verifications/{nonce}",)),
     Route("list_nodes", "GET", "/v1/nodes", "operator",
           "List the nodes with their etcd members and replica counts.", response=node_messages.NodeList,
           query=node_messages.NodeListQuery),

@@ -2,7 +2,9 @@
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.update_schema import find_omitted_names
+from fedmerge.metadata.keys import Key
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
@@ -10,14 +12,29 @@ from fedmerge.rounds.repository import Reader
 from fedmerge.rounds.retention import read_retention
 
 
+class RepublishedBases(StoredRecord):
+    """A recovery's rollback published the model of ``base_versions`` as ``version``. They stay valid."""
+
+    version: int
+    base_versions: frozenset[int]
+
+
+def get_republished_key(federation_name: str) -> Key[RepublishedBases]:
+    return Key(FederationKeys(federation_name).data_prefix + "republished-bases", RepublishedBases)
+
+
 async def identify_base(
     reader: Reader, federation: Federation, descriptor: UpdateDescriptor, now: float
 ) -> int:
     """Return the number of the stored version that is the update's base, or reject the update."""
-    number = descriptor.base_version
+    number = checked_number = descriptor.base_version
     if federation.is_lost_version(number):
         number = await _find_republished_base(reader, federation, descriptor)
-    lifecycle.check_base_version(federation, descriptor.base_version, now, descriptor.is_base_omitted)
+    elif number < federation.oldest_base_version:
+        republished = await reader.read_record(get_republished_key(federation.name))
+        if republished and number in republished.base_versions:
+            number = checked_number = republished.version
+    lifecycle.check_base_version(federation, checked_number, now, descriptor.is_base_omitted)
     await _check_retained(reader, federation, number)
     if descriptor.base_digest is None:
         return number

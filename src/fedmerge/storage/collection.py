@@ -66,6 +66,24 @@ class GarbageCollector:
         if request_revision <= self._orphan_deletion_revision:
             self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
         await self._delete_expired_objects()
+        await self._release_offloaded_objects()
+
+    async def _release_offloaded_objects(self) -> None:
+        """Unlike a deletion, this allows the writes that follow a recall, which changes the record."""
+        if not (offloaded := self._mirror.offloaded.copy()):
+            return
+        hold_revision = await find_oldest_hold(self._store)
+        stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
+        for object_id in stored_indices.keys() & offloaded.keys():
+            indices, revision = stored_indices[object_id], offloaded[object_id].revision
+            if revision < hold_revision:
+                self._chunk_store.start_release(object_id, indices)
+                try:
+                    entry = await self._store.get_confirmed(OBJECT_PREFIX + object_id)
+                    if entry and entry.revision == revision:
+                        await asyncio.to_thread(self._chunk_store.finish_release, object_id, indices)
+                finally:
+                    self._chunk_store.cancel_release(object_id, indices)
 
     async def _delete_orphans(self) -> bool:
         """Return whether the disk has no orphan left.
@@ -100,6 +118,7 @@ class GarbageCollector:
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
         object_ids -= {marker.key.removeprefix(UNCOMMITTED_PREFIX) for marker in markers}
         await self._mirror.refresh()
+        object_ids -= self._mirror.offloaded.keys()
         return object_ids - self._mirror.entries.keys() - self._mirror.tombstone_revisions.keys()
 
     async def _delete_expired_objects(self) -> None:

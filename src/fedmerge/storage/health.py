@@ -10,8 +10,10 @@ from fedmerge.storage.records import StoredObject
 
 
 class StorageHealth(Schema):
-    """A chunk is unavailable if no reachable node can have it, else under-replicated below the configured
-    redundancy. The two minima are over the available chunks, and None if there is none.
+    """A chunk is unavailable if neither a reachable node nor the archive can have it, else under-replicated
+    below the configured redundancy.
+
+    The two minima are over the available chunks, and None if there is none.
     """
 
     object_count: int
@@ -55,6 +57,12 @@ def has_lost_chunk(stored_object: StoredObject, nodes: Mapping[str, NodeRecord])
     )
 
 
+def has_chunk_without_holder(stored_object: StoredObject, nodes: Mapping[str, NodeRecord]) -> bool:
+    """Whether some chunk is recorded on no present disk."""
+    valid_names = get_valid_holders(stored_object, nodes).keys()
+    return bool(stored_object.missing_indices) or any(map(valid_names.isdisjoint, stored_object.replicas))
+
+
 def compute_health(
     stored_objects: Collection[StoredObject],
     nodes: Mapping[str, NodeRecord],
@@ -79,7 +87,7 @@ def compute_health(
         for index, names in enumerate(stored_object.replicas):
             replica_counts.update(name for name in names if name in valid)
             possible = frozenset(name for name in names if name in missing and index not in missing[name])
-            if possible and index not in stored_object.missing_indices:
+            if (possible or stored_object.archive_id) and index not in stored_object.missing_indices:
                 chunk_counts[possible] += 1
             else:
                 unavailable_chunks.setdefault(stored_object.object_id, set()).add(index)

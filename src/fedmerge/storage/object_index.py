@@ -11,11 +11,21 @@ also overwrites the marker of its *shard*, the first characters of its id, and n
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.membership.records import require_active_node
-from fedmerge.metadata.store import Delete, Entry, Guard, KeyUnchanged, MetadataStore, Put, Write
+from fedmerge.metadata.store import (
+    Delete,
+    Entry,
+    Guard,
+    KeyUnchanged,
+    MetadataStore,
+    PrefixUnchanged,
+    Put,
+    Write,
+)
 from fedmerge.storage.records import StoredObject
 
 OBJECT_PREFIX = "objects/"
@@ -27,6 +37,7 @@ _TOMBSTONE = b"deleted"
 _SHARD_MARKER_PREFIX = "object-shards/"
 _SHARD_NAME_LENGTH = 2
 _MIN_JOINED_SHARD_COUNT = 4
+_MAX_CHANGE_ATTEMPT_COUNT = 4
 
 
 class TransactionPart(NamedTuple):
@@ -36,6 +47,11 @@ class TransactionPart(NamedTuple):
 
 class CatalogEntry(NamedTuple):
     stored_object: StoredObject
+    revision: int
+
+
+class OffloadedEntry(NamedTuple):
+    archive_id: str | None
     revision: int
 
 
@@ -74,6 +90,50 @@ async def read_entry(store: MetadataStore, object_id: str) -> CatalogEntry:
     return _parse_entry(entry)
 
 
+async def change_object(
+    store: MetadataStore, object_id: str, guards: Sequence[Guard], **changes: object
+) -> None:
+    """Set fields of an object's record. Raise ``NotFoundError`` if the object was deleted."""
+    await _replace_object(store, object_id, guards, lambda record: record.model_copy(update=changes))
+
+
+async def offload_object(store: MetadataStore, verified: StoredObject, guard: Guard) -> None:
+    """Make the nodes delete their replicas of an object that its archive has intact."""
+
+    def remove_replicas(record: StoredObject) -> StoredObject:
+        return StoredObject(
+            object_id=record.object_id,
+            chunks=record.chunks,
+            replicas=((),) * len(record.chunks),
+            disk_ids={},
+            replacement_id=record.replacement_id,
+            archive_id=verified.archive_id,
+            is_offloaded=True,
+        )
+
+    await _replace_object(store, verified.object_id, [guard], remove_replicas)
+
+
+async def recall_object(store: MetadataStore, object_id: str) -> None:
+    """Undo ``offload_object``. The object then lacks its replicas, which repair fetches from the archive."""
+    await change_object(store, object_id, [], is_offloaded=False)
+
+
+async def _replace_object(
+    store: MetadataStore,
+    object_id: str,
+    guards: Sequence[Guard],
+    change: Callable[[StoredObject], StoredObject],
+) -> None:
+    for _ in range(_MAX_CHANGE_ATTEMPT_COUNT):
+        record, revision = await read_entry(store, object_id)
+        unchanged = KeyUnchanged(OBJECT_PREFIX + object_id, revision)
+        changed = change(record)
+        if changed == record or await store.commit([unchanged, *guards], build_object_writes(changed)):
+            return
+    raise UnavailableError("transaction_conflict", f"The record of object {object_id} keeps changing.")
+
+
 def is_tombstone(entry: Entry | None) -> bool:
     return entry is not None and entry.value == _TOMBSTONE
 
@@ -94,14 +154,28 @@ def _join_shards(shards: list[str]) -> list[str]:
 
 
 class CatalogMirror:
-    """A node's copy of all object records. A refresh reads only the shards that changed."""
+    """A node's copy of all object records. A refresh reads only the shards that changed.
+
+    ``entries`` has the objects that belong on the nodes, and ``offloaded`` those that only the archive keeps.
+    """
 
     def __init__(self, store: MetadataStore) -> None:
         self._store = store
         self.revision = 0
         self._lock = asyncio.Lock()  # Concurrent refreshes could apply an older listing last.
         self.entries: dict[str, CatalogEntry] = {}
+        self.offloaded: dict[str, OffloadedEntry] = {}
         self.tombstone_revisions: dict[str, int] = {}
+
+    def list_archived_ids(self, archive_id: str) -> list[str]:
+        return [
+            *(key for key, entry in self.entries.items() if entry.stored_object.archive_id == archive_id),
+            *(key for key, entry in self.offloaded.items() if entry.archive_id == archive_id),
+        ]
+
+    def build_unchanged_guard(self) -> Guard:
+        """Return a guard that fails once any object's record is later than the last refresh."""
+        return PrefixUnchanged(_SHARD_MARKER_PREFIX, self.revision)
 
     async def refresh(self) -> None:
         async with self._lock:
@@ -115,8 +189,12 @@ class CatalogMirror:
         listing = await self._store.list_prefix(prefix, after_revision=self.revision)
         for entry in listing.entries:
             object_id = entry.key.removeprefix(OBJECT_PREFIX)
+            self.offloaded.pop(object_id, None)
             if entry.value == _TOMBSTONE:
                 self.entries.pop(object_id, None)
                 self.tombstone_revisions[object_id] = entry.revision
+            elif (parsed := _parse_entry(entry)).stored_object.is_offloaded:
+                self.entries.pop(object_id, None)
+                self.offloaded[object_id] = OffloadedEntry(parsed.stored_object.archive_id, entry.revision)
             else:
-                self.entries[object_id] = _parse_entry(entry)
+                self.entries[object_id] = parsed

@@ -13,6 +13,7 @@ from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
 from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.archived_chunks import ArchiveSource, list_live_holders
 from fedmerge.storage.batch_fetcher import BatchFetcher
 from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.composition import list_chunk_parts
@@ -32,7 +33,10 @@ _Source = TypeVar("_Source", ChunkFile, memoryview)
 
 
 class ChunkReader:
-    def __init__(self, access: ReplicaAccess, membership: Membership, settings: StorageSettings) -> None:
+    def __init__(
+        self, access: ReplicaAccess, membership: Membership, archive: ArchiveSource, settings: StorageSettings
+    ) -> None:
+        self._archive = archive
         self._access = access
         self._membership = membership
         self._cache = SizeBoundedCache[tuple[str, int], memoryview](
@@ -175,8 +179,16 @@ class ChunkReader:
     async def fetch_remote_chunk(
         self, stored_object: StoredObject, index: int, min_hedge_seconds: float = 0.0
     ) -> memoryview:
-        async with self._budget.reserve_bytes(stored_object.object_id, stored_object.chunks[index].size):
-            return await self._fetch_chunk(stored_object, index, min_hedge_seconds)
+        try:
+            if not stored_object.is_offloaded:
+                size = stored_object.chunks[index].size
+                async with self._budget.reserve_bytes(stored_object.object_id, size):
+                    return await self._fetch_chunk(stored_object, index, min_hedge_seconds)
+        except UnavailableError:
+            if not stored_object.archive_id or list_live_holders(self._membership, stored_object, index):
+                raise
+        # Outside the budget, which an archive that hangs would exhaust. Its threads bound the memory.
+        return await self._archive.fetch_chunk(stored_object, index)
 
     async def _fetch_chunk(
         self, stored_object: StoredObject, index: int, min_hedge_seconds: float

@@ -5,7 +5,13 @@ from collections.abc import Callable
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore
-from fedmerge.storage.object_index import OBJECT_PREFIX, build_commit, build_object_writes, read_entry
+from fedmerge.storage.object_index import (
+    OBJECT_PREFIX,
+    build_commit,
+    build_object_writes,
+    read_entry,
+    recall_object,
+)
 from fedmerge.storage.placement import find_position
 from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer
@@ -45,6 +51,7 @@ class Reimporter:
 
     async def restore_chunks(self, object_id: str, read_payload: Callable[[int], memoryview]) -> int:
         """Store the object's missing chunks, whose bytes ``read_payload`` gives, and return their number."""
+        await recall_object(self._store, object_id)  # The archive's copy may be the damaged one.
         record = (await read_entry(self._store, object_id)).stored_object
         indices = await self.find_missing_chunks(record)
 

@@ -1,6 +1,7 @@
 """Repair of one object: locate its chunks, copy those with too few replicas, record the result.
 
 The same steps serve a lost node, an empty or old disk, a corrupt replica, a drain and the third replica.
+A chunk that no node has comes from the archive.
 Repair never deletes bytes, and its transaction fails if the record changed, so concurrent repairs and a
 concurrent deletion are safe.
 """
@@ -14,13 +15,15 @@ from fedmerge.membership.records import NodeRecord, NodeState, require_active_no
 from fedmerge.membership.topology import Coverage, Redundancy
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
+from fedmerge.storage.archived_chunks import ArchiveSource
 from fedmerge.storage.health import get_valid_holders, is_holder_retired
 from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, build_object_writes
 from fedmerge.storage.placement import find_position
-from fedmerge.storage.records import StoredObject
+from fedmerge.storage.records import ChunkHeader, StoredObject
+from fedmerge.storage.replica_file import Replica
 from fedmerge.storage.replication import Locations, Replicator
 from fedmerge.storage.targets import Priority, TargetSelector
-from fedmerge.storage.writer import WriteGoal
+from fedmerge.storage.writer import ChunkWriter, WriteGoal
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +65,7 @@ def build_repaired_record(
         chunks=recorded.chunks,
         replicas=tuple(replicas),
         replacement_id=recorded.replacement_id,
+        archive_id=recorded.archive_id,
         disk_ids={name: disk_ids[name] for name in kept_names},
         generations={name: generations[name] for name in kept_names if name in generations},
         missing_indices=tuple(
@@ -83,8 +87,16 @@ def build_repaired_record(
 
 class Repairer:
     def __init__(
-        self, store: MetadataStore, membership: Membership, targets: TargetSelector, replicator: Replicator
+        self,
+        store: MetadataStore,
+        membership: Membership,
+        targets: TargetSelector,
+        replicator: Replicator,
+        writer: ChunkWriter,
+        archive: ArchiveSource,
     ) -> None:
+        self._writer = writer
+        self._archive = archive
         self._store = store
         self._membership = membership
         self._targets = targets
@@ -126,6 +138,9 @@ class Repairer:
             # The nodes after a holder have the neighbouring layers, so the merge still reads locally.
             position = find_position(ring, recorded.replicas[index]) or index / len(recorded.chunks)
             holders, is_copied = locations.holders[index], False
+            if not holders and recorded.archive_id:
+                holders += await self._restore_archived_chunk(recorded, index, position)
+                is_copied = bool(holders)
             for _ in range(redundancy.host_count):
                 goal = self.plan_copy(locations.get_coverage(index), redundancy, priority)
                 if goal is None or not holders:
@@ -142,6 +157,19 @@ class Repairer:
         await run_for_each(copy_chunk, locations.list_deficient_indices(redundancy), _COPY_CONCURRENCY)
         is_recorded = await self._write_record(entry, locations, nodes)
         return is_recorded and not locations.list_deficient_indices(redundancy)
+
+    async def _restore_archived_chunk(
+        self, recorded: StoredObject, index: int, position: float
+    ) -> list[NodeRecord]:
+        """Return the nodes that hold the chunk now."""
+        header = ChunkHeader(object_id=recorded.object_id, index=index, chunk=recorded.chunks[index])
+        try:
+            replica = Replica(header, await self._archive.fetch_chunk(recorded, index))
+            goal = WriteGoal(self._targets.get_required_redundancy())
+            return await self._writer.write_chunk(replica, position, goal)
+        except UnavailableError as error:
+            logger.warning("Repair from the archive failed: %s", error.__cause__ or error)
+            return []
 
     async def record_replicas(self, entry: CatalogEntry) -> bool:
         """Record the replicas that the nodes have now. Return false if the record or a node has changed."""

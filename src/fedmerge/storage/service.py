@@ -15,6 +15,7 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.archived_chunks import ArchiveSource, list_live_holders
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.collection import GarbageCollector, ListUploadIds
 from fedmerge.storage.composition import compose_object, list_source_chunks
@@ -64,10 +65,13 @@ class StorageService:
         budget = MemoryBudget(settings.upload_buffer_bytes, settings.queue_timeout_seconds)
         self._chunk_store = ChunkStore(directory, settings.reserved_disk_bytes, settings.read_stall_seconds)
         self._access = ReplicaAccess(self._chunk_store, membership, peers, settings)
-        self._reader = ChunkReader(self._access, membership, settings)
+        self.archive_source = ArchiveSource(metadata)
+        self._reader = ChunkReader(self._access, membership, self.archive_source, settings)
         writer = ChunkWriter(self._access, membership, targets, settings)
         self._replicator = Replicator(self._access, writer, targets, membership, peers, budget)
-        self._repairer = Repairer(metadata, membership, targets, self._replicator)
+        self._repairer = Repairer(
+            metadata, membership, targets, self._replicator, writer, self.archive_source
+        )
         self._mirror = CatalogMirror(metadata)
         self._scrubber = Scrubber(directory, self._chunk_store, self._access, settings)
         self._disk_checker = DiskChecker(
@@ -159,6 +163,7 @@ class StorageService:
         await self._reader.close()
         await self._access.close()
         self.spill_pool.close()
+        self.archive_source.close()
 
     async def watch_local_chunks(self, object_ids: Set[str]) -> AsyncGenerator[list[tuple[str, int]], None]:
         """Yield (object id, index) pairs of this node's replicas: the present ones, and then the new ones."""
@@ -185,6 +190,10 @@ class StorageService:
     async def get_object(self, object_id: str) -> StoredObject:
         return (await read_entry(self._metadata, object_id)).stored_object
 
+    async def refresh_catalog(self) -> CatalogMirror:
+        await self._mirror.refresh()
+        return self._mirror
+
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""
         sources = await asyncio.gather(*map(self.get_object, layout.source_ids))
@@ -207,16 +216,19 @@ class StorageService:
         return self._reader.iterate_range(stored_object, start, stop)
 
     def get_chunk_nodes(self, stored_object: StoredObject, index: int) -> list[str]:
-        """Return the live nodes that are recorded as holding the chunk, or most of a composed one."""
+        """Return the live nodes that are recorded as holding the chunk, or most of a composed one.
+
+        For a chunk that only the archive has, return the node that should read it.
+        """
         if stored_object.sources:
             holders = [self.get_chunk_nodes(*chunk) for chunk in list_source_chunks(stored_object, index)]
             return holders[0] if all(holders) else []
-        return [
-            name
-            for name in stored_object.replicas[index]
-            if (heartbeat := self._membership.get_heartbeat(name))
-            and heartbeat.disk_id == stored_object.disk_ids[name]
-        ]
+        names = list_live_holders(self._membership, stored_object, index)
+        if names or not stored_object.archive_id:
+            return names
+        # By position, so that one node reads the same layers of all inputs.
+        live_names = sorted(node.name for node in self._membership.list_live_nodes())
+        return live_names[index * len(live_names) // len(stored_object.chunks) :][:1]
 
     async def get_health(
         self, max_check_age_seconds: float = 0.0, verification_id: str | None = None

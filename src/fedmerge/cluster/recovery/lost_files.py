@@ -1,5 +1,6 @@
 """Finds the versions whose chunks are gone, as when the data directories are older than the commit logs."""
 
+from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.plan import RecoveryPlan
 from fedmerge.errors import NotFoundError
 from fedmerge.rounds.keys import FederationKeys
@@ -14,6 +15,7 @@ class LostFileFinder:
     def __init__(self, repository: Repository, plan: RecoveryPlan, federation: Federation) -> None:
         self._repository = repository
         self._federation = federation
+        self._archive = plan.snapshot.get_record(ARCHIVE_KEY)
         self._reports = plan.reports.values()
         self._silent_names = {node.name for node in plan.list_nodes() if node.is_member} - plan.reports.keys()
 
@@ -51,6 +53,8 @@ class LostFileFinder:
 
     def _is_lost(self, record: StoredObject) -> bool:
         """Whether no disk has one of its chunks, although all of that chunk's holders have answered."""
+        if self._archive and record.archive_id == self._archive.archive_id:
+            return False
         return any(
             self._silent_names.isdisjoint(holders)
             and not any(f"{record.object_id}.{index}" in report.replica_names for report in self._reports)

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from contextlib import aclosing
 from dataclasses import dataclass
 
+from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.collection import LogCollector
 from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord
@@ -42,6 +43,10 @@ class RecoveryPlan:
     @property
     def is_complete(self) -> bool:
         return not self.ignores_logs and bool(self.logs) and len(self.missing_logs) < self.required_log_count
+
+    @property
+    def has_archive(self) -> bool:
+        return ARCHIVE_KEY.path in self.snapshot.entries
 
     def list_nodes(self) -> list[NodeRecord]:
         """Return the records to restore. Even ``ignores_logs`` keeps the added nodes and certificates."""

@@ -8,6 +8,7 @@ from uuid import uuid4
 
 from pydantic import JsonValue
 
+from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.loading import StoreLoader
 from fedmerge.cluster.recovery.lost_files import LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan
@@ -20,6 +21,7 @@ from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction
+from fedmerge.rounds.recovery.resending import allow_resending
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.object_index import OBJECT_PREFIX, ORPHAN_DELETION_KEY
@@ -57,11 +59,17 @@ async def recover_metadata(
     async def add_audit_entry(transaction: Transaction) -> None:
         transaction.add_audit_entry(action, None, is_complete=plan.is_complete, **details)
 
+    async def pause_archive(transaction: Transaction) -> None:
+        if record := await transaction.read_record(ARCHIVE_KEY):
+            transaction.put_record(ARCHIVE_KEY, record.mark_paused(transaction.now))
+
     loader, repository = StoreLoader(store), Repository(store, time.time)
     await loader.load_snapshot(plan.snapshot)
     await ensure_formats(store, config)
     await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
     await repository.run_transaction(add_audit_entry)
+    if action == "metadata_restored" and not plan.is_complete:  # The original cluster may still run.
+        await repository.run_transaction(pause_archive)
     # A survivor's etcd and a commit log lack only what their nodes missed, but a backup can be days old.
     is_recent = action == "quorum_forced" or any(
         log.is_original and log.position >= plan.snapshot.position for log in plan.logs.values()
@@ -136,6 +144,9 @@ async def _recover_federation(
         )
     if ends_round := not plan.is_complete or usable_number != latest_number:
         await continuation.restart_from_version(repository, federation, usable_number, observations)
+    # Without an archive, the model can still return with a copy of a data directory.
+    if usable_number is not None and usable_number != latest_number and plan.has_archive:
+        await allow_resending(repository, federation, usable_number)
     recovered = await repository.read_federation(name)
     known_numbers = {latest_number, *(_get_latest_number(item.federation) for item in observations)}
     return FederationLoss(

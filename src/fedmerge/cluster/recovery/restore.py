@@ -1,20 +1,29 @@
-"""Fills an empty metadata store from the nodes' commit logs and a backup."""
+"""Fills an empty metadata store from the nodes' commit logs, and from a backup or an archive."""
 
 import hashlib
+from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from pydantic import JsonValue
 
+from fedmerge.archive.files import Archive
+from fedmerge.archive.records import ARCHIVE_KEY
+from fedmerge.archive.segments import read_metadata
 from fedmerge.cluster.etcd.creation import create_cluster
+from fedmerge.cluster.recovery.archived_objects import attach_archive
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
 from fedmerge.cluster.recovery.plan import RecoveryPlan, plan_recovery
 from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.membership.disk import load_disk_id
 from fedmerge.metadata.backup_file import decode_backup
 from fedmerge.metadata.snapshots import Snapshot
 from fedmerge.metadata.sqlite import create_database
 from fedmerge.node.commit_log.follower import is_restorable
 from fedmerge.node.config import NodeConfig, SqliteConfig
+from fedmerge.protocol.archive_messages import ArchiveSettings
+from fedmerge.storage.volumes import require_volume
 
 
 async def restore_metadata(
@@ -29,16 +38,30 @@ async def restore_metadata(
         details["backup_digest"] = hashlib.sha256(content).hexdigest()
     elif undo_revocations:
         raise InvalidInputError("invalid_arguments", "--undo-revocations needs a backup file.")
-    plan = await prepare_restore(config, backup, undo_revocations)
+    plan = await _prepare_restore(config, backup, undo_revocations)
     async with config.create_store() as store:
         return await recover_metadata(store, config, plan, "metadata_restored", **details)
 
 
-async def prepare_restore(
+async def restore_archive(config: NodeConfig, settings: ArchiveSettings) -> tuple[RecoveryReport, str | None]:
+    """Restore the latest of the logs and the archive. Also return the error of a damaged segment."""
+    with closing(Archive(settings)) as archive:
+        snapshot, problem = await read_metadata(archive)
+        record = snapshot.get_record(ARCHIVE_KEY)
+        assert record is not None, "only a cluster with this record writes a segment"
+        plan = await _prepare_restore(config, snapshot)
+        plan = replace(plan, snapshot=await attach_archive(plan.snapshot, archive, record))
+    async with config.create_store() as store:
+        return await recover_metadata(store, config, plan, "metadata_restored", archive=settings.url), problem
+
+
+async def _prepare_restore(
     config: NodeConfig, base: Snapshot | None, ignores_logs: bool = False
 ) -> RecoveryPlan:
     """Create the store if there is none. Raise if it holds anything but an interrupted recovery."""
     plan = await plan_recovery(config, base, ignores_logs)
+    require_volume(config.data_directory)
+    load_disk_id(config.data_directory)  # On SQLite, the node has not yet created its new directory.
     if not isinstance(config.metadata, SqliteConfig):
         await create_cluster(config, plan.list_nodes())
         if plan.missing_logs - plan.reports.keys():  # The creation has waited for the voters to start.

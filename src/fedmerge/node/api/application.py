@@ -14,6 +14,7 @@ from fedmerge.errors import AuthenticationError, FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.node.api import (
+    archive,
     catalog,
     cluster,
     deletions,
@@ -44,6 +45,7 @@ logger = logging.getLogger(__name__)
 
 _SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _HANDLER_MODULES = (
+    archive,
     catalog,
     cluster,
     deletions,

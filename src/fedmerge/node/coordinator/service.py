@@ -10,6 +10,7 @@ from fedmerge.errors import UnavailableError
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.manifest import Manifest
 from fedmerge.merge.signed_zeros import copy_zero_signs, list_ambiguous_tensors
+from fedmerge.node.archive.archiver import maintain_archive
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities, ResignLease, is_partially_partitioned
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
@@ -59,6 +60,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
+        group.create_task(maintain_archive(node))
         group.create_task(maintain_voters(node))
 
 

@@ -22,6 +22,9 @@ _COMPARED_VERSION_COUNT = 3
 _MAX_GAIN_SHARE_DECREASE = 0.1
 _MIN_GAIN_SHARE = 0.5
 _MAX_UNAPPROVED_VERSION_COUNT = 4
+_MAX_ARCHIVE_LAG_SECONDS = 60
+_MAX_ARCHIVE_BURST_LAG_SECONDS = 900  # While objects are pending and no copy fails.
+_CRITICAL_ARCHIVE_LAG_SECONDS = 3600
 _MIN_WEBHOOK_FAILURE_COUNT = 3
 _WARNING_USAGE_FRACTION = 0.8  # Voters have reclaimed what they can before this fraction of the quota.
 # Severity, rounds that must still fit, and the fraction of the disk that must be free.
@@ -37,6 +40,7 @@ def evaluate_alerts(report: MonitoringReport, voter_count: int = 0) -> tuple[Ale
     alerts = [*_check_cluster(report), *_check_metadata(report.metadata_usage), *_check_webhooks(report)]
     alerts += _check_voter_count(voter_count)
     alerts += storage_alerts.check_fault_tolerance(report.cluster)
+    alerts += _check_archive(report)
     for node in report.cluster.nodes:
         alerts += _check_liveness(node)
         alerts += _check_commit_log(node)
@@ -97,6 +101,20 @@ def _check_liveness(node: NodeStatus) -> Iterator[Alert]:
     else:
         return
     yield Alert(name="node_unreachable", severity="warning", subject=node.name, message=message)
+
+
+def _check_archive(report: MonitoringReport) -> Iterator[Alert]:
+    if (status := report.archive) is None:
+        return
+    max_lag_seconds = _MAX_ARCHIVE_BURST_LAG_SECONDS if status.pending_bytes else _MAX_ARCHIVE_LAG_SECONDS
+    if status.error or status.lag_seconds > max_lag_seconds:
+        cause = status.error or f"{status.pending_bytes / 1e6:,.1f} MB are pending."
+        yield Alert(
+            name="archive_lagging",
+            severity="critical" if status.lag_seconds > _CRITICAL_ARCHIVE_LAG_SECONDS else "warning",
+            subject="cluster",
+            message=f"The archive lags by {status.lag_seconds:,.0f} s. {cause}",
+        )
 
 
 def _check_commit_log(node: NodeStatus) -> Iterator[Alert]:

@@ -137,6 +137,9 @@ def _collect_storage_metrics(node: NodeContext) -> Iterator[Metric]:
 
 
 def _collect_cluster_metrics(report: MonitoringReport) -> Iterator[Metric]:
+    if report.archive:
+        description = "Age of the latest state that the archive has completely."
+        yield GaugeMetricFamily("fedmerge_archive_lag_seconds", description, report.archive.lag_seconds)
     storage, cluster = report.storage, report.cluster
     for item in cluster.fault_tolerance:
         description = f"How many {item.failure}s can fail now without a loss or an outage."

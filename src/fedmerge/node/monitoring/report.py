@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+from fedmerge.archive.records import ARCHIVE_KEY, read_archive_status
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import MAX_RANK, list_expected_tensors
@@ -23,11 +24,15 @@ async def read_report(node: NodeContext) -> MonitoringReport:
     round_bytes = sum([await _estimate_round_bytes(node, federation) for federation in overview.federations])
     active_count = sum(status.state == "active" for status in overview.cluster.nodes)
     replica_count = compute_configured_redundancy(node.membership.list_nodes()).host_count
+    archive = await node.repository.read_record(ARCHIVE_KEY)
     report = MonitoringReport(
         **dict(overview),
         node=node.config.name,
         round_bytes_per_node=round_bytes * replica_count // max(active_count, replica_count),
         webhooks=webhooks,
+        archive=await read_archive_status(node.repository, archive, node.clock.get_time())
+        if archive
+        else None,
         metadata_usage=metadata_usage,
     )
     voter_count = sum(1 for record in node.membership.list_nodes() if record.is_member and record.etcd_url)

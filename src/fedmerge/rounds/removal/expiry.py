@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.rounds import merge_requests, uploads
 from fedmerge.rounds.administration.retention import prune_inputs
 from fedmerge.rounds.keys import FederationKeys
@@ -26,19 +27,23 @@ async def apply_retention(repository: Repository, name: str) -> None:
 
 
 async def _expire_inputs(transaction: Transaction, name: str) -> None:
+    if await transaction.read_entry(ARCHIVE_KEY.path):  # See node/archive/offloading.py.
+        return
     federation, retention = await transaction.read_federation(name), await read_retention(transaction, name)
-    if retention.keep_inputs != "all" and (expired := _list_merges(federation)[: -retention.keep_inputs]):
+    if retention.keep_inputs != "all" and (expired := list_merges(federation)[: -retention.keep_inputs]):
         await prune_inputs(transaction, name, expired[-1])
 
 
 async def _expire_versions(transaction: Transaction, repository: Repository, name: str) -> None:
     """A rollback or an approval changes the federation's record, which makes this transaction start again."""
+    if await transaction.read_entry(ARCHIVE_KEY.path):
+        return
     federation, retention = await transaction.read_federation(name), await read_retention(transaction, name)
     oldest = retention.find_oldest_recent_version(federation)
     candidates = {n for n in federation.list_version_numbers() if n < oldest and not retention.is_removed(n)}
     if retention.keep_versions == "all" or not candidates:
         return
-    required = await _find_required_versions(repository, federation, retention)
+    required = await find_required_versions(repository, federation, retention)
     if candidates - required:
         spared = tuple(sorted(candidates & required))
         changes = {"oldest_kept_version": oldest, "spared_versions": spared, "has_undeleted_files": True}
@@ -46,7 +51,7 @@ async def _expire_versions(transaction: Transaction, repository: Repository, nam
         transaction.add_audit_entry("versions_removed", name, versions=[*sorted(candidates - required)])
 
 
-async def _find_required_versions(
+async def find_required_versions(
     repository: Repository, federation: Federation, retention: Retention
 ) -> set[int]:
     """Return the versions that members deploy, or that a withdrawal, the round's merge or a replay needs."""
@@ -65,7 +70,7 @@ async def _find_required_versions(
             required.add((await uploads.read_upload(repository, name, reference.upload_id)).base_version)
     # A member needs the base of its update to compare that with the latest version.
     merge_count = 1 if retention.keep_inputs == "all" else retention.keep_inputs
-    for number in _list_merges(federation)[-merge_count:]:
+    for number in list_merges(federation)[-merge_count:]:
         request = await merge_requests.read_version_request(repository, federation, number)
         required.update(list_base_versions(request), [number])
     return required
@@ -97,5 +102,5 @@ async def _delete_files(repository: Repository, name: str, retention: Retention)
     await repository.run_transaction(finish_deletion)
 
 
-def _list_merges(federation: Federation) -> list[int]:
+def list_merges(federation: Federation) -> list[int]:
     return [n for n in federation.list_version_numbers() if n and federation.get_origin(n) == n]

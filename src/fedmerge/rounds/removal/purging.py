@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Literal, TypeVar
 
+from fedmerge.archive.records import is_erasure_pending
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
@@ -70,17 +71,19 @@ async def read_deletion_status(
         return status
     pending, absent, _ = await read_confirmations(repository, membership, deletion_id, entry.revision)
     state = "held" if await find_oldest_hold(repository.store) < entry.revision else "collecting"
-    return status.model_copy(update={"state": state, "pending_nodes": pending, "absent_volume_nodes": absent})
+    changes = {"state": state, "pending_nodes": pending, "absent_volume_nodes": absent}
+    is_archive_pending = await is_erasure_pending(repository, entry.revision)
+    return status.model_copy(update=changes | {"is_archive_pending": is_archive_pending})
 
 
 async def _record_confirmations(repository: Repository, membership: Membership, deletion_id: str) -> bool:
-    """Return whether all nodes and volumes have confirmed the deletion."""
+    """Return whether all nodes, volumes and the archive have confirmed the deletion."""
     entry, key = await repository.read_entry(get_deletion_key(deletion_id).path), get_cleared_key(deletion_id)
     assert entry is not None
     pending, _, cleared = await read_confirmations(repository, membership, deletion_id, entry.revision)
     if pending and cleared.volume_ids and cleared != await repository.read_record(key):
         await repository.store.commit([], [Put(key.path, cleared.model_dump_json().encode())])
-    return not pending
+    return not pending and not await is_erasure_pending(repository, entry.revision)
 
 
 async def _leave_state(

@@ -264,6 +264,8 @@ class MemberState:
             if self.read_record().is_duplicate:
                 logger.warning("The last update is discarded: its round has another update of this member.")
                 self._discard_duplicate()
+            if self._is_merge_lost(record := self.read_record()):
+                self._write_record(record, is_pending=True, merged_version=None)
             if receipt := self._upload_intact_update():
                 receipt, version = self._wait_for_version(receipt)
                 discount = self._client.get_upload(receipt).discount
@@ -297,6 +299,16 @@ class MemberState:
                 if not self._has_lost_upload(error, receipt) or (update := self.read_update()) is None:
                     raise
             receipt = self._send_update(update)
+
+    def _is_merge_lost(self, record: MemberRecord) -> bool:
+        """Whether a restore has lost the version that included the last update, or that version's model."""
+        receipt = record.model_copy(update={"is_pending": True}).get_pending_receipt()
+        if record.is_pending or record.merged_version is None or receipt is None:
+            return False
+        statuses = {item.version: item.status for item in self._client.list_versions()}
+        if (status := statuses.get(record.merged_version)) is None:
+            return True
+        return status == "withdrawn" and self._client.get_upload(receipt).state == "rejected"
 
     def _has_lost_upload(self, error: UploadRejectedError, receipt: Receipt) -> bool:
         """Whether a fault of the cluster caused ``error``, rather than the update or the operator."""

@@ -1,0 +1,65 @@
+"""The storage under an archive. Every method blocks, and is safe to call from several threads."""
+
+import shutil
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+from fedmerge.formats.files import create_directory, sync_directory, write_file_durably
+
+
+class Backend(ABC):
+    """Names are relative paths. A failure is an ``OSError``, and an absent file a ``FileNotFoundError``."""
+
+    @abstractmethod
+    def check_suitability(self) -> None:
+        """Raise unless an archive can be created here."""
+
+    @abstractmethod
+    def write_file(self, name: str, content: bytes) -> None:
+        """Create or replace the file atomically and durably."""
+
+    @abstractmethod
+    def read_file(self, name: str) -> bytes: ...
+
+    @abstractmethod
+    def list_directory(self, name: str) -> list[str]:
+        """Return the base names of its files and directories, or none if it is absent."""
+
+    @abstractmethod
+    def delete_file(self, name: str) -> None:
+        """Delete the file if it exists."""
+
+    @abstractmethod
+    def delete_directory(self, name: str) -> None:
+        """Delete a directory without subdirectories, if it exists."""
+
+
+class DirectoryBackend(Backend):
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def check_suitability(self) -> None:
+        if not self._root.parent.is_dir():  # It can be an unmounted volume, so it is not created.
+            raise NotADirectoryError(f"{self._root.parent} is not a directory")
+
+    def write_file(self, name: str, content: bytes) -> None:
+        create_directory((self._root / name).parent)
+        write_file_durably(self._root / name, content)
+
+    def read_file(self, name: str) -> bytes:
+        return (self._root / name).read_bytes()
+
+    def list_directory(self, name: str) -> list[str]:
+        try:
+            return [path.name for path in (self._root / name).iterdir()]
+        except FileNotFoundError:
+            return []
+
+    def delete_file(self, name: str) -> None:
+        (self._root / name).unlink(missing_ok=True)
+        sync_directory((self._root / name).parent)
+
+    def delete_directory(self, name: str) -> None:
+        if (self._root / name).exists():
+            shutil.rmtree(self._root / name)
+            sync_directory((self._root / name).parent)

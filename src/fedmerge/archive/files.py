@@ -1,0 +1,121 @@
+"""The encrypted files of an archive: ``identity``, ``log/SEGMENT`` and ``objects/OBJECT_ID/CHUNK_INDEX``.
+
+A file is a format byte, a random nonce and its AES-GCM ciphertext. Its name is authenticated too, so no file
+can stand in for another.
+"""
+
+import asyncio
+import os
+from collections.abc import Callable
+from functools import cached_property
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import unquote
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from fedmerge.archive.backend import Backend, DirectoryBackend
+from fedmerge.concurrency import BoundedThreadPool
+from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
+from fedmerge.formats.schema import StoredRecord
+from fedmerge.metadata.snapshots import Epoch
+from fedmerge.protocol.archive_messages import ArchiveSettings
+
+_Result = TypeVar("_Result")
+
+OBJECT_DIRECTORY = "objects"
+_IDENTITY_NAME = "identity"
+_FORMAT_BYTE = b"\x01"
+_HEADER_BYTES = 13
+_THREAD_COUNT = 8
+_TIMEOUT_SECONDS = 300.0  # For a mount that hangs. The S3 client has shorter timeouts.
+
+
+class Identity(StoredRecord):
+    """``epoch`` is that of the cluster that was last configured to write. Earlier ones stop writing."""
+
+    archive_id: str
+    epoch: Epoch
+
+
+def format_chunk_name(object_id: str, index: int) -> str:
+    return f"{OBJECT_DIRECTORY}/{object_id}/{index}"
+
+
+class Archive:
+    """Has its own threads, so that a server or a mount that hangs blocks nothing else."""
+
+    def __init__(self, settings: ArchiveSettings) -> None:
+        self.settings = settings
+        self._cipher = AESGCM(bytes.fromhex(settings.key))
+        self._threads = BoundedThreadPool(_THREAD_COUNT, "archive")
+
+    def close(self) -> None:
+        self._threads.close()
+
+    async def check_suitability(self) -> None:
+        await self._run_call(lambda: self._backend.check_suitability())
+
+    async def read_identity(self) -> Identity:
+        return Identity.decode_stored(await self.read_file(_IDENTITY_NAME))
+
+    async def write_identity(self, identity: Identity) -> None:
+        await self.write_file(_IDENTITY_NAME, identity.model_dump_json().encode())
+
+    async def check_identity(self, expected: Identity) -> None:
+        """Raise if the directory is not mounted, or if another cluster has taken over the archive."""
+        if await self.read_identity() != expected:
+            message = f"Another cluster now writes to the archive {self.settings.url}."
+            raise UnavailableError("archive_unavailable", message)
+
+    async def write_file(self, name: str, content: bytes | memoryview) -> None:
+        def encrypt_and_write() -> None:
+            nonce = os.urandom(_HEADER_BYTES - 1)
+            ciphertext = self._cipher.encrypt(nonce, content, _FORMAT_BYTE + name.encode())
+            self._backend.write_file(name, _FORMAT_BYTE + nonce + ciphertext)
+
+        await self._run_call(encrypt_and_write)
+
+    async def read_file(self, name: str) -> bytes:
+        def read_and_decrypt() -> bytes:
+            try:
+                content = memoryview(self._backend.read_file(name))
+                associated_data = bytes(content[:1]) + name.encode()
+                return self._cipher.decrypt(
+                    content[1:_HEADER_BYTES], content[_HEADER_BYTES:], associated_data
+                )
+            except FileNotFoundError:
+                message = f"The archive {self.settings.url} has no file {name}."
+                raise NotFoundError("archive_file_missing", message) from None
+            except (InvalidTag, ValueError):
+                message = (
+                    f"The file {name} of the archive {self.settings.url} is damaged, or has another key."
+                )
+                raise IntegrityError("archive_corrupt", message) from None
+
+        return await self._run_call(read_and_decrypt)
+
+    async def list_directory(self, name: str) -> list[str]:
+        return await self._run_call(lambda: self._backend.list_directory(name))
+
+    async def delete_file(self, name: str) -> None:
+        await self._run_call(lambda: self._backend.delete_file(name))
+
+    async def delete_object(self, object_id: str) -> None:
+        await self._run_call(lambda: self._backend.delete_directory(f"{OBJECT_DIRECTORY}/{object_id}"))
+
+    @cached_property
+    def _backend(self) -> Backend:
+        if self.settings.s3 is None:
+            return DirectoryBackend(Path(unquote(self.settings.url.removeprefix("file://"))))
+        from fedmerge.archive.s3 import S3Backend  # Only a node with such an archive loads boto3.
+
+        return S3Backend(self.settings.url, self.settings.s3)
+
+    async def _run_call(self, function: Callable[[], _Result]) -> _Result:
+        try:
+            return await asyncio.wait_for(self._threads.run_function(function), _TIMEOUT_SECONDS)
+        except OSError as error:
+            message = f"The archive {self.settings.url} is not accessible: {str(error) or 'timeout'}"
+            raise UnavailableError("archive_unavailable", message) from error

@@ -1,0 +1,128 @@
+"""Handlers that configure, describe and verify the off-site archive."""
+
+import hashlib
+from contextlib import closing
+
+from fedmerge.archive import records, segments
+from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity
+from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveRecord
+from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.metadata.snapshots import EPOCH_KEY
+from fedmerge.metadata.store import Guard
+from fedmerge.node.api.call import Call
+from fedmerge.node.archive.log_shipping import ArchiveAheadError
+from fedmerge.node.archive.verification import verify_page
+from fedmerge.node.context import NodeContext
+from fedmerge.protocol.archive_messages import (
+    ArchiveDisabling,
+    ArchiveSettings,
+    ArchiveStatus,
+    ArchiveVerification,
+    ArchiveVerificationRequest,
+)
+from fedmerge.rounds.repository import Transaction
+from fedmerge.storage.health import has_chunk_without_holder
+
+
+async def configure_archive(call: Call) -> None:
+    settings, node = await call.read_document(ArchiveSettings), call.node
+    new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
+    with closing(Archive(settings)) as archive:
+        try:
+            identity = await _claim_archive(node, archive, new_id)
+        except (UnavailableError, IntegrityError) as error:
+            if not error.code.startswith("archive_"):
+                raise
+            raise InvalidInputError("invalid_archive", f"Node {node.config.name}: {error.message}") from None
+
+    async def write_record(transaction: Transaction) -> None:
+        previous = await transaction.read_record(ARCHIVE_KEY)
+        if previous and previous.archive_id != identity.archive_id:
+            transaction.include_operations([await _require_unneeded(node, previous)], [])
+        if previous is None or previous.identity != identity:
+            transaction.delete_record(PROGRESS_KEY)
+        record = ArchiveRecord(settings=settings, identity=identity, configured_at=transaction.now)
+        transaction.put_record(ARCHIVE_KEY, record)
+        transaction.add_audit_entry("archive_configured", None, url=settings.url)
+
+    await call.run_command(write_record)
+
+
+async def _claim_archive(node: NodeContext, archive: Archive, new_id: str) -> Identity:
+    """Write the identity with this cluster's epoch, which stops any earlier cluster's writes."""
+    await archive.check_suitability()
+    identity, chain = await _find_identity(archive), await segments.list_chain(archive)
+    await node.repository.store.get_confirmed(EPOCH_KEY.path)
+    listing = await node.repository.store.list_prefix(EPOCH_KEY.path)
+    if (epoch := await node.repository.read_record(EPOCH_KEY)) is None:
+        raise UnavailableError("commit_log_unavailable", "No node has started its commit log yet.")
+    if identity and identity.epoch.cluster_id != epoch.cluster_id:
+        message = f"{archive.settings.url} is the archive of another cluster. Choose an empty one."
+        raise ConflictError("archive_in_use", message)
+    if chain and chain[-1].position > (epoch.number, listing.revision):
+        raise ArchiveAheadError(archive.settings.url)
+    identity = Identity(archive_id=identity.archive_id if identity else new_id, epoch=epoch)
+    previous = await node.repository.read_record(ARCHIVE_KEY)
+    if previous and previous.archive_id != identity.archive_id:
+        await _require_unneeded(node, previous)  # The directory can be its empty mount point.
+    await archive.write_identity(identity)
+    return identity
+
+
+async def _find_identity(archive: Archive) -> Identity | None:
+    """Return ``None`` for a new archive. The archived metadata replaces a missing or damaged file."""
+    try:
+        return await archive.read_identity()
+    except (NotFoundError, IntegrityError) as error:
+        if await segments.list_chain(archive):
+            record = (await segments.read_metadata(archive))[0].get_record(ARCHIVE_KEY)
+            return record.identity if record else None
+        if isinstance(error, IntegrityError):
+            raise
+    if await archive.list_directory(OBJECT_DIRECTORY) or await segments.list_file_names(archive):
+        message = f"{archive.settings.url} has other files under objects/ or log/. Choose an empty one."
+        raise ConflictError("archive_in_use", message)
+    return None
+
+
+async def _require_unneeded(node: NodeContext, record: ArchiveRecord) -> Guard:
+    """Raise if only this archive has some object. Return a guard that holds while that stays false."""
+    mirror, nodes = await node.storage.refresh_catalog(), node.membership.get_nodes_by_name()
+    count = sum(
+        object_id in mirror.offloaded or has_chunk_without_holder(mirror.entries[object_id][0], nodes)
+        for object_id in mirror.list_archived_ids(record.archive_id)
+    )
+    if count:
+        raise ConflictError(
+            "archive_in_use",
+            f"Only the archive {record.settings.url} has {count} of the inputs and versions. Copy its files "
+            "to the new URL, or bring them back with `--keep-inputs all --keep-versions all`, or give "
+            "them up with `cluster archive disable --abandon-data`.",
+        )
+    return mirror.build_unchanged_guard()
+
+
+async def get_archive(call: Call) -> ArchiveStatus:
+    repository = call.node.repository
+    record = await records.read_archive_record(repository)
+    return await records.read_archive_status(repository, record, repository.get_time())
+
+
+async def disable_archive(call: Call) -> None:
+    request = await call.read_document(ArchiveDisabling)
+
+    async def delete_record(transaction: Transaction) -> None:
+        record = await records.read_archive_record(transaction)
+        if not request.abandons_data:
+            transaction.include_operations([await _require_unneeded(call.node, record)], [])
+        transaction.delete_record(ARCHIVE_KEY)
+        transaction.delete_record(PROGRESS_KEY)
+        transaction.add_audit_entry(
+            "archive_disabled", None, url=record.settings.url, abandons_data=request.abandons_data
+        )
+
+    await call.run_command(delete_record)
+
+
+async def verify_archive(call: Call) -> ArchiveVerification:
+    return await verify_page(call.node, (await call.read_document(ArchiveVerificationRequest)).after)

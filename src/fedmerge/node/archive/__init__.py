@@ -1,0 +1,1 @@
+"""Keeps the off-site archive up to date. No round waits for any of this."""

@@ -1,0 +1,157 @@
+"""Makes the archive's objects equal to the recorded ones: it copies the new and deletes the deleted."""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import groupby
+
+from fedmerge.archive.files import OBJECT_DIRECTORY, Archive
+from fedmerge.concurrency import run_for_each
+from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.metadata.store import Entry, Guard, MetadataStore
+from fedmerge.node.archive.log_shipping import LogShipper
+from fedmerge.node.context import NodeContext
+from fedmerge.rounds.keys import DELETION_PREFIX, find_referenced_object_id
+from fedmerge.rounds.records import Deletion
+from fedmerge.storage.object_index import CatalogMirror, change_object, read_entry
+from fedmerge.storage.records import StoredObject
+
+_LISTING_INTERVAL_SECONDS = 600.0
+_BATCH_SECONDS = 10.0  # After this, erasures go before the remaining objects.
+_OBJECT_CONCURRENCY = 4
+
+
+class ObjectSynchronizer:
+    """The archive has each object that was committed before the time ``complete_until``, or 0 if unknown.
+
+    It holds nothing that was deleted up to ``erased_revision``. ``guard`` fails after a new configuration.
+    """
+
+    def __init__(
+        self,
+        node: NodeContext,
+        store: MetadataStore,
+        archive: Archive,
+        archive_id: str,
+        guard: Guard,
+        complete_until: float,
+        erased_revision: int,
+    ) -> None:
+        self.erased_revision = erased_revision
+        self.mirror = CatalogMirror(store)
+        self._node = node
+        self._store = store
+        self._archive = archive
+        self._archive_id = archive_id
+        self._guard = guard
+        self._present_ids: set[str] = set()  # The objects of which the archive may have a file.
+        # For each object that the archive lacks, a time at which it had not been committed yet.
+        self._pending_times: dict[str, float] = {}
+        self._refresh_time = complete_until
+        self._failure_counts: Counter[str] = Counter()
+        self._listing_time = -math.inf
+
+    @property
+    def complete_until(self) -> float:
+        return min([self._refresh_time, *self._pending_times.values()])
+
+    def list_pending_objects(self) -> list[StoredObject]:
+        entries = sorted(filter(None, map(self.mirror.entries.get, self._pending_times)), key=lambda e: e[1])
+        return [entry.stored_object for entry in entries]
+
+    async def synchronize_objects(self, shipper: LogShipper) -> None:
+        try:
+            await self._apply_deletions(shipper)
+        finally:  # The status must count the pending objects during an outage too.
+            await self._find_pending_objects()
+        await self._copy_pending_objects()
+
+    async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
+        """Copy the files without which a restored federation cannot continue, such as reference inputs.
+
+        A failure must not delay the metadata, so it leaves the object to ``synchronize_objects``.
+        """
+        for object_id in filter(None, map(find_referenced_object_id, entries)):
+            with suppress(FedmergeError):
+                if self._is_pending(stored_object := (await read_entry(self._store, object_id))[0]):
+                    await self._copy_object(stored_object)
+
+    def _is_pending(self, stored_object: StoredObject) -> bool:
+        """An object with a lost chunk is never pending, because it would hide the lag of the others."""
+        is_readable = not stored_object.missing_indices and not stored_object.is_offloaded
+        return stored_object.archive_id != self._archive_id and is_readable
+
+    async def _find_pending_objects(self) -> None:
+        now = self._node.clock.get_time()
+        await self.mirror.refresh()
+        self._pending_times = {
+            object_id: self._pending_times.get(object_id, self._refresh_time)
+            for object_id, entry in self.mirror.entries.items()
+            if self._is_pending(entry.stored_object)
+        }
+        self._refresh_time = now
+
+    async def _copy_pending_objects(self) -> None:
+        """Inputs precede versions, so that a restored version replays, except in the first copy."""
+        is_first_copy, deadline = not self.complete_until, time.monotonic() + _BATCH_SECONDS
+        errors: list[FedmergeError] = []
+
+        def get_rank(stored_object: StoredObject) -> tuple[int, bool]:
+            failure_count = self._failure_counts[stored_object.object_id]
+            return failure_count, stored_object.is_version_file != is_first_copy
+
+        async def copy_until_deadline(stored_object: StoredObject) -> None:
+            try:
+                if time.monotonic() < deadline:
+                    await self._copy_object(stored_object)
+            except FedmergeError as error:
+                self._failure_counts[stored_object.object_id] += 1
+                errors.append(error)
+
+        groups = groupby(sorted(self.list_pending_objects(), key=get_rank), key=get_rank)
+        for group in [list(items) for _, items in groups]:
+            await run_for_each(copy_until_deadline, group, _OBJECT_CONCURRENCY)
+        if errors:
+            raise errors[0]
+
+    async def _copy_object(self, stored_object: StoredObject) -> None:
+        object_id = stored_object.object_id
+        self._present_ids.add(object_id)
+        with suppress(NotFoundError):  # The object was deleted.
+            await self._node.archive_transfers.copy_object(self._archive_id, stored_object)
+            await change_object(self._store, object_id, [self._guard], archive_id=self._archive_id)
+        self._pending_times.pop(object_id, None)
+        del self._failure_counts[object_id]
+
+    async def _apply_deletions(self, shipper: LogShipper) -> None:
+        deletions = await self._store.list_prefix(DELETION_PREFIX, after_revision=self.erased_revision)
+        is_erasure = any(Deletion.decode_stored(e.value).state == "collecting" for e in deletions.entries)
+        if is_erasure or time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS:
+            await shipper.ship_changes()  # It raises unless this cluster owns the archive.
+            await self._list_present_objects()
+        present_ids = self._present_ids.copy()
+        await self.mirror.refresh()
+        deleted_ids = present_ids - self.mirror.entries.keys() - self.mirror.offloaded.keys()
+        if deleted_ids or is_erasure:
+            await shipper.ship_changes(is_erasure)  # The archived metadata must not name a deleted object.
+            await run_for_each(self._archive.delete_object, deleted_ids, _OBJECT_CONCURRENCY)
+            self._present_ids -= deleted_ids
+        if is_erasure:
+            self.erased_revision = deletions.revision
+
+    async def _list_present_objects(self) -> None:
+        """Find what a paused node wrote after a deletion, and which archived objects are absent."""
+        await self.mirror.refresh()
+        archived_ids = {
+            object_id
+            for object_id, entry in self.mirror.entries.items()
+            if entry.stored_object.archive_id == self._archive_id
+        }
+        listed_ids = set(await self._archive.list_directory(OBJECT_DIRECTORY))
+        self._present_ids |= listed_ids
+        for object_id in archived_ids - listed_ids:
+            with suppress(NotFoundError):
+                await change_object(self._store, object_id, [self._guard], archive_id=None)
+        self._listing_time = time.monotonic()

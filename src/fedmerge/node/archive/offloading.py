@@ -1,0 +1,75 @@
+"""Applies the retention policies of a cluster with an archive: what they do not keep stays only there.
+
+Both directions follow the present policy, so a rollback or a higher limit brings objects back to the nodes.
+"""
+
+from contextlib import suppress
+
+from fedmerge.concurrency import run_for_each
+from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError
+from fedmerge.metadata.store import Guard
+from fedmerge.node.context import NodeContext
+from fedmerge.rounds.removal.expired_objects import ExpiredObjectFinder, ObjectSets
+from fedmerge.storage.object_index import CatalogMirror, offload_object, recall_object
+from fedmerge.storage.records import StoredObject
+
+_OBJECT_CONCURRENCY = 2
+
+
+class Offloader:
+    """``guard`` fails after a new configuration of the archive."""
+
+    def __init__(self, node: NodeContext, mirror: CatalogMirror, archive_id: str, guard: Guard) -> None:
+        self._node = node
+        self._store = node.repository.store
+        self._mirror = mirror
+        self._archive_id = archive_id
+        self._guard = guard
+        self._finder = ExpiredObjectFinder(node.repository)
+
+    async def recall_objects(self) -> None:
+        """Clear ``is_offloaded``. The nodes' repair then fetches the chunks."""
+        kept_ids = (await self._find_objects()).kept_ids
+        for object_id in kept_ids & self._mirror.offloaded.keys():
+            with suppress(NotFoundError):
+                await recall_object(self._store, object_id)
+
+    async def offload_objects(self) -> None:
+        expired_ids = (await self._find_objects()).expired_ids
+        entries = filter(None, map(self._mirror.entries.get, expired_ids))
+        candidates = [
+            stored_object
+            for stored_object, _ in entries
+            if stored_object.archive_id == self._archive_id and not stored_object.missing_indices
+        ]
+        errors: list[FedmergeError] = []
+
+        async def offload_and_record(stored_object: StoredObject) -> None:
+            try:
+                with suppress(NotFoundError):  # The object was deleted.
+                    await self._offload_object(stored_object)
+            except FedmergeError as error:
+                errors.append(error)
+
+        await run_for_each(offload_and_record, candidates, _OBJECT_CONCURRENCY)
+        if errors:
+            raise errors[0]
+
+    async def _find_objects(self) -> ObjectSets:
+        """The copy with which the operator has repaired a file belongs to that file."""
+
+        def add_replacements(object_ids: set[str]) -> set[str]:
+            entries = filter(None, map(self._mirror.entries.get, object_ids))
+            return object_ids.union(filter(None, (entry.stored_object.replacement_id for entry in entries)))
+
+        object_sets = await self._finder.find_objects()
+        await self._mirror.refresh()
+        kept_ids, expired_ids = map(add_replacements, object_sets)
+        return ObjectSets(kept_ids, expired_ids - kept_ids)
+
+    async def _offload_object(self, stored_object: StoredObject) -> None:
+        for outcome in await self._node.archive_transfers.verify_object(self._archive_id, stored_object):
+            if not outcome.is_intact:
+                raise IntegrityError("archive_corrupt", str(outcome.problem))
+        if stored_object.object_id in (await self._find_objects()).expired_ids:
+            await offload_object(self._store, stored_object, self._guard)

@@ -1,0 +1,67 @@
+"""Divides the inputs and the versions' files into those that the retention policies keep, and the others."""
+
+import asyncio
+from typing import NamedTuple
+
+from async_lru import alru_cache
+
+from fedmerge.rounds.merge_requests import read_version_request
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.removal.expiry import find_required_versions, list_merges
+from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.retention import Retention, get_retention_key
+from fedmerge.rounds.versions import read_version
+
+
+class ObjectSets(NamedTuple):
+    kept_ids: set[str]
+    expired_ids: set[str]
+
+
+class ExpiredObjectFinder:
+    def __init__(self, repository: Repository) -> None:
+        self._repository = repository
+        self._get_file_ids = alru_cache(None)(self._read_file_ids)
+        self._get_input_ids = alru_cache(None)(self._read_input_ids)
+        self._results: dict[str, tuple[Federation, Retention, ObjectSets]] = {}
+
+    async def find_objects(self) -> ObjectSets:
+        """Return the objects of each federation that has or had a policy."""
+        names, result = await self._repository.list_federation_names(), ObjectSets(set(), set())
+        for kept_ids, expired_ids in await asyncio.gather(*map(self._find_federation_objects, names)):
+            result.kept_ids.update(kept_ids)
+            result.expired_ids.update(expired_ids)
+        return result
+
+    async def _find_federation_objects(self, name: str) -> ObjectSets:
+        federation = await self._repository.find_federation(name)
+        retention = await self._repository.read_record(get_retention_key(name))
+        if federation is None or retention is None:
+            return ObjectSets(set(), set())
+        if (cached := self._results.get(name)) is None or cached[:2] != (federation, retention):
+            cached = federation, retention, await self._divide_objects(federation, retention)
+            self._results[name] = cached
+        return cached[2]
+
+    async def _divide_objects(self, federation: Federation, retention: Retention) -> ObjectSets:
+        name, kept_ids, all_ids = federation.name, set[str](), set[str]()
+        merges = [n for n in list_merges(federation) if n > federation.pruned_through_version]
+        kept_merges = set(merges if retention.keep_inputs == "all" else merges[-retention.keep_inputs :])
+        for number in merges:
+            (kept_ids if number in kept_merges else all_ids).update(await self._get_input_ids(name, number))
+        oldest = retention.find_oldest_recent_version(federation)
+        required = await find_required_versions(self._repository, federation, retention)
+        for number in (n for n in federation.list_version_numbers() if not retention.is_removed(n)):
+            is_kept = number >= oldest or number in required or retention.keep_versions == "all"
+            (kept_ids if is_kept else all_ids).update(await self._get_file_ids(name, number))
+        return ObjectSets(kept_ids, all_ids - kept_ids)
+
+    async def _read_file_ids(self, name: str, number: int) -> tuple[str, ...]:
+        version = await read_version(self._repository, name, number)
+        source_ids = version.model_layout.source_ids if version.model_layout else ()
+        return *version.object_ids.values(), *source_ids
+
+    async def _read_input_ids(self, name: str, number: int) -> tuple[str, ...]:
+        federation = await self._repository.read_federation(name)
+        request = await read_version_request(self._repository, federation, number)
+        return tuple(item.upload_id for item in request.inputs if item.upload_id)
