@@ -1,23 +1,57 @@
-# The off-site archive (unfinished)
+# The off-site archive
 
-**Problem.** After the loss of every disk, only a backup remains. It lags by up to a day, and takes commands on every host.
+**Problem.** After the loss of every disk, only a backup remained. It lags by up to a day, and takes commands on every host.
+Retention could bound the disks only by deleting what a replay needs.
 
-`experiments/archive/archive.patch` adds `cluster archive` and `cluster restore --from-archive` to commit 195214f, with
-tests and a page of the manual. It is not part of the product: its tests have never run. Only its S3 backend has written,
-listed and deleted files, on SeaweedFS 4.18. No lag was measured.
+A first draft was written without being run. Its metadata format and S3 backend stayed. Its restore, its record of
+archived objects and its treatment of deletions were replaced, for the reasons below. No two designs were timed against each other.
 
-| Choice | Reason |
+## Metadata
+
+| Option | Result |
 | --- | --- |
-| The coordinator writes a snapshot and immutable segments | Two coordinators that overlap only write alternative chains. |
-| Metadata and chunks have separate loops | A revocation does not wait for a round's inputs. |
-| A chunk's holder uploads it, and each node downloads its own | No single link carries everything. |
-| boto3 with explicit credentials | A node never searches for others. |
-| A restored cluster does not write until it is configured again | A trial restore must not delete files of the real archive. |
-| Buckets with versioning are refused | They would keep erased files. |
+| Upload each node's commit log | Rejected: it is one SQLite file that is rewritten in place. |
+| A snapshot and immutable segments, written by the coordinator | Chosen. Two coordinators that overlap only write alternative chains, so S3 needs no conditional write. |
 
-## What remains
+The draft compared its chain with the archive every 30 s. A former coordinator's snapshot deletes that chain, so the status could call an
+archive current that was 30 s behind. Each segment is now followed by a listing. The draft also let a store that an older copy had
+replaced delete the archive's newer objects; an archive that is ahead now pauses the writer.
 
-1. Make `rounds/removal/purging.py` wait for `is_erasure_pending`, and report `is_archive_pending`.
-2. Run `tests/archive`, and the tests that enumerate routes, alerts, metrics and error codes. `verify_archive` has no `subjects` yet.
-3. Add the alert's rule and runbook and the error codes to the manual, and regenerate the OpenAPI document.
-4. Keep what retention removes from the nodes. The patch mirrors every deletion.
+## Objects
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where is "archived" recorded? | A key per object (the draft); a field of the object's record | The field. Readers and repair already hold that record, and a tombstone removes it. |
+| When is a copy read back? | After each write; before the nodes delete theirs | Before the deletion. It halves the traffic during a burst, and the check is as recent as possible. |
+| Versions or inputs first? | Versions (the draft); inputs | Inputs. Otherwise a restore during a burst keeps a version that never replays. The first copy starts with versions, which are 1/61 of the bytes with 60 members. |
+| How do chunks return in a restore? | The command makes each node download its own before any serves (the draft, 230 lines and a route); reads and repair fall back to the archive | The fallback. Offloading needs it anyway, the cluster serves at once instead of after terabytes, and placement, zones and retries are repair's. It also heals any lost chunk. The cost: the cluster depends on the archive until `cluster nodes --wait` returns. |
+| What does retention do? | Write tombstones and keep the archived files; offload the object | Offload. A tombstone is permanent and makes nodes discard writes, so a rollback could not bring its model back. |
+
+Offloading follows the present policy in both directions, so it needs no guard against a concurrent rollback or approval. A node
+deletes an offloaded replica with the protocol of surplus replicas: it stops confirming the replica, reads the record again, and spares what was
+written meanwhile.
+
+## A restored cluster does not write
+
+A trial restore has the real cluster's identity and a higher epoch, so its first snapshot would delete the real log, and its
+sweep the newer objects. The draft paused only after `--from-archive`; a trial from a backup file does the same harm, so each restore without a
+proven end of the log pauses. The cost is one command, which an alert asks for.
+
+## Resending
+
+The metadata reaches the archive within a second and a model minutes later, so the likeliest loss keeps a manifest without its model. The
+existing recovery rolled back, which refused every update of that round with `base_version_too_old`, and answered a resend with the old receipt.
+
+| Option | Result |
+| --- | --- |
+| Hold back the metadata until its objects are archived | Rejected: a revocation would wait for a round's inputs. |
+| Rewind the federation's record to before the publication | Rejected: statuses, reviews and the best version would each need a rule, and members hold the signed manifest. |
+| Keep the rollback; reject its uploads with `input_lost`, and map the restored model's old number to the new one | Chosen. `Member` already resent after `input_lost`, and the SDK blinds the repetition. |
+
+A `Member` that had already seen the lost version did not resend in either case. It now checks that at the start of a round.
+
+## Not done
+
+- An offloaded input keeps its descriptor and its object record in the metadata, so etcd grows with the rounds.
+- The archive has one snapshot. If that file is damaged at the moment of a disaster, the objects cannot be attributed.
+- Buckets with versioning are refused, because they would keep erased files. So nothing protects the archive from its own credentials.

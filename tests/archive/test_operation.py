@@ -1,7 +1,6 @@
 """Outages, erasures, verification and configuration of the archive, in a directory and on an S3 server."""
 
 import shutil
-import signal
 import sqlite3
 from contextlib import closing
 
@@ -31,12 +30,9 @@ def test_archive_catches_up_after_its_server_hangs(s3_server, s3_url, start_clus
     federation = start_federation(cluster, tmp_path, 3)
     run_archive_command(cluster, "configure", s3_url)
     wait_until_archived(cluster)
-    s3_server.process.send_signal(signal.SIGSTOP)
-    try:
+    with s3_server.pause_process():
         federation.run_round()
         wait_until(lambda: read_lag_metric(federation.operator) > 8, "the lag to grow")
-    finally:
-        s3_server.process.send_signal(signal.SIGCONT)
     wait_until_archived(cluster)
     assert run_archive_command(cluster, "verify")["verified_object_count"] >= 4
 
