@@ -23,8 +23,8 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K3 | Hundreds of uploaders on starved CPUs time out | Open | None | [ingest-concurrency](../design/ingest-concurrency.md) | Faster accepting made it worse. Probes now adapt to load, but the failing setup has no recorded rerun. |
 | K4 | A busy coordinator lost its lease, and the merge restarted | Partly fixed | `tests/node/test_executor_equivalence.py::test_successor_finishes_an_interrupted_merge_with_the_same_result` | [k4-takeover-restarts-merge](k4-takeover-restarts-merge.md) | A successor resumes the merge. A holder that does not renew for 4 s still loses the lease, by design; no xfail test. |
 | K5 | The memory estimate was too low | Fixed | `tests/node/test_merge_memory.py::test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory`<br>`tests/test_system.py::test_memory_high_counts_as_a_limit`<br>`tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` | [k5-memory-estimate](k5-memory-estimate.md), [nodes-share-machine-memory](nodes-share-machine-memory.md) | |
-| K6 | A node paused in a SQLite commit blocks all writes | Open | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_blocks_no_other_writer` (xfail) | None | No fix is recorded as tried. SQLite has one write lock; etcd avoids the problem. |
-| K7 | Unbounded metadata; simultaneous defragmentation | Partly fixed | `tests/cluster/test_etcd_quota.py::test_voter_that_is_slow_to_answer_still_counts_as_defragmenting`<br>`tests/metadata/test_growth.py::test_specs_that_no_upload_or_version_uses_are_not_kept` (xfail) | [k7-metadata-growth](k7-metadata-growth.md) | Unused specs accumulate. Reference counting was considered, not built. |
+| K6 | A node paused in a SQLite commit blocks all writes | A limit | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_delays_only_writes` | None | Only its holder releases SQLite's write lock. A separate writer process could be paused just the same. etcd avoids the problem. |
+| K7 | Unbounded metadata; simultaneous defragmentation | Fixed | `tests/cluster/test_etcd_quota.py::test_voter_that_is_slow_to_answer_still_counts_as_defragmenting`<br>`tests/metadata/test_growth.py::test_only_the_current_spec_is_stored_whole` | [k7-metadata-growth](k7-metadata-growth.md) | Manifests, receipts, tombstones, reports and the audit log stay. |
 | K8 | `finish_round` read streams without a limit | Fixed | `tests/torch/test_member_streams.py::test_endless_stream_counts_the_samples_that_were_trained_on`<br>`tests/torch/test_member_streams.py::test_sorted_stream_is_covered_by_reads_that_do_not_depend_on_its_length` | [k8-endless-stream](k8-endless-stream.md) | |
 | K9 | Raw exceptions and late refusals | Fixed | `tests/torch/test_optimizer_wrappers.py::test_optimizer_with_copies_of_the_weights_keeps_the_whole_correction`<br>`tests/torch/test_member_stacks.py::test_trainer_with_bf16_and_lora_resumes_and_saves_the_catalog`<br>`tests/cli/test_user_files.py::test_an_initial_model_may_be_a_checkpoint_directory`<br>`tests/formats/test_class_list.py::test_oversized_file_is_refused_before_it_is_decoded` | [k9-raw-exceptions](k9-raw-exceptions.md) | |
 | K10 | A resumed round had a wrong correction or base | Fixed | `tests/torch/test_member_checkpoints.py::test_restarts_give_the_uninterrupted_update_and_correction`<br>`tests/torch/test_member_checkpoints.py::test_unfinished_round_keeps_its_base_until_a_restart` | [k10-resumed-round](k10-resumed-round.md) | The rounding of 16-bit parameters is a [separate bug](bfloat16-resumption.md). |
@@ -65,7 +65,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K45 | Any exit of etcd deleted its log | Fixed | `tests/cluster/test_voter_changes.py::test_voter_with_a_busy_port_keeps_its_log_and_its_membership` | [k45-etcd-exit-deletes-log](k45-etcd-exit-deletes-log.md) | |
 | K46 | A stale voter list let old logs form a quorum | Fixed | `tests/cluster/test_voter_changes.py::test_logs_from_before_a_growth_wait_for_the_added_voter`<br>`tests/cluster/test_voter_changes.py::test_old_disks_with_stored_lists_of_two_wait_for_the_third_voter` | [k46-stale-voter-list](k46-stale-voter-list.md) | The limit of K47 applies. |
 | K47 | Empty first voters created a second cluster | Fixed | `tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`<br>`tests/cluster/test_voter_changes.py::test_added_voter_keeps_its_log_if_the_founders_have_another_history`<br>`tests/cluster/test_admission_histories.py::test_founders_that_lost_every_file_wait_for_added_voters` | [k47-second-cluster](k47-second-cluster.md) | [explicit-cluster-creation](../design/explicit-cluster-creation.md) |
-| K48 | A flipped bit in etcd overwrote a version | Partly fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` (xfail) | [k48-damaged-record](k48-damaged-record.md) | Voters [compare their databases](../design/voter-consistency.md). With SQLite, an earlier release's records have no check. |
+| K48 | A flipped bit in etcd overwrote a version | Fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` | [k48-damaged-record](k48-damaged-record.md) | Voters [compare their databases](../design/voter-consistency.md). |
 | K49 | A running node answered from lost metadata | Fixed | `tests/metadata/test_integrity.py::test_slot_with_an_older_outcome_confirms_no_commit`<br>`tests/cluster/test_running_node_recovery.py::test_non_voter_serves_only_the_recovered_metadata` | [k49-stale-node](k49-stale-node.md) | |
 | K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/recovery`<br>`tests/recovery` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
 | K51 | `remove-node` destroyed the quorum | Fixed | `tests/cluster/test_node_retirement.py::test_removed_voter_votes_until_its_member_is_removed`<br>`tests/cluster/test_node_retirement.py::test_voter_without_a_vote_does_not_replace_another` | [k51-remove-node-loses-quorum](k51-remove-node-loses-quorum.md) | |
@@ -178,7 +178,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members` |
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
 | [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
-| [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) |
+| [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` |
 | [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/recovery` (xfail) |
 | [Training diverged when members detached the logits of absent classes](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py` |
 

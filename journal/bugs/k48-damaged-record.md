@@ -19,3 +19,5 @@ checksum does not cover markers or etcd's own fields, such as a key's revision.
 **Tests.** The first four in `tests/metadata/test_integrity.py`.
 
 **Later.** [voter-consistency.md](../design/voter-consistency.md) has the fix for the case that remained here.
+On SQLite, each connection first gives the records of earlier releases their checksums. A record without one is still read, because
+an earlier release may write to the same file during an upgrade.

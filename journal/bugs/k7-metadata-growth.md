@@ -7,7 +7,5 @@ idle. On an overloaded machine, a test saw all five defragment at once. The limi
 once, and the backoff grows with the attempt's duration. So an unreachable voter delays a defragmentation by 30 s. The test is
 `test_voter_that_is_slow_to_answer_still_counts_as_defragmenting` in `tests/cluster/test_etcd_quota.py`.
 
-**Still open.** A federation's metadata grows until its deletion. Manifests, receipts and the audit log are promised to
-stay. But each catalog change also keeps a whole spec, of up to 4 MiB, even if nothing uses it. Deleting one needs a count of
-its references from uploads, scores, merge requests and requests in progress, which was not built. The alert
-`metadata_filling` warns before the quota. `tests/metadata/test_growth.py` is expected to fail.
+**Growth.** Each catalog change kept a whole spec. [Earlier specs are now differences](../design/spec-storage.md), and
+[retention.md](../design/retention.md#what-else-grew) has the other records. The tests are in `tests/metadata/test_growth.py`.

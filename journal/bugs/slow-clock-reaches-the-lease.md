@@ -10,7 +10,10 @@
 
 **Cost.** A clock that is corrected after a lone start stays unconfirmed until a peer runs.
 
-**Still open.** A clock that is behind by the length of the outage, within two minutes, gives the same observations as an immediate restart.
+**A clock that stood still.** A machine without a hardware clock boots with the time of its shutdown, which looks like an immediate
+restart. So the lease confirms a clock only in the boot in which a peer last did. A virtual machine that was suspended keeps its boot id,
+and all its clocks stand still, so no observation tells it from a restart. Refusing every lone node would also refuse a new deadline
+seconds after a restart.
 
-**Test.** `test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed` in tests/node/test_coordinator_faults.py;
-`test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` (xfail) shows the open part.
+**Tests.** `test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed` and
+`test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` in tests/node/test_coordinator_faults.py.

@@ -7,7 +7,6 @@ import pytest
 
 from fedmerge import FedmergeError, Update, create_mlp_spec, merge_updates, read_model
 from fedmerge.client.transport import RetryTimer
-from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import CLASS_NAMES_KEY
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
@@ -205,15 +204,13 @@ def test_federation_without_names_can_name_its_classes(create_federation, tmp_pa
         assert_replays(federation, version, tmp_path)
 
 
-def test_largest_catalog_is_stored_and_published_on_etcd(start_cluster, tmp_path):
-    """Random CJK names are the worst case for the escapes of a stored spec and for its compression."""
+def test_catalog_beyond_one_transaction_is_stored_and_published_on_etcd(start_cluster, tmp_path):
+    """Random CJK names are the worst case for the escapes of a stored spec."""
     code_points = np.random.default_rng(0).integers(0x4E00, 0x9FA0, (51_000, 26), np.uint32)
     names = tuple(map(str, code_points.view("U26")[:, 0]))
-    count = MAX_CATALOG_BYTES // 83 - 1
     spec = create_mlp_spec((4, 30_000), class_names=names[:30_000])
     federation = start_federation(start_cluster(metadata="etcd"), tmp_path, spec=spec)
     operator = federation.operator
-    assert operator.add_classes(names[30_000:count]).class_count == count > 50_000
-    assert_refused("catalog_too_large", "limit", operator.add_classes, names[count:])
-    version = run_round(federation, [names[:count][::-1], names[:100]])
-    assert read_model(operator.download_model(version)).class_names == names[:count]
+    assert operator.add_classes(names[30_000:]).class_count == len(names)
+    version = run_round(federation, [names[::-1], names[:100]])
+    assert read_model(operator.download_model(version)).class_names == names

@@ -12,7 +12,7 @@ from fedmerge import FedmergeError, Update, create_mlp_spec
 from fedmerge.formats.digest import BLOCK_BYTES, compute_chunk_digest
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
-from fedmerge.formats.tensor_file import MAX_HEADER_BYTES, read_tensor_file, write_model_file
+from fedmerge.formats.tensor_file import MAX_UPDATE_HEADER_BYTES, read_tensor_file, write_model_file
 from fedmerge.formats.values import validate_values
 
 SPEC = create_mlp_spec([3, 5, 2])
@@ -149,8 +149,8 @@ def test_overlapping_offsets_and_oversized_headers_are_refused(tmp_path):
     entry = {"dtype": "U8", "shape": [4], "data_offsets": [0, 4]}
     write_raw_file(tmp_path / "overlap", {"weight/a": entry, "weight/b": entry}, bytes(4))
     assert_refused("invalid_file", "offset", Update.load, tmp_path / "overlap")
-    (tmp_path / "large").write_bytes((MAX_HEADER_BYTES + 1).to_bytes(8, "little") + b"{")
-    assert_refused("header_too_large", str(MAX_HEADER_BYTES), Update.load, tmp_path / "large")
+    (tmp_path / "large").write_bytes((MAX_UPDATE_HEADER_BYTES + 1).to_bytes(8, "little") + b"{")
+    assert_refused("header_too_large", str(MAX_UPDATE_HEADER_BYTES), Update.load, tmp_path / "large")
 
 
 def test_corrupted_header_raises_only_documented_errors(tmp_path):

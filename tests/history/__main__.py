@@ -20,13 +20,19 @@ from fedmerge.errors import FedmergeError
 from fedmerge.node.config import NodeConfig
 from tests.history import trials
 from tests.history.checker import check_history, list_manifests, list_receipts
+from tests.history.confirmed_changes import LARGE_CLASS_COUNT, ConfirmedChanges
 from tests.history.faults import DURATION_SECONDS, FAULTS, Injector
 from tests.history.local_cluster import InstrumentedCluster
 from tests.history.member import run_concurrently
 from tests.history.operator_actions import assign_roles, drain_node, reopen_rounds
 from tests.history.record import History
 from tests.history.trials import sleep_until
-from tests.history.zone_trials import LargeModel, choose_two_machines, run_destruction_trial
+from tests.history.zone_trials import (
+    LargeModel,
+    choose_two_machines,
+    run_absence_trial,
+    run_destruction_trial,
+)
 from tests.history.zoned_cluster import ZonedCluster
 
 _UNDO_SECONDS = 8  # From a scheduled fault to the start of the next trial.
@@ -50,6 +56,7 @@ def parse_arguments():
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
     add("--round-trip", type=float, default=30, help="zones: milliseconds between two zones")
+    add("--absent-rounds", type=int, default=100, help="zones: the rounds that one zone misses")
     add("--config", type=Path, help="operator.toml of an existing cluster, into which you inject the faults")
     add("--seconds", type=float, default=0, help="random with --config: the least duration")
     add("--first-fault-time", type=float, help="matrix with --config: a Unix time")
@@ -116,16 +123,27 @@ def run_on_local_cluster(arguments):
 
 
 def run_on_zoned_cluster(arguments):
-    """Destroy each of three zones in turn, and then two pairs of machines."""
+    """One zone misses many rounds. Then each zone is destroyed, and two pairs of machines."""
     directory, zones = arguments.output_directory, "abc"
     with ZonedCluster(directory / "cluster", arguments.nodes, zones, arguments.round_trip) as cluster:
         campaign = trials.Campaign(cluster.operator_config_path, directory, arguments.seed, arguments.width)
         injector, model = Injector(cluster, random.Random(arguments.seed)), LargeModel(cluster, directory)
+        create_changes = partial(ConfirmedChanges, cluster, directory, LARGE_CLASS_COUNT)
+        changes = create_changes()
+        with trials.run_continuous_load(campaign) as count_rounds:
+            seconds = run_absence_trial(injector, changes, zones[0], count_rounds, arguments.absent_rounds)
+        print(
+            f"zone {zones[0]} answered {seconds[0]} s after its return, repaired after {seconds[1]} s",
+            flush=True,
+        )
         choices = {f"zone {zone}": partial(cluster.list_zone_nodes, zone) for zone in zones}
         choices["coordinator and voter"] = partial(choose_two_machines, injector)
         choices["random pair"] = partial(injector.generator.sample, sorted(cluster.nodes), 2)
         for label, choose_names in choices.items():
-            print(f"{label}: {run_destruction_trial(campaign, injector, model, choose_names)}", flush=True)
+            outage = run_destruction_trial(
+                campaign, injector, model, create_changes(), choose_names, checks_placement=True
+            )
+            print(f"{label}: {outage}, load average {os.getloadavg()[0]:.0f}", flush=True)
         return campaign.check_histories()
 
 

@@ -136,11 +136,11 @@ async def test_no_response_holds_more_than_two_specs(voters):
     assert max(response_sizes) < 3 * spec_bytes * 4 / 3  # Values are in base64.
 
 
-@pytest.mark.xfail(reason="A record of an earlier release has no checksum until it is written.", strict=True)
 async def test_damaged_record_of_an_earlier_release_is_an_error(sqlite_store, tmp_path):
     with closing(sqlite3.connect(tmp_path / "metadata.sqlite", isolation_level=None)) as connection:
         connection.execute("INSERT INTO entries VALUES ('key', 1, ?)", [VALUE])
         assert (await sqlite_store.get("key")).value == VALUE
-        connection.execute("UPDATE entries SET value = ?", [VALUE.replace(b"3", b"2")])
+        (stored,) = connection.execute("SELECT value FROM entries").fetchone()
+        connection.execute("UPDATE entries SET value = ?", [stored.replace(b"3", b"2")])
     with pytest.raises(IntegrityError):
         await sqlite_store.get("key")

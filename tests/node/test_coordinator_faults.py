@@ -13,6 +13,7 @@ import pytest
 import urllib3
 
 from fedmerge import UploadRejectedError
+from fedmerge.node.boot_record import BOOT_RECORD_NAME
 from fedmerge.node.config import NodeConfig
 from tests.api.federation import Federation
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
@@ -420,14 +421,15 @@ def test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed(sta
         assert change_deadline() == "clock_unconfirmed"
 
 
-@pytest.mark.xfail(reason="The node cannot distinguish this from an immediate restart.", strict=False)
 def test_clock_that_stood_still_during_an_outage_sets_no_past_deadline(start_cluster, tmp_path):
+    """The machine of node-1 reboots with the time of its shutdown."""
     cluster = start_cluster()
     federation = Federation(cluster, tmp_path)
     wait_for_coordinator(federation)
     cluster.kill(*cluster.nodes)
     for name in "node-2", "node-3":  # Only their clocks advance during the outage.
         cluster.write_control(f"{name}.clock-offset", 2 * DAY_SECONDS)
+    (cluster.nodes["node-1"].config.data_directory / BOOT_RECORD_NAME).write_text("an earlier boot")
     cluster.start("node-1")
 
     def is_serving():

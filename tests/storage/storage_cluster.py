@@ -16,6 +16,7 @@ from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.formats.spec import create_mlp_spec
 from fedmerge.formats.update import Update
 from fedmerge.membership.disk import load_disk_id
+from fedmerge.membership.features import FEATURE_VERSION
 from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord, build_record_writes
 from fedmerge.membership.view import Membership
@@ -148,6 +149,7 @@ class StorageCluster:
             disk_id=load_disk_id(directory),
             zone=zone or None,
             required_replica_count=self._replicas,
+            feature_version=FEATURE_VERSION,
         )
         peers = PeerClient(self._tls.create_client_context())
         membership = Membership(self._store, peers, record, directory)

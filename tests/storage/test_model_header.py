@@ -3,8 +3,9 @@ import mmap
 import numpy as np
 import pytest
 
-from fedmerge.formats.tensor_file import serialize_tensors
-from fedmerge.node.executor.inputs import read_model_offsets
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.tensor_file import ArraysWithMetadata, serialize_tensors
+from fedmerge.storage.shared_tensors import read_model_offsets
 
 pytestmark = pytest.mark.anyio
 
@@ -21,3 +22,10 @@ async def test_silent_corruption_of_a_model_header_gives_no_wrong_offsets(start_
         expected_offsets = await read_model_offsets(storage, model)
         content[offset] ^= 4
         assert await read_model_offsets(storage, model) == expected_offsets
+
+
+async def test_model_header_may_span_chunks(start_cluster):
+    storage = (await start_cluster(node_count=2)).get_storage("node0")
+    arrays = ArraysWithMetadata({"weight": np.ones(2, np.float32)}, {"class_names": "x" * MAX_CHUNK_BYTES})
+    model = await storage.store_parts(list(serialize_tensors(arrays)))
+    assert await read_model_offsets(storage, model) == {"weight": model.size - 8}

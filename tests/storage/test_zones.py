@@ -1,10 +1,15 @@
 """Writes, repair, drains and releases count zones and the cluster's replica count."""
 
+import json
+
 import pytest
 
 from fedmerge.errors import UnavailableError
+from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeState
+from fedmerge.membership.topology import Redundancy
 from fedmerge.storage.object_index import build_commit
+from fedmerge.storage.writer import WriteGoal
 from tests.storage.storage_cluster import Upload, create_update, wait_for_replicas
 from tests.support.waiting import wait_until_async
 
@@ -148,3 +153,24 @@ async def test_version_gets_its_third_replica_without_waiting_for_a_stalled_node
         return (await storage.get_object(model.object_id)).replicas == (("node0", "node1", "node2"),)
 
     await wait_until_async(has_three_replicas)
+
+
+async def test_copy_request_to_a_node_of_feature_version_0_has_only_the_fields_that_it_accepts(
+    start_cluster, monkeypatch
+):
+    cluster = await start_cluster(hosts=list_hosts("abc"), third_replica_idle_seconds=3600, **ANY_DISK)
+    upload, field_sets, request_bytes = await cluster.store_upload(), [], PeerClient.request_bytes
+
+    async def record_fields(self, node, method, path, **options):
+        if path.endswith("/copy"):
+            field_sets.append(set(json.loads(options["data"])))
+        return await request_bytes(self, node, method, path, **options)
+
+    monkeypatch.setattr(PeerClient, "request_bytes", record_fields)
+    (name,) = cluster.nodes.keys() - cluster.list_holders(upload.object_id, 0)
+    replicator = cluster.get_storage(name)._replicator
+    locations = await replicator.locate_chunks(upload.object_id, upload.plan.chunks)
+    locations.holders[0] = [node.model_copy(update={"feature_version": 0}) for node in locations.holders[0]]
+    await replicator.add_replicas(locations, 0, 0.0, WriteGoal(Redundancy(3, 2), priority="repair"))
+    assert field_sets == [{"object_id", "index", "position", "held_hosts", "replica_count"}]
+    assert cluster.list_holders(upload.object_id, 0) == set(cluster.nodes)

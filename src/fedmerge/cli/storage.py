@@ -74,7 +74,11 @@ def repair_from_file(
     path: Annotated[
         Path,
         typer.Option(
-            "--from-file", metavar="FILE", exists=True, dir_okay=False, help="A model, side output or update."
+            "--from-file",
+            metavar="FILE",
+            exists=True,
+            dir_okay=False,
+            help="A model, side output, update or spec.",
         ),
     ],
     config_path: ConfigOption,

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
@@ -28,7 +30,7 @@ from fedmerge.protocol.messages import (
     Receipt,
     UploadStatus,
 )
-from fedmerge.protocol.node_messages import FileRepair
+from fedmerge.protocol.node_messages import REPAIR_SPEC_KEY, FileRepair
 from fedmerge.protocol.operator_messages import StagedModel
 
 _MAX_RESTART_COUNT = 20
@@ -184,13 +186,14 @@ def _send_chunks(
 
 
 def upload_repair_file(transport: Transport, path: Path, on_progress: ProgressCallback | None) -> FileRepair:
-    """Send a copy of a model, a side output or an update, from which the cluster restores lost chunks."""
-    with path.open("rb") as file:
-        parse_header_size(file.read(9), f"The file {path}")
-        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-    return parse_response(
-        _send_file(transport, "repair_from_file", {}, [content], on_progress)[0], FileRepair
-    )
+    """Send a copy of a model, a side output, an update or a spec, from which the cluster restores chunks."""
+    if path.suffix == ".json":
+        parts = [*serialize_tensors({REPAIR_SPEC_KEY: np.frombuffer(ModelSpec.load(path).content, np.uint8)})]
+    else:
+        with path.open("rb") as file:
+            parse_header_size(file.read(9), f"The file {path}")
+            parts = [memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))]
+    return parse_response(_send_file(transport, "repair_from_file", {}, parts, on_progress)[0], FileRepair)
 
 
 def upload_initial_model(

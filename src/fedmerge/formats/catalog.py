@@ -10,8 +10,8 @@ from typing import TypeVar
 from fedmerge.errors import InvalidInputError, LimitExceededError
 
 MAX_CLASS_NAME_LENGTH = 256
-MAX_CATALOG_BYTES = 4 * 2**20
-"""The names fit one metadata transaction when compressed, and half of a safetensors header."""
+MAX_CATALOG_BYTES = 32 * 2**20
+"""The names fit half of a model's safetensors header."""
 
 RowNames = tuple[str | None, ...]
 """The class of each row of a classifier. A row named None belongs to no class and is never merged."""

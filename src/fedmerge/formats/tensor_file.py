@@ -17,7 +17,8 @@ from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.files import replace_file
 from fedmerge.formats.output_paths import check_output_path
 
-MAX_HEADER_BYTES = 8 * 2**20
+MAX_HEADER_BYTES = 64 * 2**20  # A model's header holds the catalog.
+MAX_UPDATE_HEADER_BYTES = 8 * 2**20
 _LENGTH_PREFIX_BYTES = 8
 _PICKLE_SIGNATURES = (b"PK\x03\x04", b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x80\x05")
 CREATE_UPDATE_HINT = "Create an update with fedmerge.torch.create_update or fedmerge.Update.from_arrays."
@@ -57,7 +58,7 @@ def get_array_bytes(array: Array) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 
 
-def parse_header_size(prefix: bytes, source: str) -> int:
+def parse_header_size(prefix: bytes, source: str, max_bytes: int = MAX_HEADER_BYTES) -> int:
     """Return the header size from a file's first 9 bytes, so that a foreign file is refused unread."""
     if prefix[_LENGTH_PREFIX_BYTES : _LENGTH_PREFIX_BYTES + 1] != b"{":
         if prefix.startswith(_PICKLE_SIGNATURES):
@@ -66,11 +67,16 @@ def parse_header_size(prefix: bytes, source: str) -> int:
             )
         raise InvalidInputError("invalid_file", f"{source} is truncated or is not a safetensors file.")
     size = int.from_bytes(prefix[:_LENGTH_PREFIX_BYTES], "little")
-    if size > MAX_HEADER_BYTES:
+    if size > max_bytes:
         raise LimitExceededError(
-            "header_too_large", f"The header of {source} has {size} bytes; the limit is {MAX_HEADER_BYTES}."
+            "header_too_large", f"The header of {source} has {size} bytes; the limit is {max_bytes}."
         )
     return size
+
+
+def parse_data_offset(prefix: memoryview) -> int:
+    """Return the size of a validated file's header with its length, from the file's first 8 bytes."""
+    return _LENGTH_PREFIX_BYTES + int.from_bytes(prefix[:_LENGTH_PREFIX_BYTES], "little")
 
 
 def parse_tensor_offsets(prefix: memoryview) -> dict[str, int]:
@@ -79,7 +85,7 @@ def parse_tensor_offsets(prefix: memoryview) -> dict[str, int]:
 
 
 def _iterate_header(prefix: memoryview) -> Iterator[tuple[str, dict[str, Any], int]]:
-    data_offset = _LENGTH_PREFIX_BYTES + int.from_bytes(prefix[:_LENGTH_PREFIX_BYTES], "little")
+    data_offset = parse_data_offset(prefix)
     for key, fields in json.loads(bytes(prefix[_LENGTH_PREFIX_BYTES:data_offset])).items():
         if key != "__metadata__":
             if not isinstance(fields, dict):
@@ -88,7 +94,7 @@ def _iterate_header(prefix: memoryview) -> Iterator[tuple[str, dict[str, Any], i
 
 
 def read_tensor_file(
-    path: str | os.PathLike[str], source: str | None = None
+    path: str | os.PathLike[str], source: str | None = None, max_header_bytes: int = MAX_HEADER_BYTES
 ) -> tuple[dict[str, str], dict[str, Array]]:
     """Return the file's metadata and its tensors as read-only, memory-mapped arrays.
 
@@ -96,7 +102,7 @@ def read_tensor_file(
     """
     source = source or os.fspath(path)
     with open(path, "rb") as file:
-        parse_header_size(file.read(_LENGTH_PREFIX_BYTES + 1), source)
+        parse_header_size(file.read(_LENGTH_PREFIX_BYTES + 1), source, max_header_bytes)
         try:
             # The library validates offsets, sizes and the file length, but copies every tensor that it reads.
             with safetensors.safe_open(path, "numpy") as validated_file:

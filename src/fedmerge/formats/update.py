@@ -33,6 +33,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import (
     CREATE_UPDATE_HINT,
+    MAX_UPDATE_HEADER_BYTES,
     describe_array,
     get_array_bytes,
     read_tensor_file,
@@ -110,7 +111,7 @@ class Update:
     def load(cls, path: str | os.PathLike[str], source: str | None = None) -> Self:
         """Memory-map a saved update. Error messages call the file ``source``, by default its path."""
         source = source or os.fspath(path)
-        metadata, arrays = read_tensor_file(path, source)
+        metadata, arrays = read_tensor_file(path, source, MAX_UPDATE_HEADER_BYTES)
         if not any(key.startswith(WEIGHT_PREFIX) for key in arrays):
             raise InvalidInputError(
                 "not_an_update",

@@ -21,11 +21,15 @@ def append_checksum(key: str, value: bytes) -> bytes:
     return value + _create_trailer(key, value) if value.startswith(_RECORD_PREFIXES) else value
 
 
+def has_checksum(stored: bytes) -> bool:
+    return bool(_TRAILER_PATTERN.fullmatch(stored[-_TRAILER_BYTES:]))
+
+
 def verify_checksum(key: str, stored: bytes) -> bytes:
     """Return the value without its trailer. A record of an earlier release has none."""
-    value, trailer = stored[:-_TRAILER_BYTES], stored[-_TRAILER_BYTES:]
-    if not _TRAILER_PATTERN.fullmatch(trailer):
+    if not has_checksum(stored):
         return stored
+    value, trailer = stored[:-_TRAILER_BYTES], stored[-_TRAILER_BYTES:]
     if trailer != _create_trailer(key, value):
         raise IntegrityError("metadata_corrupt", f"The metadata record {key!r} does not match its checksum.")
     return value

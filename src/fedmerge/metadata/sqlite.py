@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedmerge.errors import UnavailableError
-from fedmerge.metadata.checksums import append_checksum, verify_checksum
+from fedmerge.metadata.checksums import append_checksum, has_checksum, verify_checksum
 from fedmerge.metadata.store import (
     Changes,
     Entry,
@@ -56,6 +56,20 @@ def create_database(path: Path) -> None:
         connection.close()
 
 
+def _add_missing_checksums(connection: sqlite3.Connection) -> None:
+    """Give the records of earlier releases their checksums. Their revisions stay."""
+    rows = connection.execute("SELECT key, value FROM entries")
+    changes = [
+        (value, key, stored)
+        for key, stored in rows
+        if not has_checksum(stored) and (value := append_checksum(key, stored)) != stored
+    ]
+    if changes:
+        with connection:
+            connection.execute("BEGIN IMMEDIATE")
+            connection.executemany("UPDATE entries SET value = ? WHERE key = ? AND value = ?", changes)
+
+
 class _ConnectionThread:
     """A connection and the one thread that uses it."""
 
@@ -79,6 +93,11 @@ class _ConnectionThread:
             connection = sqlite3.connect(uri, _LOCK_TIMEOUT_SECONDS, isolation_level=None, uri=True)
             # In WAL mode, only FULL syncs the log before COMMIT returns.
             connection.execute("PRAGMA synchronous = FULL")
+            try:
+                _add_missing_checksums(connection)
+            except BaseException:
+                connection.close()
+                raise
             self._connection = connection
         return self._connection
 

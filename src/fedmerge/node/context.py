@@ -11,7 +11,6 @@ from fedmerge.errors import NotFoundError
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.formats.signatures import Signer
-from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
@@ -19,11 +18,13 @@ from fedmerge.metadata.batching import BatchingStore
 from fedmerge.node.activity import ClusterActivity
 from fedmerge.node.archive.chunk_transfers import ChunkTransfers
 from fedmerge.node.availability import VersionAvailability
+from fedmerge.node.boot_record import BootRecord
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.executor import ClusterExecutor
 from fedmerge.node.monitoring.counters import NodeCounters
+from fedmerge.node.spec_store import SpecStore
 from fedmerge.node.watcher import FederationWatcher
 from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds import status, uploads
@@ -64,6 +65,7 @@ class NodeContext:
         self.clock = ClusterClock(
             list_peer_times=self.membership.list_peer_times, is_isolated=self.membership.is_isolated
         )
+        self.boot_record = BootRecord(config.data_directory)
         self.repository = Repository(store, self.clock.get_time, lambda: self.clock.is_confirmed)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
@@ -88,7 +90,8 @@ class NodeContext:
         # A caller's concurrent commands all write its request log. Without a queue, some would starve.
         self.request_log_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-        self.get_spec = alru_cache(64)(self._read_spec)
+        self.specs = SpecStore(self.repository, self.storage, self.membership)
+        self.get_spec = self.specs.get_spec
         self.get_token_owners = alru_cache(64)(self._read_token_owners)
         self.get_version = alru_cache(32)(self._read_version)
         self.get_version_overview = alru_cache(None)(self._read_version_overview)
@@ -118,13 +121,6 @@ class NodeContext:
 
     def list_node_urls(self, names: list[str]) -> tuple[str, ...]:
         return tuple(node.url for node in map(self.membership.get_node, names) if node is not None)
-
-    async def _read_spec(self, federation_name: str, digest: str) -> ModelSpec:
-        key, message = (
-            FederationKeys(federation_name).get_spec_key(digest),
-            f"No spec has the digest {digest}.",
-        )
-        return await self.repository.require_record(key, "spec_not_found", message)
 
     async def _read_token_owners(self, federation_name: str, generation: int) -> Mapping[str, str]:
         """Return the members by token hash, as of ``generation`` or later."""

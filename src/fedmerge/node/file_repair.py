@@ -1,6 +1,7 @@
 """Finds the versions and uploads that have the digest of a file, and restores their chunks from it."""
 
 import asyncio
+import hashlib
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
@@ -11,12 +12,14 @@ import numpy as np
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.tensor_file import get_array_bytes, read_tensor_file
 from fedmerge.formats.update import Update
 from fedmerge.node.context import NodeContext
-from fedmerge.protocol.node_messages import FileRepair, RepairedObject
+from fedmerge.protocol.node_messages import REPAIR_SPEC_KEY, FileRepair, RepairedObject
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, Upload, Version
 from fedmerge.rounds.retention import read_retention
+from fedmerge.rounds.specs import get_spec_record_key
 from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.service import StorageService, owner_deletion_key
@@ -32,8 +35,11 @@ async def repair_objects(node: NodeContext, path: Path) -> FileRepair:
     if not objects and (update := await asyncio.to_thread(_load_update, path)):
         digest = update.digest
         objects = [item for f in federations async for item in _repair_uploads(node, f, update)]
+    if not objects and (content := await asyncio.to_thread(_load_spec_content, path)):
+        digest = hashlib.sha256(content).hexdigest()
+        objects = [item for f in federations async for item in _repair_spec(node, f, content, digest)]
     if not objects:
-        message = f"No stored model, side output or accepted update has the file's digest {digest}."
+        message = f"No stored model, side output, spec or accepted update has the file's digest {digest}."
         raise NotFoundError("unknown_file", message)
     return FileRepair(digest=digest, objects=tuple(objects))
 
@@ -44,6 +50,21 @@ def _load_update(path: Path) -> Update | None:
         update.describe()  # Hashes the tensors in this thread, and keeps the result.
         return update
     return None
+
+
+def _load_spec_content(path: Path) -> memoryview | None:
+    with suppress(InvalidInputError, KeyError):
+        return get_array_bytes(read_tensor_file(path)[1][REPAIR_SPEC_KEY])
+    return None
+
+
+async def _repair_spec(
+    node: NodeContext, federation: Federation, content: memoryview, digest: str
+) -> AsyncIterator[RepairedObject]:
+    record = await node.repository.read_record(get_spec_record_key(federation.name, digest))
+    if record is not None and record.object_id is not None:
+        count = await _restore_file(node.storage, await node.storage.get_object(record.object_id), content)
+        yield RepairedObject(federation=federation.public_name, kind="spec", restored_chunk_count=count)
 
 
 async def _repair_versions(

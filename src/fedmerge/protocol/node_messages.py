@@ -91,8 +91,12 @@ class FaultTolerance(Schema):
     limited_by: tuple[str, ...]
 
 
+REPAIR_SPEC_KEY = "spec"
+"""A repair sends a spec as a safetensors file, whose only tensor has this key and the canonical JSON."""
+
+
 class RepairedObject(Schema):
-    """``kind`` is ``update`` for the upload of ``member`` in ``round``, or else a file of ``version``."""
+    """``kind`` is ``spec``, ``update`` for ``member``'s upload in ``round``, or a file of ``version``."""
 
     federation: Identifier
     kind: str

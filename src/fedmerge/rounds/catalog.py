@@ -5,18 +5,15 @@ a sealed round keeps the spec of its merge request.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.barcodes import find_repeated_gtin
 from fedmerge.formats.catalog import match_class_names, parse_class_names
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.protocol.catalog_messages import Catalog, CatalogChange
-from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.repository import Transaction
-
-GetSpec = Callable[[str, str], Awaitable[ModelSpec]]
-"""Returns a federation's spec, by the federation's name and the spec's digest."""
+from fedmerge.rounds.specs import SpecAccess
 
 ChangeSpec = Callable[[ModelSpec, tuple[str, ...]], ModelSpec]
 
@@ -73,11 +70,11 @@ def _check_distinct_products(previous: ModelSpec, spec: ModelSpec) -> None:
 
 
 async def change_catalog(
-    transaction: Transaction, name: str, get_spec: GetSpec, change_spec: ChangeSpec, names: tuple[str, ...]
+    transaction: Transaction, name: str, specs: SpecAccess, change_spec: ChangeSpec, names: tuple[str, ...]
 ) -> CatalogChange:
     """``change_spec`` is ``append_classes``, ``retire_classes`` or ``name_classes``."""
     federation = await transaction.read_federation(name)
-    previous = await get_spec(name, federation.spec_digest)
+    previous = await specs.get_spec(name, federation.spec_digest)
 
     def create_spec() -> tuple[ModelSpec, str]:
         spec = change_spec(previous, match_class_names(parse_class_names(names), previous.class_names or ()))
@@ -89,7 +86,7 @@ async def change_catalog(
     retired_names = sorted({*spec.retired_class_names}.difference(previous.retired_class_names))
     restored_names = sorted({*previous.retired_class_names}.difference(spec.retired_class_names))
     if spec is not previous:
-        await asyncio.to_thread(transaction.put_record, FederationKeys(name).get_spec_key(digest), spec)
+        await specs.put_spec(transaction, federation, spec, previous)
         transaction.put_federation(federation, federation.model_copy(update={"spec_digest": digest}))
     for action, count_field, changed_names in (
         ("classes_named" if previous.class_names is None else "classes_added", "added_count", [*added_names]),

@@ -51,15 +51,20 @@ async def create_request(
 
 async def read_request(reader: Reader, federation_name: str, digest: str) -> MergeRequest:
     request = await reader.read_record(FederationKeys(federation_name).get_request_key(digest))
-    assert request is not None, "a merge request is never deleted"
+    assert request is not None, "only the request of a published version is ever deleted"
     return request
 
 
 async def read_version_request(repository: Repository, federation: Federation, number: int) -> MergeRequest:
-    """Return the request of the merged version ``number``. Release 0.1.0 stored none, so it is derived."""
-    version = await read_version(repository, federation.name, number)
-    if version.request_digest is not None:
-        return await read_request(repository, federation.name, version.request_digest)
+    """Return the request of the merged version ``number``.
+
+    Release 0.1.0 stored none, and a prune deletes it. It is then derived, after a prune without inputs.
+    """
+    version, keys = await read_version(repository, federation.name, number), FederationKeys(federation.name)
+    if version.request_digest and (
+        request := await repository.read_record(keys.get_request_key(version.request_digest))
+    ):
+        return request
     manifest = version.manifest
     accepted = await read_accepted_uploads(repository, federation.name, manifest.round)
     inputs = await _describe_uploads(repository, federation, accepted, manifest.base_version)

@@ -143,6 +143,11 @@ async def _read_inputs(
     )
 
 
+def format_early_activity_id(round_number: int) -> str:
+    """Return the id of the round's merge before its seal."""
+    return f"early-{round_number}"
+
+
 async def publish_version(
     transaction: Transaction,
     repository: Repository,
@@ -197,6 +202,8 @@ async def publish_version(
             **{f"{kind}_object_id": file.stored_object.object_id for kind, file in side_files.items()},
         ),
     )
+    for activity_id in (seal_id, format_early_activity_id(current.number)):
+        transaction.delete_record(keys.get_attempts_key(activity_id))
     discounts = _list_discounts(request, reports, current.number)
     transaction.put_record(
         keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version, discounts=discounts)

@@ -333,9 +333,13 @@ class PublicEvaluation(StoredRecord):
 
 
 class CleanupCursor(StoredRecord):
-    """``spared_upload_ids`` are inputs of pruned versions that an unpruned version lists as carried."""
+    """``spared_upload_ids`` are inputs of pruned versions that an unpruned version lists as carried.
+
+    The merge requests and participations of the versions up to ``compacted_version`` are deleted.
+    """
 
     round: int = 0
+    compacted_version: int = 0
     pruned_version: int = 0
     pruned_state: tuple[int, ...] = ()  # Storage format 2 began with a longer state, which spared more.
     spared_upload_ids: tuple[str, ...] = ()

@@ -42,3 +42,4 @@ async def finish_replay(
     replay = await transaction.read_record(key)
     if replay is not None and replay.replay_id == replay_id and replay.state == "running":
         transaction.put_record(key, replay.model_copy(update=outcome))
+        transaction.delete_record(FederationKeys(name).get_attempts_key(replay_id))

@@ -12,6 +12,7 @@ from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Schema
+from fedmerge.membership.features import is_upgraded
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.topology import Coverage, Redundancy, compute_coverage
@@ -29,6 +30,8 @@ _MIN_WIDEN_SEARCH_SECONDS = 0.5
 # For a node whose disk hangs while it still answers heartbeats.
 _LIST_TIMEOUT_SECONDS = 15.0
 _COPY_TIMEOUT_SECONDS = 120.0
+# A node of feature version 0 refuses these. It ignores zones, and adds a third replica only while it is idle.
+_FEATURE_1_FIELDS = {"held_zones", "zone_count", "priority"}
 _NODE_LIST = TypeAdapter(list[NodeRecord])
 
 
@@ -191,7 +194,7 @@ class Replicator:
                 source,
                 "POST",
                 _COPY_PATH,
-                data=request.model_dump_json(exclude_defaults=True),
+                data=request.model_dump_json(exclude=None if is_upgraded([source]) else _FEATURE_1_FIELDS),
                 timeout_seconds=_COPY_TIMEOUT_SECONDS,
             )
         )

@@ -18,6 +18,7 @@ from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.tensor_file import (
     compute_model_digest,
     list_file_order,
+    parse_data_offset,
     parse_tensor_offsets,
     serialize_tensors,
 )
@@ -32,6 +33,14 @@ logger = logging.getLogger(__name__)
 # publication time than the saved bytes justify.
 MIN_SHARED_FRACTION = 0.25
 _READ_CONCURRENCY = 8
+
+
+async def read_model_offsets(storage: StorageService, model: StoredObject) -> dict[str, int]:
+    """Return each tensor's offset in the file ``model``, whose header can span several chunks."""
+    header = await storage.open_chunk(model, 0)
+    if (size := parse_data_offset(header)) > len(header):
+        header = memoryview(b"".join([piece async for piece in storage.iterate_range(model, 0, size)]))
+    return await asyncio.to_thread(parse_tensor_offsets, header)
 
 
 async def store_changed_tensors(
@@ -72,7 +81,7 @@ async def _find_equal_tensors(
     storage: StorageService, tensors: Mapping[str, memoryview], base: StoredObject
 ) -> dict[str, int]:
     """Return the offset in ``base`` of each of ``tensors`` that has the same bytes there."""
-    base_offsets = await asyncio.to_thread(parse_tensor_offsets, await storage.open_chunk(base, 0))
+    base_offsets = await read_model_offsets(storage, base)
     offsets = {
         name: offset
         for name, offset in base_offsets.items()

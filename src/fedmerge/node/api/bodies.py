@@ -11,7 +11,7 @@ from aiohttp import web
 
 from fedmerge.concurrency import run_computation
 from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError, UnavailableError
-from fedmerge.formats.tensor_file import parse_header_size
+from fedmerge.formats.tensor_file import MAX_HEADER_BYTES, parse_header_size
 from fedmerge.node.listener import limit_send_stall
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 from fedmerge.storage.directories import require_free_space
@@ -67,7 +67,9 @@ async def iterate_body(
 
 
 @asynccontextmanager
-async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: int) -> AsyncIterator[Path]:
+async def spool_tensor_file(
+    request: web.Request, directory: Path, max_bytes: int, max_header_bytes: int = MAX_HEADER_BYTES
+) -> AsyncIterator[Path]:
     """Write a safetensors body to a temporary file. Any other body is refused after its first bytes."""
 
     def write_pieces(pieces: list[bytes]) -> None:
@@ -86,7 +88,7 @@ async def spool_tensor_file(request: web.Request, directory: Path, max_bytes: in
                 async for piece in iterate_body(request, max_bytes, UPLOAD_STALL_TIMEOUT_SECONDS):
                     prefix += piece[: _HEADER_PREFIX_BYTES - len(prefix)]
                     if len(prefix) == _HEADER_PREFIX_BYTES:
-                        parse_header_size(prefix, "The request body")
+                        parse_header_size(prefix, "The request body", max_header_bytes)
                     pieces.append(piece)
                     buffered_bytes += len(piece)
                     if buffered_bytes >= _WRITE_BYTES or len(pieces) >= _MAX_PIECE_COUNT:

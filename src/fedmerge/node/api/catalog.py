@@ -57,7 +57,7 @@ async def _change_catalog(call: Call, change_spec: catalog.ChangeSpec) -> Catalo
 
     async def change_catalog(transaction: Transaction, name: str) -> JsonValue:
         change = await catalog.change_catalog(
-            transaction, name, call.node.get_spec, change_spec, request.class_names
+            transaction, name, call.node.specs, change_spec, request.class_names
         )
         return change.model_dump(mode="json")
 

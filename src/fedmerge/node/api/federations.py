@@ -108,7 +108,7 @@ async def create_federation(call: Call) -> FederationInfo:
         check_merge_fits(
             call.node.membership, request.spec, request.settings.importance, len(request.members)
         )
-        return (await federations.create_federation(transaction, request)).name
+        return (await federations.create_federation(transaction, request, call.node.specs)).name
 
     return describe_federation(await repository.read_federation(await call.run_command(write_federation)))
 

@@ -3,10 +3,11 @@
 import json
 import math
 
+from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import MAX_HEADER_BYTES
+from fedmerge.formats.tensor_file import MAX_UPDATE_HEADER_BYTES
 from fedmerge.formats.update_schema import (
     MAX_FEATURE_COUNT,
     MAX_RANK,
@@ -15,7 +16,7 @@ from fedmerge.formats.update_schema import (
     list_expected_tensors,
 )
 
-MAX_FEDERATION_REQUEST_BYTES = 8 * 2**20
+MAX_FEDERATION_REQUEST_BYTES = 2 * MAX_CATALOG_BYTES
 MAX_MODEL_BYTES = 64 * 2**30
 
 # Large enough for the descriptor of another architecture, whose error should name a tensor.
@@ -31,9 +32,15 @@ def compute_update_limit(spec: ModelSpec) -> int:
         tensors |= list_class_statistics(spec, spec.class_count, MAX_FEATURE_COUNT)
     if spec.backbone is not None:
         tensors["reference_features"] = describe_reference_features(spec)
-    return MAX_HEADER_BYTES + sum(
-        math.prod(tensor.resolve_shape(MAX_RANK)) * max(NUMPY_DTYPES[name].itemsize for name in tensor.dtypes)
-        for tensor in tensors.values()
+    name_bytes = 0 if spec.class_names is None else min(len(spec.content), MAX_CATALOG_BYTES)
+    return (
+        MAX_UPDATE_HEADER_BYTES
+        + name_bytes
+        + sum(
+            math.prod(tensor.resolve_shape(MAX_RANK))
+            * max(NUMPY_DTYPES[name].itemsize for name in tensor.dtypes)
+            for tensor in tensors.values()
+        )
     )
 
 

@@ -20,6 +20,7 @@ from fedmerge.errors import (
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.tensor_file import MAX_UPDATE_HEADER_BYTES
 from fedmerge.formats.update import Update, validate_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
@@ -124,7 +125,7 @@ async def upload_file(call: Call) -> web.Response:
     ):
         async with (
             _record_refusal(call),
-            spool_tensor_file(call.request, node.spool_directory, max_bytes) as path,
+            spool_tensor_file(call.request, node.spool_directory, max_bytes, MAX_UPDATE_HEADER_BYTES) as path,
         ):
             arrays, descriptor = await run_computation(
                 partial(_load_update, path, spec, expected_digest), path.stat().st_size

@@ -24,6 +24,7 @@ from fedmerge.node.coordinator.merging import load_job
 from fedmerge.node.executor import MergeOutput
 from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import get_deletion_key
+from fedmerge.rounds.progression import format_early_activity_id
 from fedmerge.rounds.records import Federation, Participation, Round
 from fedmerge.storage.service import owner_deletion_key
 from fedmerge.storage.settings import StorageSettings
@@ -82,7 +83,7 @@ class _EarlyMerge:
         check_merge_fits(
             node.membership, spec, request.settings.importance, len(request.inputs), extra_bytes=buffer_bytes
         )
-        async with record_attempt(node, name, f"early-{number}", request, spec, is_early=True):
+        async with record_attempt(node, name, format_early_activity_id(number), request, spec, is_early=True):
             logger.info("Round %d of %s is merged while %d uploads arrive", number, name, len(pending_ids))
             return await node.executor.run_merge(
                 job, self._report_progress, store_files=True, may_resume=True, seal=self._seal

@@ -88,11 +88,13 @@ def _update_clock(node: NodeContext, lease: Lease, is_synchronized: bool) -> Non
         # An old lease is a lower bound. A step back would delay every stored deadline and retry time.
         node.clock.set_time(lease.time)
     # A clock that is behind reaches the time of an expired lease later, so its start must agree too.
-    is_near_lease = all(
+    is_near_lease = not node.boot_record.has_rebooted and all(
         abs(wall_time - lease.time) <= _MAX_CONFIRMING_LEASE_AGE_SECONDS
         for wall_time in (node.clock.start_wall_time, time.time())
     )
     node.clock.is_confirmed |= is_synchronized or is_near_lease or not node.membership.is_isolated()
+    if node.clock.is_confirmed:
+        node.boot_record.record_confirmation()
 
 
 async def is_partially_partitioned(node: NodeContext) -> bool:

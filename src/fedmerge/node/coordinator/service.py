@@ -16,17 +16,18 @@ from fedmerge.node.coordinator.election import Activities, ResignLease, is_parti
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
-from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.node.voters import maintain_voters
 from fedmerge.rounds import replays
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.removal import cleanup, purging
 from fedmerge.rounds.versions import read_merged_version
+from fedmerge.storage.shared_tensors import read_model_offsets
 
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0
 _CLEANUP_CONCURRENCY = 16
+_SPEC_CONVERSION_INTERVAL_SECONDS = 5.0
 _REPLAY_ATTEMPT_COUNT = 5
 _REPLAY_RETRY_SECONDS = 2.0
 
@@ -58,6 +59,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
     async with TaskSet() as drivers, TaskSet() as replay_tasks, asyncio.TaskGroup() as group:
         group.create_task(node.activity.repeat_poll(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
+        group.create_task(repeat_step(node.specs.reduce_earlier_specs, _SPEC_CONVERSION_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
         group.create_task(maintain_archive(node))

@@ -22,12 +22,11 @@ from fedmerge.merge.kernels.floats import reset_float_environment
 from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.node.executor import messages, outputs
 from fedmerge.node.executor.coordinated_run import CoordinatedRun
-from fedmerge.node.executor.inputs import read_model_offsets
 from fedmerge.node.executor.job import ChunkReference, JobDocument, MergeJob
 from fedmerge.node.executor.worker import Worker
 from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
-from fedmerge.storage.shared_tensors import store_changed_tensors
+from fedmerge.storage.shared_tensors import read_model_offsets, store_changed_tensors
 
 logger = logging.getLogger(__name__)
 

@@ -12,12 +12,10 @@ from itertools import accumulate
 from pathlib import Path
 
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.tensor_file import parse_tensor_offsets
 from fedmerge.merge.graph import Task
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
 
@@ -36,10 +34,6 @@ def list_task_chunks(
     """Return the distinct chunks that a task may read, in the order of first use."""
     reads = (read for read in task.reads if include_unlikely or read not in task.unlikely_reads)
     return list(dict.fromkeys(chunk for read in reads for chunk in catalog.list_chunks(*read)))
-
-
-async def read_model_offsets(storage: StorageService, model: StoredObject) -> dict[str, int]:
-    return await asyncio.to_thread(parse_tensor_offsets, await storage.open_chunk(model, 0))
 
 
 class OpenChunks:

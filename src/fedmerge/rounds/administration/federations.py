@@ -18,6 +18,7 @@ from fedmerge.rounds.records import (
     qualify_name,
 )
 from fedmerge.rounds.repository import Reader, Transaction
+from fedmerge.rounds.specs import SpecAccess
 from fedmerge.rounds.versions import read_version
 
 
@@ -36,7 +37,9 @@ async def _is_created_by(reader: Reader, federation: Federation, request: Create
     return federation.creation_digest == compute_document_digest(request)
 
 
-async def create_federation(transaction: Transaction, request: CreateFederation) -> Federation:
+async def create_federation(
+    transaction: Transaction, request: CreateFederation, specs: SpecAccess
+) -> Federation:
     existing = await transaction.read_record(FederationKeys(request.name).federation)
     if existing is not None and not existing.is_deleted:
         if not await _is_created_by(transaction, existing, request):
@@ -74,7 +77,7 @@ async def create_federation(transaction: Transaction, request: CreateFederation)
         )
         transaction.delete_record(get_staged_model_key(request.initial_model_id))
     federation = lifecycle.open_round_if_allowed(federation, transaction.now)
-    transaction.put_record(keys.get_spec_key(request.spec.digest), request.spec)
+    await specs.put_spec(transaction, federation, request.spec, None)
     transaction.put_record(keys.tokens, TokenTable(generation=0, members_by_token_hash=members_by_token_hash))
     transaction.add_audit_entry(
         "federation_created", request.name, member_count=len(members), quorum=request.quorum

@@ -6,7 +6,7 @@ from fedmerge.rounds import uploads
 from fedmerge.rounds.keys import STAGED_MODEL_PREFIX, FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import CleanupCursor, Federation
 from fedmerge.rounds.removal.expiry import apply_retention
-from fedmerge.rounds.removal.pruning import delete_pruned_inputs
+from fedmerge.rounds.removal.pruning import delete_pruned_inputs, delete_pruned_records
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.object_index import build_deletion
 
@@ -23,6 +23,8 @@ async def clean_up_federation(repository: Repository, name: str) -> None:
         await _clean_up_round(repository, federation, number)
         cursor = await _save_cursor(repository, name, cursor.model_copy(update={"round": number}))
     if (advanced := await delete_pruned_inputs(repository, federation, cursor)) != cursor:
+        cursor = await _save_cursor(repository, name, advanced)
+    if (advanced := await delete_pruned_records(repository, federation, cursor)) != cursor:
         await _save_cursor(repository, name, advanced)
 
 

@@ -1,12 +1,17 @@
-"""Deletes the inputs of pruned versions, except those that an unpruned version lists as carried."""
+"""Deletes the inputs of pruned versions, except those that an unpruned version lists as carried.
+
+The records that only led to those inputs follow them. Manifests and receipts stay.
+"""
 
 import asyncio
 from functools import partial
 
+from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete
 from fedmerge.rounds import merge_requests, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor, Federation, Version
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.versions import read_version
 
 
 async def delete_pruned_inputs(
@@ -41,3 +46,30 @@ async def delete_pruned_inputs(
         "spared_upload_ids": tuple(sorted(candidate_ids & required_ids)),
     }
     return cursor.model_copy(update=changes)
+
+
+async def delete_pruned_records(
+    repository: Repository, federation: Federation, cursor: CleanupCursor
+) -> CleanupCursor:
+    """Delete the merge requests and participations of the merges up to the stored ``cursor.pruned_version``.
+
+    Those of the last merge stay, because the status reports its rejections and retention keeps its bases.
+    """
+    keys = FederationKeys(federation.name)
+    for number in federation.list_version_numbers():
+        if not cursor.compacted_version < number <= cursor.pruned_version:
+            continue
+        version = await read_version(repository, federation.name, number)
+        if version.manifest.round >= federation.last_published_round:
+            break
+        if version.manifest.inputs:
+            listing = await repository.store.list_prefix(
+                keys.get_participation_prefix(version.manifest.round)
+            )
+            writes = [Delete(entry.key) for entry in listing.entries]
+            if version.request_digest is not None:
+                writes.append(Delete(keys.get_request_key(version.request_digest).path))
+            for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
+                await repository.store.commit([], writes[start : start + MAX_TRANSACTION_OPERATIONS])
+        cursor = cursor.model_copy(update={"compacted_version": number})
+    return cursor

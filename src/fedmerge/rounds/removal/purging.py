@@ -21,6 +21,7 @@ from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.removal.confirmations import get_cleared_key, read_confirmations
 from fedmerge.rounds.removal.version_files import delete_version_file
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.specs import get_spec_record_key
 from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.holds import find_oldest_hold
 from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
@@ -112,7 +113,7 @@ async def _purge_unrecorded_objects(repository: Repository, deletion_id: str) ->
 
 
 async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
-    keys = FederationKeys(deletion.federation)
+    keys, spec_key = FederationKeys(deletion.federation), get_spec_record_key(deletion.federation, "")
 
     async def delete_entry(transaction: Transaction, entry: Entry) -> None:
         if entry.key.startswith(keys.upload_prefix):
@@ -127,6 +128,10 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
             transaction.include_operations(
                 *build_deletion(ReferenceFile.decode_stored(entry.value).object_id)
             )
+        elif entry.key.startswith(spec_key.path) and (
+            spec_object_id := spec_key.decode_record(entry.value).object_id
+        ):
+            transaction.include_operations(*build_deletion(spec_object_id))
         transaction.include_operations([], [Delete(entry.key)])
 
     if initial_version := await repository.read_record(keys.get_version_key(0)):

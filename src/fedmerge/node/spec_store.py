@@ -1,0 +1,141 @@
+"""Reads, caches and writes specs in the forms of ``rounds.specs``."""
+
+import asyncio
+import logging
+from functools import partial
+
+from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.membership.features import is_upgraded
+from fedmerge.membership.view import Membership
+from fedmerge.rounds.keys import FederationKeys, get_deletion_key
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.rounds.specs import SpecDifference, SpecRecord, get_spec_record_key
+from fedmerge.storage.cache import SizeBoundedCache
+from fedmerge.storage.object_index import build_commit, build_deletion
+from fedmerge.storage.service import StorageService, owner_deletion_key
+
+logger = logging.getLogger(__name__)
+
+MAX_INLINE_SPEC_BYTES = 2**20
+_CACHE_BYTES = 256 * 2**20
+_CACHE_LIFETIME_SECONDS = 30 * 86400
+_MIN_CACHED_SPEC_COUNT = 4
+_MAX_CACHED_SPEC_COUNT = 64
+_MEMORY_BYTES_PER_CONTENT_BYTE = 8
+
+
+def _estimate_cache_bytes(spec: ModelSpec) -> int:
+    size = _MEMORY_BYTES_PER_CONTENT_BYTE * len(spec.content)
+    return min(max(size, _CACHE_BYTES // _MAX_CACHED_SPEC_COUNT), _CACHE_BYTES // _MIN_CACHED_SPEC_COUNT)
+
+
+class SpecStore:
+    """All methods take a federation's internal name."""
+
+    def __init__(self, repository: Repository, storage: StorageService, membership: Membership) -> None:
+        self._repository = repository
+        self._storage = storage
+        self._membership = membership
+        self._cache = SizeBoundedCache[tuple[str, str], ModelSpec](
+            _CACHE_BYTES, _CACHE_LIFETIME_SECONDS, _estimate_cache_bytes
+        )
+        self._converted_names: set[str] = set()
+
+    async def get_spec(self, name: str, digest: str) -> ModelSpec:
+        async def load_spec() -> tuple[ModelSpec, bool]:
+            return await self._read_spec(name, digest), True
+
+        return await self._cache.get_or_load((name, digest), load_spec)
+
+    async def put_spec(
+        self, transaction: Transaction, federation: Federation, spec: ModelSpec, previous: ModelSpec | None
+    ) -> None:
+        """Store ``spec`` whole, and reduce the ``previous`` one to its difference.
+
+        A node of an earlier release reads only specs that are whole in the metadata. An object whose
+        transaction fails is reused by the next attempt, or expires.
+        """
+        name, is_reducible = federation.name, is_upgraded(self._membership.list_nodes())
+        whole_key = FederationKeys(name).get_spec_key(spec.digest)
+        record_key = get_spec_record_key(name, spec.digest)
+        await _delete_object(transaction, name, spec.digest)
+        if is_reducible and len(spec.content) > MAX_INLINE_SPEC_BYTES:
+            token = owner_deletion_key.set(get_deletion_key(federation.id).path)
+            try:
+                stored = await self._storage.store_parts([memoryview(spec.content)], retry_key="spec")
+            finally:
+                owner_deletion_key.reset(token)
+            transaction.include_operations(*build_commit(stored))
+            transaction.put_record(record_key, SpecRecord(object_id=stored.object_id))
+            transaction.delete_record(whole_key)
+        else:
+            await asyncio.to_thread(transaction.put_record, whole_key, spec)
+            transaction.delete_record(record_key)
+        if is_reducible and previous is not None:
+            await _reduce_spec(transaction, name, previous, spec)
+
+    async def reduce_earlier_specs(self) -> None:
+        """Convert the specs that earlier releases stored whole, once per federation and process."""
+        if not is_upgraded(self._membership.list_nodes()):
+            self._converted_names.clear()
+            return
+        for name in set(await self._repository.list_federation_names()) - self._converted_names:
+            prefix = FederationKeys(name).get_spec_key("").path
+            for first_digit in "0123456789abcdef":  # All of them together can take gigabytes.
+                for entry in (await self._repository.store.list_prefix(prefix + first_digit)).entries:
+                    convert = partial(self._convert_spec, name=name, digest=entry.key.removeprefix(prefix))
+                    await self._repository.run_transaction(convert)
+            self._converted_names.add(name)
+
+    async def _convert_spec(self, transaction: Transaction, name: str, digest: str) -> None:
+        federation = await transaction.find_federation(name)
+        if federation is not None and federation.spec_digest != digest:
+            current = await self.get_spec(name, federation.spec_digest)
+            await _reduce_spec(transaction, name, await self._read_spec(name, digest), current)
+
+    async def _read_spec(self, name: str, digest: str) -> ModelSpec:
+        """A catalog change between two reads deletes what the first one named, so the reads start again."""
+        keys, record_key = FederationKeys(name), get_spec_record_key(name, digest)
+        whole_key = keys.get_spec_key(digest)
+        paths = [whole_key.path, record_key.path, keys.federation.path]
+        whole, entry, federation = await self._repository.store.get_many(paths)
+        if whole is not None:
+            return await asyncio.to_thread(whole_key.decode_record, whole.value)
+        if entry is None or federation is None:
+            raise NotFoundError("spec_not_found", f"No spec has the digest {digest}.")
+        record = record_key.decode_record(entry.value)
+        if record.difference is not None:
+            current_digest = keys.federation.decode_record(federation.value).spec_digest
+            # A shared load could be waiting for this one, because an earlier spec can become current again.
+            is_cached = (name, current_digest) in self._cache
+            current = await (self.get_spec if is_cached else self._read_spec)(name, current_digest)
+            return await asyncio.to_thread(record.difference.rebuild_spec, current, digest)
+        try:
+            stored = await self._storage.get_object(str(record.object_id))
+            content = b"".join([piece async for piece in self._storage.iterate_range(stored, 0, stored.size)])
+        except (NotFoundError, UnavailableError):
+            if await self._repository.read_entry(record_key.path) == entry:
+                raise
+            return await self._read_spec(name, digest)
+        return await asyncio.to_thread(ModelSpec.decode_stored, content)
+
+
+async def _reduce_spec(transaction: Transaction, name: str, spec: ModelSpec, current: ModelSpec) -> None:
+    """Replace ``spec`` by its difference, unless that fails to rebuild the same bytes."""
+    difference = await asyncio.to_thread(SpecDifference.from_spec, spec)
+    try:
+        await asyncio.to_thread(difference.rebuild_spec, current, spec.digest)
+    except IntegrityError as error:
+        logger.warning("%s It stays whole", error.message)
+        return
+    await _delete_object(transaction, name, spec.digest)
+    transaction.delete_record(FederationKeys(name).get_spec_key(spec.digest))
+    transaction.put_record(get_spec_record_key(name, spec.digest), SpecRecord(difference=difference))
+
+
+async def _delete_object(transaction: Transaction, name: str, digest: str) -> None:
+    record = await transaction.read_record(get_spec_record_key(name, digest))
+    if record is not None and record.object_id is not None:
+        transaction.include_operations(*build_deletion(record.object_id))

@@ -1,0 +1,76 @@
+"""How the metadata holds a federation's specs. See journal/design/spec-storage.md.
+
+Only the current spec is stored whole: in the metadata if it is small, and otherwise as an object. A catalog
+only grows at its end, so every earlier spec is the current one with a small ``SpecDifference``.
+"""
+
+import base64
+import json
+from typing import Protocol, Self
+
+import numpy as np
+
+from fedmerge.errors import IntegrityError
+from fedmerge.formats.schema import StoredRecord
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.metadata.keys import Key
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.repository import Transaction
+
+
+class SpecAccess(Protocol):
+    async def get_spec(self, name: str, digest: str) -> ModelSpec: ...
+
+    async def put_spec(
+        self, transaction: Transaction, federation: Federation, spec: ModelSpec, previous: ModelSpec | None
+    ) -> None: ...
+
+
+class SpecDifference(StoredRecord):
+    """The fields that a catalog change can alter. ``name_count`` is 0 for a spec without class names.
+
+    ``retired_mask`` has one bit per class, in base64.
+    """
+
+    class_shapes: dict[str, tuple[int, ...]]
+    name_count: int
+    retired_mask: str
+
+    @classmethod
+    def from_spec(cls, spec: ModelSpec) -> Self:
+        is_retired = np.zeros(max(spec.retired_rows, default=-1) + 1, bool)
+        is_retired[list(spec.retired_rows)] = True
+        return cls(
+            class_shapes={name: spec.tensors_by_name[name].shape for name in spec.class_tensor_names},
+            name_count=len(spec.class_names or ()),
+            retired_mask=base64.b64encode(np.packbits(is_retired).tobytes()).decode(),
+        )
+
+    def rebuild_spec(self, later_spec: ModelSpec, digest: str) -> ModelSpec:
+        """Edit the stored JSON of ``later_spec``, so that the result keeps the fields of other releases."""
+        document = json.loads(later_spec.content)
+        names = document.pop("class_names", [])[: self.name_count]
+        document.pop("retired_class_names", None)
+        for tensor in document["tensors"]:
+            tensor["shape"] = self.class_shapes.get(tensor["name"], tensor["shape"])
+        mask = np.unpackbits(np.frombuffer(base64.b64decode(self.retired_mask), np.uint8))
+        retired_names = [names[row] for row in np.flatnonzero(mask[: len(names)]).tolist()]
+        fields = {"class_names": names, "retired_class_names": retired_names}
+        spec = ModelSpec.decode_stored(json.dumps(document | {k: v for k, v in fields.items() if v}))
+        if spec.digest != digest:
+            message = f"Spec {digest} cannot be rebuilt from the later spec {later_spec.digest}."
+            raise IntegrityError("metadata_corrupt", message)
+        return spec
+
+
+class SpecRecord(StoredRecord):
+    """A spec that is not whole in the metadata. It has either field; the object holds the spec's content."""
+
+    object_id: str | None = None
+    difference: SpecDifference | None = None
+
+
+def get_spec_record_key(federation_name: str, digest: str) -> Key[SpecRecord]:
+    path = f"{FederationKeys(federation_name).data_prefix}spec-records/{digest}"
+    return Key(path, SpecRecord, is_compressed=True)
