@@ -67,7 +67,18 @@ def test_backbone_of_a_channels_last_model_gives_its_features():
     check_features(create_model("resnet").to(memory_format=torch.channels_last))
 
 
+def assign_to_views(values):
+    earlier_view = values.permute(0, 3, 1, 2)[:, 1:]
+    values[:, 0].relu_()
+    values[:, 1:3, 2:] += values[:, :2, :-2].sigmoid()
+    values.permute(3, 0, 1, 2).flatten(2)[2, :, 3:7].zero_()
+    values.narrow(1, 2, 2)[..., -1] = 0.5
+    values.transpose_(1, 2)[:, 0] *= 2
+    return torch.cat([values.flatten(1), earlier_view.flatten(1)], 1)
+
+
 FUNCTIONS = {
+    "assignments": lambda: assign_to_views,
     "activations": lambda: nn.Sequential(
         *(nn.GELU("tanh"), nn.SiLU(True), nn.Mish(), nn.ELU(), nn.PReLU(4), nn.LeakyReLU(inplace=True)),
         *(nn.Hardswish(True), nn.Tanh(), nn.Softplus(), nn.ReLU6(True), nn.Hardsigmoid()),
@@ -111,9 +122,10 @@ def test_features_of_a_cosine_head_follow_its_learned_scale():
     check_features(CosineModel())
 
 
-def assign_to_view(values):
-    values[:, 0].relu_()
-    return values
+def assign_to_constant(values):
+    result = torch.zeros(values.shape)
+    result[:, 0] = values[:, 1]
+    return result
 
 
 @pytest.mark.parametrize(
@@ -123,7 +135,8 @@ def assign_to_view(values):
         (lambda x: x.sort().values, "aten.sort"),
         (lambda x: x + torch.tensor(x.detach().numpy() ** 2), "outside torch"),
         (lambda x: x + torch.randn(x.shape[1:]), "random numbers"),
-        (assign_to_view, "assignment to a view"),
+        (assign_to_constant, "part of a constant tensor"),
+        (lambda x: (x[:, ::2].relu_(), x)[1], "slice with a step"),
     ],
 )
 def test_model_that_cannot_be_exported_gets_a_spec_without_a_backbone_and_a_warning(function, reason, caplog):

@@ -1,6 +1,5 @@
 """Records the ATen operators of one forward pass as a graph."""
 
-from collections import Counter
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -12,15 +11,15 @@ from torch.utils._pytree import tree_map_only
 
 from fedmerge.torch.export.graph import ExportError, Graph, Node
 from fedmerge.torch.export.rules import RULES
+from fedmerge.torch.export.views import View
 from fedmerge.torch.model.operations import list_tensors
 
 
 class _Entry(NamedTuple):
-    """``tensor`` is kept alive, so that its id is not reused. A secondary output has no ``node``."""
+    """``tensor`` is kept alive, so that its id is not reused. A secondary output has no ``view``."""
 
     tensor: Tensor
-    node: Node | None
-    write_count: int
+    view: View | None
 
 
 def _get_address(tensor: Tensor) -> int:
@@ -42,7 +41,7 @@ class GraphRecorder(TorchDispatchMode):
         self.graph = Graph(tuple(inputs.shape))
         self.scalars: dict[Node, float] = {}
         self._entries: dict[int, _Entry] = {}
-        self._write_counts: Counter[int] = Counter()
+        self._addresses: set[int] = set()
         self._set_node(inputs, self.graph.nodes[0])
         for name, tensor in tensors.items():
             self._set_node(tensor, self.graph.add_tensor(name, tuple(tensor.shape)))
@@ -52,24 +51,28 @@ class GraphRecorder(TorchDispatchMode):
         """Nothing is compiled in an isolated model, and importing the compiler takes a second."""
         return False
 
-    def _set_node(self, tensor: Tensor, node: Node | None) -> None:
-        write_count = self._write_counts.setdefault(_get_address(tensor), 0)
-        self._entries[id(tensor)] = _Entry(tensor, node, write_count)
+    def _set_node(self, tensor: Tensor, node: Node | None, source: Tensor | None = None) -> None:
+        """``source`` is the tensor of which ``tensor`` is a view."""
+        view = node and (View.create_storage if source is None else self._get_view(source).derive_view)(node)
+        self._entries[id(tensor)] = _Entry(tensor, view)
+        self._addresses.add(_get_address(tensor))
         if node and tensor.numel() == 1:
             self.scalars[node] = float(tensor.item())
 
     def _is_recorded(self, tensor: Tensor) -> bool:
-        return bool(tensor.numel()) and _get_address(tensor) in self._write_counts
+        return bool(tensor.numel()) and _get_address(tensor) in self._addresses
+
+    def _get_view(self, tensor: Tensor) -> View:
+        if (entry := self._entries.get(id(tensor))) is None:
+            raise ExportError("it assigns to a part of a constant tensor, or reads a tensor's data attribute")
+        if entry.view is None:
+            raise ExportError("it reads a secondary output of an operator, such as the indices of a maximum")
+        return entry.view
 
     def get_node(self, tensor: Tensor) -> Node:
         if not self._is_recorded(tensor):
             return self.graph.add_constant(tensor.detach().float().cpu().numpy())
-        entry = self._entries.get(id(tensor))
-        if entry is None or entry.write_count != self._write_counts[_get_address(tensor)]:
-            raise ExportError("it reads a tensor after an assignment to a view of it")
-        if entry.node is None:
-            raise ExportError("it reads a secondary output of an operator, such as the indices of a maximum")
-        return entry.node
+        return self._get_view(tensor).read_node()
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs, name = kwargs or {}, func.overloadpacket.__name__
@@ -103,8 +106,15 @@ class GraphRecorder(TorchDispatchMode):
         if outputs[0].numel():
             nodes = rule(tuple(outputs[0].shape), *arguments)
             nodes = [nodes] if isinstance(nodes, Node) else nodes
-            if func._schema.is_mutable and torch.Tag.inplace_view not in func.tags:
-                self._write_counts[_get_address(result)] += 1
+            is_assignment = func._schema.is_mutable and torch.Tag.inplace_view not in func.tags
             for index, output in enumerate(outputs):
-                self._set_node(output, nodes[index].reshape(*output.shape) if index < len(nodes) else None)
+                node = nodes[index].reshape(*output.shape) if index < len(nodes) else None
+                if not self._is_recorded(output):
+                    self._set_node(output, node)
+                elif node and is_assignment:
+                    self._get_view(output).write_node(node)
+                    if output.numel() == 1:
+                        self.scalars[node] = float(output.item())
+                else:
+                    self._set_node(output, node, tensors[0])
         return result

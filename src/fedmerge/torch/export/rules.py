@@ -195,6 +195,10 @@ def _pad_axes(shape: Shape, values: Node, widths: Sequence[int], fill: float) ->
     return values
 
 
+def _fill_values(shape: Shape, target: Node, value: Operand) -> Node:
+    return (value if isinstance(value, Node) else target.graph.add_constant(value)).broadcast(*shape)
+
+
 _RESHAPING_OPERATORS = ("view", "_unsafe_view", "squeeze", "unsqueeze", "alias", "clone", "detach")
 
 RULES: dict[str, Rule] = {
@@ -213,6 +217,8 @@ RULES: dict[str, Rule] = {
     "repeat": _repeat_axes,
     "flip": _flip_axes,
     "copy": lambda shape, target, x, option: x.broadcast(*shape),
+    "zero": lambda shape, x: x.graph.add_constant(0).broadcast(*shape),
+    "fill": _fill_values,
     "cat": _concatenate_parts,
     "constant_pad_nd": _pad_axes,
     "index": _index_axes,
