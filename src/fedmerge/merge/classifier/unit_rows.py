@@ -18,7 +18,7 @@ from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_damped_fact
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector, sum_floats, sum_rows
 
-_BETWEEN_CLASS_WEIGHTS = (0.0, 0.5, 1.0, 2.0)
+_BETWEEN_CLASS_WEIGHTS = (0.0, 0.5, 1.0, 2.0, 4.0)
 _DAMPING, _DAMPING_PER_WEIGHT = 0.25, 0.75
 """Relative to the mean variance within classes."""
 _MIN_RELATIVE_NORM = 0.25
