@@ -58,6 +58,7 @@ class Recipe:
     max_gradient_norm: float = MAX_GRADIENT_NORM
     round_momentum: float = ROUND_MOMENTUM
     correction_decay: float = CORRECTION_DECAY
+    margin_warmup: bool = True
 
 
 class PublishedVersion(Protocol):

@@ -29,6 +29,7 @@ from fedmerge.formats.update_schema import (
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
 from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_label_hook
+from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.rebasing import rebase_model
 from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
@@ -88,6 +89,8 @@ class _Round:
     schedule: CorrectionSchedule
     freezes_absent_rows: bool
     follows_unfrozen_round: bool
+    cancelled_margin: float | None = 0.0
+    """None until the round's first batch has measured it."""
     class_counts: Array | None = None
     log_prior: Tensor | None = None
     label_hook: LabelHook | None = None
@@ -201,6 +204,8 @@ class RoundTrainer:
         # initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
         freezes_rows = bool(number) and not can_fit_classifier(start.spec)
         self._round = _Round(start, mapping, corrections, schedule, freezes_rows, number == 1)
+        if self.recipe.margin_warmup and start.spec.has_unit_rows and not number:
+            self._round.cancelled_margin = None
         if mapping is not None and start.spec.head is not None:
             self._round.label_hook = add_label_hook(self.model, mapping)
 
@@ -253,6 +258,8 @@ class RoundTrainer:
         if current.label_hook is not None:
             current.label_hook.refuse_mapped_labels(labels, targets)
             current.label_hook = None
+        if current.cancelled_margin is None:
+            current.cancelled_margin = measure_untrained_margin(logits, targets)
         log_prior = current.log_prior
         # The prior leaves a class without samples a tiny gradient, which Adam would scale to full steps.
         if current.freezes_absent_rows and (counts := current.class_counts) is not None:
@@ -268,7 +275,7 @@ class RoundTrainer:
             targets,
             log_prior,
             label_smoothing=self.recipe.label_smoothing,
-            margin=select_margin(current.start.spec, self.recipe.margin),
+            margin=select_margin(current.start.spec, self.recipe.margin) - current.cancelled_margin,
         )
 
     def finish_round(
