@@ -53,8 +53,8 @@ class GraphRecorder(TorchDispatchMode):
 
     def _set_node(self, tensor: Tensor, node: Node | None, source: Tensor | None = None) -> None:
         """``source`` is the tensor of which ``tensor`` is a view."""
-        view = node and (View.create_storage if source is None else self._get_view(source).derive_view)(node)
-        self._entries[id(tensor)] = _Entry(tensor, view)
+        create_view = View.create_storage if source is None else self._get_view(source).derive_view
+        self._entries[id(tensor)] = _Entry(tensor, None if node is None else create_view(node))
         self._addresses.add(_get_address(tensor))
         if node and tensor.numel() == 1:
             self.scalars[node] = float(tensor.item())
