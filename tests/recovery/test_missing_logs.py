@@ -2,12 +2,13 @@
 
 import shutil
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
-from fedmerge import Client
+from fedmerge import Client, ConflictError
 from fedmerge.cluster.recovery import procedure
 from fedmerge.node.commit_log.peers import get_log_directory
 from tests.support.commands import assert_command_fails, run_json_command
@@ -123,6 +124,25 @@ def test_log_that_arrives_after_a_forced_quorum_revokes_and_ends_the_suspension(
     latest = federation.clients["member-01"].get_latest_version()
     assert (latest.number > lost.number, latest.model_digest) == (True, kept.model_digest)
     assert (latest.status, operator.get_status().state) == ("unreviewed", "scheduled")
+
+
+@pytest.mark.parametrize("has_lost_merge", [False, True])
+def test_late_logs_decide_whether_an_upload_must_be_blinded(start_cluster, tmp_path, has_lost_merge):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=10)
+    federation.run_round()
+    wait_until_logged(cluster, '"last_published_round":1')
+    cluster.kill("node-1")
+    if has_lost_merge:
+        federation.run_round()
+    federation.operator.change_federation(deadline_seconds=1234)
+    delete_etcd_data(cluster, "node-2", "node-3")
+
+    assert not run_cluster_command(cluster, "force-quorum")["is_complete"]
+    cluster.restart(*cluster.nodes)
+    update = federation.create_update(0, federation.operator.get_version().number)
+    with pytest.raises(ConflictError, match="replaces an undone merge") if has_lost_merge else nullcontext():
+        federation.clients["member-00"]._send_update(update, False, None, {})  # As plain HTTP clients do.
 
 
 def test_restore_skips_logged_version_numbers_that_are_ahead_of_the_clock(start_cluster, tmp_path):

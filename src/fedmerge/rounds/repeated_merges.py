@@ -13,7 +13,7 @@ def list_replaced_merges(federation: Federation) -> list[int | None]:
     """Return the undone versions that the next merge replaces, with None for those that a restore lost.
 
     A version's depth counts the merges in its ancestry. After a rollback over n merges, the next n reach
-    depths that were published before. A range of lost versions counts as one merge.
+    depths that were published before. A range of lost versions counts as one merge, unless it was unused.
     """
     depths, depth = {0: 0}, 0
     numbers_by_depth: dict[int, list[int | None]] = defaultdict(list)
@@ -22,7 +22,7 @@ def list_replaced_merges(federation: Federation) -> list[int | None]:
         depth = depths[number] = depths.get(origin, depth + 1)
         if origin == number:
             numbers_by_depth[depth].append(number)
-        if federation.is_lost_version(number + 1):
+        if federation.is_lost_version(number + 1) and number + 1 not in federation.unused_range_starts:
             numbers_by_depth[depth + 1].append(None)
     return numbers_by_depth[depth + 1]
 

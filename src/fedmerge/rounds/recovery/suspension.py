@@ -26,6 +26,7 @@ class Suspension(StoredRecord):
 
     Each of those commits is in at least ``required_log_count`` logs of the nodes ``missing_logs``. If that
     count is 0, no log can prove anything. Nor can a log of the recovery's ``epoch_number`` or a later one.
+    ``has_lost_version`` means that one of those logs has a version that the recovered state lacks.
     """
 
     position: Position
@@ -33,6 +34,7 @@ class Suspension(StoredRecord):
     missing_logs: frozenset[str]
     required_log_count: int
     counted_round_count: int = 1
+    has_lost_version: bool = False
 
 
 def _get_suspension_key(name: str) -> Key[Suspension]:
@@ -83,27 +85,41 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
             return
         if log.snapshot.epoch.number >= suspension.epoch_number:
             return
-        changed, missing_logs, round_count = (
-            federation,
-            suspension.missing_logs,
-            suspension.counted_round_count,
-        )
+        changed, missing_logs = federation, suspension.missing_logs
+        round_count, has_lost_version = suspension.counted_round_count, suspension.has_lost_version
         if log.snapshot.position > suspension.position:
             changed, lost_count = await _repeat_revocations(transaction, federation, log.snapshot)
             changed = _count_rounds(changed, lost_count - round_count, transaction.now)
             missing_logs, round_count = missing_logs | added_names, max(round_count, lost_count)
+            has_lost_version |= _has_lost_version(federation, log.snapshot)
         if log.is_original:
             missing_logs -= {node_name}
         if len(missing_logs) < suspension.required_log_count:
             transaction.add_audit_entry("members_confirmed", name, node=node_name)
+            if not has_lost_version:
+                unused_starts = (*changed.unused_range_starts, changed.lost_version_ranges[-1][0])
+                changed = changed.model_copy(update={"unused_range_starts": unused_starts})
             await _end_suspension(transaction, federation, changed)
         else:
-            changes = {"missing_logs": missing_logs, "counted_round_count": round_count}
+            changes = {
+                "missing_logs": missing_logs,
+                "counted_round_count": round_count,
+                "has_lost_version": has_lost_version,
+            }
             transaction.put_record(key, suspension.model_copy(update=changes))
             transaction.put_federation(federation, changed)
 
     for name in await repository.list_federation_names():
         await repository.run_transaction(partial(apply_log, name=name))
+
+
+def _has_lost_version(federation: Federation, later: Snapshot) -> bool:
+    """Whether ``later`` has, or with a deleted federation may have had, a number of the last lost range."""
+    logged = later.get_record(FederationKeys(federation.name).federation)
+    if logged is None or logged.is_deleted or logged.id != federation.id:
+        return True
+    latest_number = logged.latest_version.number if logged.latest_version else 0
+    return max(latest_number, logged.get_epoch()) >= federation.lost_version_ranges[-1][0]
 
 
 async def _repeat_revocations(
