@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedmerge import ConflictError
 from fedmerge.membership.records import build_record_writes, read_node_records
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.node.commit_log.peers import read_logged_nodes
@@ -27,6 +28,7 @@ async def write_previous_version(config):
         (NEWEST_ALGORITHM_VERSION, ()),
         (NEWEST_ALGORITHM_VERSION, ("--undo-revocations",)),
         (PREVIOUS_VERSION, ()),
+        (PREVIOUS_VERSION, ("--undo-revocations",)),
         (None, ()),
     ],
 )
@@ -57,8 +59,14 @@ def test_only_a_commit_log_shows_that_a_stopped_node_was_not_upgraded(
 
     for _ in range(2):  # The second restore reads the commit log that followed the first.
         delete_metadata(cluster)
-        run_cluster_command(cluster, "restore", tmp_path / "backup", *options)
+        report = run_cluster_command(cluster, "restore", tmp_path / "backup", *options)
         cluster.restart(*running_names)
+        assert report["is_complete"] == (not options)
+        if options:  # The next merge may repeat a lost one.
+            update = federation.create_update(0, federation.operator.get_version().number)
+            with pytest.raises(ConflictError, match="replaces an undone merge"):
+                federation.clients["member-00"]._send_update(update, False, None, {})
         manifest = federation.run_round().manifest
         assert manifest.algorithm_version == (recorded_version or NEWEST_ALGORITHM_VERSION)
+        assert bool(manifest.noise_variance) == (bool(options) and recorded_version == PREVIOUS_VERSION)
         wait_for_recorded_version(recorded_version)

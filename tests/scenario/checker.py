@@ -131,9 +131,21 @@ def _check_missing_members(history):
 
 
 def _check_noise_variances(history):
-    for number, manifest in list_manifests(history).items():
+    """Only a member adds noise, and only for a merge whose depth, the merges in its ancestry, recurs."""
+    depths, repeating_bases, updates = {0: 0}, set(), list_created_updates(history)
+    for number, manifest in sorted(list_manifests(history).items()):
         if variance := manifest.get("noise_variance"):
             yield f"The server added noise of the variance {variance} to the inputs of version {number}"
+        for member, digest in list_inputs(manifest):
+            update = updates[digest]
+            if update["is_blinded"] and update["base_version"] > max(repeating_bases, default=-1):
+                yield f"The input of {member} to version {number} has noise although it repeats no merge"
+        if manifest["inputs"]:
+            depths[number] = depths[manifest["base_version"] or 0] + 1
+        else:
+            depths[number] = depths[manifest["restores_version"] or 0]
+        if depths[number] + 1 in depths.values():
+            repeating_bases.add(number)
 
 
 def _check_privacy(history):

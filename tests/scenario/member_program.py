@@ -16,6 +16,7 @@ import torch._dynamo  # The first optimizer imports it, which would take a secon
 
 from fedmerge import Client
 from fedmerge.errors import FedmergeError
+from fedmerge.formats.update_schema import NOISE_VARIANCE_KEY
 from fedmerge.torch import Member
 from tests.history.record import History
 from tests.scenario import task
@@ -213,6 +214,7 @@ class MemberProgram:
                 digest=update.digest,
                 sample_count=update.sample_count,
                 base_version=update.base_version,
+                is_blinded=NOISE_VARIANCE_KEY in update.arrays,
                 accident=self.job.behaviour.accident,
                 member_index=self.job.profile.index,
             )

@@ -33,9 +33,12 @@ async def test_write_fails_at_the_stall_timeout_if_large_packets_are_dropped(sta
     create_server = socket.create_server
     monkeypatch.setattr(socket, "create_server", lambda address: drop_large_packets(create_server(address)))
     cluster = await start_cluster(node_count=2, stall_timeout_seconds=0.5)
-    write = cluster.get_storage("node0").store_bytes(bytes(MAX_PACKET_BYTES + 1000))
+    write = asyncio.create_task(cluster.get_storage("node0").store_bytes(bytes(MAX_PACKET_BYTES + 1000)))
+    for _ in range(300):  # 3 s in steps, so that a stall of the nodes' event loop counts as one step.
+        await asyncio.wait([write], timeout=0.01)
+    assert not write.cancel()
     with pytest.raises(UnavailableError) as raised:
-        await asyncio.wait_for(write, 60)  # Half the timeout of a transfer.
+        await write
     assert raised.value.code == "insufficient_replicas" and "MTU" in raised.value.message
 
 
