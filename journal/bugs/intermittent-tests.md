@@ -33,3 +33,18 @@ The same run exceeded the timeouts of seven other tests, and took 48 minutes ins
 commit 0314fa8 fails with the same message, already before the first fault. Its logs show no stall: uploads were accepted
 every few seconds, and all five rounds were sealed when the time ran out. The test's 35 members and 10 pollers ask for about 275 status
 requests a second. The original failure came after the power loss, and its logs were not available, so starvation is its likely cause, not a proven one.
+
+Two later failures, of two tests in `tests/history/test_checker.py`, left their logs. Neither shows a stall: the rounds advanced, and
+nodes stood still for 5 to 20 s at a time. The kernel's autogroups had given the whole test run one share of the CPU, and each of about
+20 unrelated nodes, which had sessions of their own, another. `nice` does not act across sessions.
+
+The time until a trial's four phases are reached, on one core of an overcommitted host, in one run each:
+
+| Variant | Seconds | Polls |
+| --- | --- | --- |
+| Unchanged | 212 | 4,444 |
+| Concurrent listings of one prefix share a request to etcd | 204 | 4,403 |
+| The same, and the pollers back off while even the fastest status request is slow | 199 | 3,219 |
+
+So my guess that the polls take most of the CPU was wrong, and neither change was kept; `experiments/starved-trials/` has both. The time
+is spread over the nodes (45%), the task processes (30%) and etcd (20%). Ten minutes earlier, one core had needed about 100 s.

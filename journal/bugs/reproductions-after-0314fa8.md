@@ -1,0 +1,60 @@
+# The reproductions of earlier bugs, and the changed tests
+
+169 scripts reproduce the cluster bugs of e9feae8 and 0314fa8 through public interfaces. On commit e04062f, 150 passed.
+This check was made without writing any of the code between 0314fa8 and that commit.
+
+## A fault of the product
+
+`force_quorum_after_crash_diverges` and `stale_slot_reports_false_commit` force a quorum while the other nodes are down, and then
+upload over plain HTTP. They got `repeated_merge`, although the late logs had shown that no version was lost.
+
+| Option | Assessment |
+| --- | --- |
+| Never refuse after a recovery | Members that send a lost update again, unchanged, would reveal an absent one. |
+| The node compares an unchecked update with the member's earlier one | It brings back the server's fit, and a lost merge has no inputs to compare. |
+| **The logs that end the suspension also mark the skipped numbers as unused** | Chosen. Both scripts pass. |
+
+After a rollback the header stays necessary: only the member can add noise without breaking promise 5.
+
+## Scripts that no longer fit
+
+*Adapted* means that a copy with only this change passes.
+
+| Script | Why it fails | Test of the same trigger |
+| --- | --- | --- |
+| `stale_voter_list_loses_receipt` | An operator's request without an id gets 428. Adapted. | `test_logs_from_before_a_growth_wait_for_the_added_voter`, `tests/cluster/test_admission_histories.py` |
+| `no_coordinator_silent_after_restart` | The same. With an id, the only full node answers `commit_log_unavailable`. Adapted. | `test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator` |
+| `backup_before_upgrade_has_no_hold` | The new SDK prunes on nodes of b3f9f77. Adapted to that release's command. | `test_backup_of_storage_format_1_fails_only_after_a_deletion` |
+| `replaced_nodes_hide_lost_input` | An upload's three holders are most of the five voters. Adapted to two replicas. | `test_object_stays_lost_when_new_nodes_reuse_the_names_of_its_holders` |
+| `repair_after_complete` | A deletion waits for `confirm-erased`. With it, four attempts left no replica; the fifth exceeded the runner's timeout. | `test_no_write_outlives_the_deletion_of_its_object` |
+| `second_restore_reuses_version_numbers` | The logs keep version 151, so the restore skips nothing. | `test_restore_skips_logged_version_numbers_that_are_ahead_of_the_clock` |
+| `lost_response_discards_credentials` | It drops the response that has the request id, so nothing commits. | `test_repeated_call_after_a_lost_response_returns_valid_credentials` |
+| `graceful_restarts_drop_carried_updates` | Only its carried update is missing; no restart counted as a crash. | `test_rolling_restart_delays_no_merge_and_fails_no_replay` |
+| `partial_partition_coordinator` | The same; the round published after 17 s. | `test_coordinator_that_is_cut_off_from_an_old_base_resigns` |
+| `prune_then_withdrawal` | The same. | `test_round_publishes_after_a_rollback_to_a_version_whose_inputs_are_deleted` |
+| `carried_update_rejected_by_norm` | The same; no upload was rejected. | `test_merge_gets_a_late_update_with_its_own_base_and_no_earlier_update` |
+| `objective_is_not_the_published_models` | It computes algorithm 3's J, on which the model scores 1.79 times the minimum. [J now includes the extrapolation](../design/auditable-objective.md). | `test_every_reported_objective_is_that_of_the_manual` |
+| `frozen_weight_bias_objective` | Each bias element has one contributor and keeps the base's value. J reads the inputs that way, and is 0; on the uploaded values it is 18.9 against 3.3. | `test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
+| `gloo_group_uses_loopback` | It lacks `sharding=`. | `test_ranks_on_several_machines_do_not_wait_on_loopback_addresses` |
+| `trainer_soft_labels_shrink_loss` | It reads a page of the manual that has moved. | `test_trainer_gets_the_mean_loss_with_gradient_accumulation` |
+
+`backup_hold_replaced_by_same_path` and `recreated_federation_after_restore` failed too. They belong to the restore, and are not judged here.
+
+Two scripts pass without reaching their trigger: `node_url_prevents_start` gets 428, and `lost_version_not_identified` destroys two of
+three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_named_and_taken_back_from_copies` cover them.
+
+## Tests that were deleted or loosened
+
+| Change | Verdict |
+| --- | --- |
+| The limit for dropped large packets went from 3 s to 60 s | Restored. It counts steps of the event loop, so that load does not matter. |
+| `test_disclosure.py` was deleted with the server's fit | Its properties hold for the members' rule too, and are back in `tests/client/test_blinding.py`, with the `xfail` for partly repeated rows. Two are weaker by design: without an absence the noise is not the least, and a tensor of 4 elements can get noise by chance. |
+| The scenario no longer checked that only a repeated merge has noise | Restored, for the members' noise. |
+| `test_restored_algorithm_version` no longer checked the noise | Restored: after an incomplete restore a node refuses an unchecked upload, and algorithm 3 adds its noise. |
+| The forgotten vote's `xfail` was deleted | `tests/cluster/test_lost_votes.py` is stricter. |
+| Two intact voters of three start without the third; empty voters with different lists create a cluster | Both now assert the opposite, and the step that ends the wait: a demotion, or a restore. The first is a limit in the manual. |
+| A retired node's signature is refused | It now asserts the opposite, because an operator could otherwise void evidence. It is a limit in the manual. |
+| Five `xfail` tests of earlier releases' records and SDKs | They went with that code, or became upgrade steps. |
+| About 60 tests of `revocations.json` | `tests/recovery` covers their triggers on the commit log. One is open: without any log, version numbers can recur after more than one version per second. |
+| The scenario restores from the logs instead of from a backup with old disks | Only `tests/recovery` still loses confirmed data, without random operator actions. |
+| The remaining changes | Renames, removed `xfail` marks, tighter limits, or the stated behaviour of algorithm 4. |
