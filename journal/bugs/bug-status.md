@@ -158,7 +158,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
-| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
+| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/client/test_blinding.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail)<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
 | [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
@@ -368,7 +368,7 @@ Each row links its journal file, which has any further tests and the attempts.
 | [Nothing replaced the replicas of a node whose reads all blocked](stalled-disk-is-not-repaired.md) | `tests/storage/test_disk_faults.py::test_replicas_of_a_node_whose_reads_all_block_are_copied_to_other_nodes` |
 | [One retry could block the retries of other federations](stalled-retry-blocks-others.md) | `tests/node/test_merge_attempts.py::test_retry_that_never_ends_does_not_block_another` |
 | [A coordinator whose transfers stalled kept the lease](stalled-transfers-keep-the-lease.md) | `tests/node/test_stalled_transfers.py::test_coordinator_whose_transfers_stall_reports_it_and_resigns` |
-| [A node used state files with a flipped bit](state-files-without-checksums.md) | `tests/cluster/test_state_file_checksums.py::test_restore_ignores_a_record_with_a_flipped_bit` |
+| [A node used state files with a flipped bit](state-files-without-checksums.md) | `tests/metadata/test_commit_log_file.py::test_no_flipped_bit_changes_the_content_unnoticed` |
 | [Statuses, version lists and round actions accepted a forked cluster](statuses-ignore-forks.md) | `tests/client/test_state.py::test_statuses_lists_and_round_actions_refuse_a_fork` |
 | [A stopped fork server stalled a round](stopped-fork-server-stalls-a-round.md) | `tests/node/test_fork_timeouts.py::test_round_publishes_although_all_fork_servers_are_stopped` |
 | [No update could name a stored class that is not in NFC](stored-catalog-not-in-nfc.md) | `tests/end_to_end/test_unusual_documents.py::test_update_can_name_the_classes_of_a_catalog_that_an_earlier_release_stored_in_nfd` |
@@ -410,7 +410,7 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
-| [The scenario checker counted one round twice](checker-counts-round-of-backup-twice.md) | `tests/scenario/test_checker.py::test_round_with_uploads_before_and_after_the_backup_counts_once` |
+| [The scenario checker counted one round twice](checker-counts-round-of-backup-twice.md) | `tests/scenario/test_checker.py::test_each_round_counts_once_and_the_fifth_is_a_violation` |
 | [The history checker took a rejection after the seal for an early seal](checker-ignores-rejection-after-seal.md) | `tests/history/test_quorum_check.py::test_rejection_after_the_seal_excuses_its_member` |
 | [The fault injector identified a corrupt replica by its inode](injector-identifies-corruption-by-inode.md) | `tests/history/test_faults.py::test_injector_identifies_a_corrupt_replica_by_content_and_not_by_inode` |
 | [Tests that could fail now and then](intermittent-tests.md) | The file lists them. |

@@ -46,5 +46,5 @@ The time until a trial's four phases are reached, on one core of an overcommitte
 | Concurrent listings of one prefix share a request to etcd | 204 | 4,403 |
 | The same, and the pollers back off while even the fastest status request is slow | 199 | 3,219 |
 
-So my guess that the polls take most of the CPU was wrong, and neither change was kept; `experiments/starved-trials/` has both. The time
+I had guessed that the polls take most of the CPU. Neither change gains enough, so neither was kept; `experiments/starved-trials/` has both. The time
 is spread over the nodes (45%), the task processes (30%) and etcd (20%). Ten minutes earlier, one core had needed about 100 s.
