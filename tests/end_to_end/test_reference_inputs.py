@@ -1,5 +1,7 @@
 """The operator's reference inputs, from the command to a replay."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -8,11 +10,14 @@ from torch import nn
 
 import fedmerge.torch
 from fedmerge import InvalidInputError, NotFoundError, Update, merge_updates
+from fedmerge.client import OperatorClient
 from fedmerge.client.upload import upload_reference_inputs
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.reference import get_features_key
+from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.merge.reference.support import CENTERS, WIDTH, score_model, train_member, train_round
 from tests.support.commands import assert_command_fails, run_json_command
+from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 CATALOG_SAMPLES = (128 + 40 * CENTERS).numpy().astype(np.float16)
@@ -79,6 +84,49 @@ def test_invalid_file_is_refused_by_the_client_and_by_the_cluster(
     assert federation.operator.download_reference_inputs() is None
     with pytest.raises(NotFoundError):
         federation.operator.download_reference_inputs(compute_file_digest(path))
+
+
+def test_federation_is_created_with_its_reference_inputs_or_not_at_all(shared_cluster, tmp_path, monkeypatch):
+    spec, path = train_round(has_base=False).spec, write_inputs(tmp_path / "inputs", CATALOG_SAMPLES)
+    operator = OperatorClient(shared_cluster.operator_config_path)
+    create = partial(
+        operator.create_federation, "with-file", spec, ["a", "b", "c"], 3, 60, tmp_path, reference_inputs=path
+    )
+
+    def interrupt_call(*_):
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        create(on_progress=interrupt_call)
+    with monkeypatch.context() as patch, pytest.raises(InvalidInputError, match="expected samples"):
+        patch.setattr("fedmerge.client.operator._check_reference_inputs", lambda *_: None)
+        create(reference_inputs=write_inputs(tmp_path / "invalid", CATALOG_SAMPLES[:, :3].copy()))
+    assert "with-file" not in operator.list_federations()
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("fedmerge.client.operator.NewCredentials.publish_files", interrupt_call)
+        create()
+    assert operator.download_reference_inputs().read_bytes() == path.read_bytes()
+    assert list(create()) == ["a", "b", "c"]
+
+
+def test_round_publishes_without_lost_reference_inputs(start_cluster, tmp_path):
+    cluster, trained = start_cluster(node_count=2), train_round(has_base=False)
+    path = write_inputs(tmp_path / "inputs", CATALOG_SAMPLES)
+    federation = start_federation(
+        cluster, tmp_path, 4, spec=trained.spec, importance="kronecker", reference_inputs=path
+    )
+    replicas = list_replicas(cluster, "")
+    corrupt_replicas([file for file in replicas if CATALOG_SAMPLES.tobytes() in file.read_bytes()])
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+    version, operator = federation.run_round(trained.updates), federation.operator
+
+    assert version.manifest.reference_inputs_digest is None
+    assert version.model_digest == merge_updates(trained.spec, trained.updates, thread_count=1).model_digest
+    (entry,) = (entry for entry in operator.list_audit_entries() if entry.action == "merge_data_omitted")
+    assert entry.details["reason"] == "The replicas of the reference inputs are missing."
+    operator.change_federation(reference_inputs=path)
+    assert operator.download_reference_inputs().read_bytes() == path.read_bytes()
 
 
 def test_deleting_a_federation_deletes_its_reference_inputs(create_federation, shared_cluster, tmp_path):

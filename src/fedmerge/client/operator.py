@@ -126,6 +126,11 @@ class OperatorClient(BaseClient):
 
                     model_id = upload_initial_model(self.transport, spec, Path(initial_model), on_progress)
                     request = request.model_copy(update={"initial_model_id": model_id})
+                if reference_inputs is not None:
+                    from fedmerge.client.upload import stage_reference_inputs
+
+                    file_id = stage_reference_inputs(self.transport, Path(reference_inputs), on_progress)
+                    request = request.model_copy(update={"reference_inputs_id": file_id})
                 try:
                     info = self.transport.fetch_document("create_federation", FederationInfo, request)
                     break
@@ -134,8 +139,6 @@ class OperatorClient(BaseClient):
                         raise
         self._federation, self._cached_state = name, None
         credentials.publish_files(info)
-        if reference_inputs is not None:
-            self._upload_reference_inputs(reference_inputs, on_progress)
         return credentials.paths
 
     def delete_federation(
@@ -195,15 +198,10 @@ class OperatorClient(BaseClient):
         _check_reference_inputs(self.get_spec(), reference_inputs)
         if quorum or deadline_seconds:
             self._fetch("change_federation", FederationInfo, request)
-        self._upload_reference_inputs(reference_inputs, None)
-        return self.get_federation()
-
-    def _upload_reference_inputs(
-        self, path: str | os.PathLike[str], on_progress: ProgressCallback | None
-    ) -> None:
         from fedmerge.client.upload import upload_reference_inputs
 
-        upload_reference_inputs(self.transport, self.federation, Path(path), on_progress)
+        upload_reference_inputs(self.transport, self.federation, Path(reference_inputs), None)
+        return self.get_federation()
 
     def get_retention(self) -> RetentionPolicy:
         return self._fetch("get_retention", RetentionPolicy)

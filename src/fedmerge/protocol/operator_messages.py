@@ -63,6 +63,7 @@ class CreateFederation(Schema):
     max_rounds_per_week: int = Field(default=4, ge=1, le=10_000)
     settings: MergeSettings = MergeSettings()
     initial_model_id: Identifier | None = None
+    reference_inputs_id: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
     allow_small_quorum: AllowSmallQuorum = False
 
 

@@ -37,11 +37,12 @@ async def create_request(
     old_bases = await _read_models(repository, federation.name, sorted(numbers))
     bases = await _read_models(repository, federation.name, [] if base_version is None else [base_version])
     needs_noise = algorithm.blinds_repeated_merges and list_replaced_merges(federation)
+    reference = federation.reference_inputs
     return MergeRequest(
         algorithm_version=algorithm_version,
         spec_digest=federation.spec_digest,
         settings=federation.settings,
-        reference_inputs=federation.reference_inputs,
+        reference_inputs=reference if reference and reference.digest not in excluded else None,
         base=bases[0] if bases else None,
         old_bases=tuple(model for model in old_bases if model.model_digest not in excluded),
         inputs=tuple(sorted(inputs, key=lambda item: item.member)),

@@ -69,7 +69,7 @@ def _put_request(transaction: Transaction, sealed: Federation, request: MergeReq
 async def exclude_digests(
     transaction: Transaction, federation_name: str, seal_id: str, digests: Sequence[str], reason: str
 ) -> None:
-    """Replace the seal ``seal_id`` by one without the old bases or carried updates of ``digests``."""
+    """Replace the seal ``seal_id`` by one without the old bases or other data of ``digests``."""
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id == seal_id:
         transaction.put_federation(federation, lifecycle.replace_seal(federation, uuid.uuid4().hex, digests))

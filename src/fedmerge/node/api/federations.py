@@ -2,7 +2,8 @@
 
 import asyncio
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 from itertools import accumulate
 
@@ -12,6 +13,7 @@ from fedmerge.concurrency import run_for_each
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.model_file import ModelArrays, build_model_metadata
+from fedmerge.formats.reference_file import load_reference_inputs
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.values import validate_model
 from fedmerge.node import queries
@@ -99,16 +101,23 @@ async def create_federation(call: Call) -> FederationInfo:
     request = await call.read_document(CreateFederation, limits.MAX_FEDERATION_REQUEST_BYTES)
     if request.spec.normalize_class_names() is not request.spec:
         raise InvalidInputError("invalid_class_names", "The spec's class_names are not in Unicode NFC.")
-    model_id = request.initial_model_id
+    model_id, file_id, reference_inputs = request.initial_model_id, request.reference_inputs_id, None
     # Without the record, the transaction either recognises a repeated request or reports the unknown id.
     if model_id is not None and await repository.read_record(get_staged_model_key(model_id)):
-        await _validate_staged_model(call.node, model_id, request.spec)
+        async with _spool_staged_file(call.node, model_id) as path:
+            await asyncio.to_thread(_validate_initial_model, request.spec, path)
+    if file_id is not None and await repository.read_record(get_staged_model_key(file_id)):
+        async with _spool_staged_file(call.node, file_id) as path:
+            reference_inputs, _ = await asyncio.to_thread(load_reference_inputs, request.spec, path)
 
     async def write_federation(transaction: Transaction) -> str:
         check_merge_fits(
             call.node.membership, request.spec, request.settings.importance, len(request.members)
         )
-        return (await federations.create_federation(transaction, request, call.node.specs)).name
+        federation = await federations.create_federation(
+            transaction, request, call.node.specs, reference_inputs
+        )
+        return federation.name
 
     return describe_federation(await repository.read_federation(await call.run_command(write_federation)))
 
@@ -198,17 +207,20 @@ async def _read_new_status(call: Call) -> RoundStatus:
     return await queries.read_round_status(call.node, federation, None)
 
 
-async def _validate_staged_model(node: NodeContext, model_id: str, spec: ModelSpec) -> None:
-    def validate_file(path: str) -> None:
-        arrays = ModelArrays.load(path, "The initial model")
-        validate_model(spec, arrays)
-        if arrays.metadata != build_model_metadata(spec):
-            raise InvalidInputError(
-                "invalid_class_names",
-                "The initial model's metadata class_names and class_tensors do not match the spec. "
-                "`fedmerge federation create` writes them.",
-            )
+def _validate_initial_model(spec: ModelSpec, path: str) -> None:
+    arrays = ModelArrays.load(path, "The initial model")
+    validate_model(spec, arrays)
+    if arrays.metadata != build_model_metadata(spec):
+        raise InvalidInputError(
+            "invalid_class_names",
+            "The initial model's metadata class_names and class_tensors do not match the spec. "
+            "`fedmerge federation create` writes them.",
+        )
 
+
+@asynccontextmanager
+async def _spool_staged_file(node: NodeContext, model_id: str) -> AsyncIterator[str]:
+    """Yield the path of a temporary copy."""
     model = await node.storage.get_object(model_id)
     offsets = list(accumulate((chunk.size for chunk in model.chunks), initial=0))
 
@@ -223,4 +235,4 @@ async def _validate_staged_model(node: NodeContext, model_id: str, spec: ModelSp
 
     with tempfile.NamedTemporaryFile(dir=node.spool_directory) as file:
         await run_for_each(copy_chunk, range(len(model.chunks)), _CHUNK_CONCURRENCY)
-        await asyncio.to_thread(validate_file, file.name)
+        yield file.name

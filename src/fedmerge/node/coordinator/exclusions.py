@@ -1,4 +1,4 @@
-"""Finds the inputs and old bases that keep a merge from finishing on any coordinator."""
+"""Finds the inputs, old bases and reference inputs that keep a merge from finishing on any coordinator."""
 
 import asyncio
 import time
@@ -8,16 +8,18 @@ from typing import Literal
 
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.merging import read_object
+from fedmerge.rounds.administration.reference_inputs import read_object_id
 from fedmerge.storage.composition import list_source_chunks
 from fedmerge.storage.records import StoredObject
 
 UNAVAILABLE_TIMEOUT_SECONDS = 30.0
 """Longer than a node's restart, and than the return of a replica after a transient read error."""
 
-Reference = RequestInput | ModelReference
+Reference = RequestInput | ModelReference | ReferenceInputs
 Cause = Literal["missing", "unreachable"]
 
 
@@ -41,9 +43,8 @@ class AvailabilityTracker:
     async def check_request(self, request: MergeRequest) -> dict[Reference, Cause]:
         """Return the unavailable data, once that has been the same for ``UNAVAILABLE_TIMEOUT_SECONDS``."""
         references: list[Reference] = [*request.inputs, *request.models]
-        objects = await asyncio.gather(
-            *(read_object(self._node, self._federation_name, r) for r in references)
-        )
+        references += filter(None, [request.reference_inputs])
+        objects = await asyncio.gather(*map(self._read_object, references))
         reachable_names, now = await self._node.membership.find_reachable_names(), time.monotonic()
         causes = {
             reference: cause
@@ -53,6 +54,12 @@ class AvailabilityTracker:
         if causes != self._causes:
             self._causes, self._change_time = causes, now
         return causes if now - self._change_time >= UNAVAILABLE_TIMEOUT_SECONDS else {}
+
+    async def _read_object(self, reference: Reference) -> StoredObject:
+        if not isinstance(reference, ReferenceInputs):
+            return await read_object(self._node, self._federation_name, reference)
+        object_id = await read_object_id(self._node.repository, self._federation_name, reference.digest)
+        return await self._node.storage.get_object(object_id)
 
     async def _find_cause(
         self, reference: Reference, stored_object: StoredObject, reachable_names: Set[str]
@@ -72,7 +79,7 @@ class AvailabilityTracker:
                     cause = "unreachable"
             elif holders.isdisjoint(reachable_names):
                 cause = "unreachable"
-            elif isinstance(reference, ModelReference) and is_connected and not holders <= reachable_names:
+            elif not isinstance(reference, RequestInput) and is_connected and not holders <= reachable_names:
                 # No repair reports a missing chunk while one of its holders is down.
                 cause = cause if await self._is_readable(source, index) else "unreachable"
         return cause

@@ -240,8 +240,14 @@ class RoundDriver:
         """Omit data only if the round can then publish. An unreachable input or latest version delays it."""
         causes = await availability.check_request(request)
         lost_inputs = [item for item in request.inputs if causes.get(item) == "missing"]
-        old_bases = [model for model in request.old_bases if model in causes]
-        is_blocked = len(lost_inputs) + len(old_bases) < len(causes)
+        reasons = [
+            (model.model_digest, f"The replicas of base version {model.version} are {causes[model]}.")
+            for model in request.old_bases
+            if model in causes
+        ]
+        if (file := request.reference_inputs) and file in causes:
+            reasons.append((file.digest, f"The replicas of the reference inputs are {causes[file]}."))
+        is_blocked = len(lost_inputs) + len(reasons) < len(causes)
         is_isolated = len(self._node.membership.list_live_nodes()) < 2
         if is_blocked or is_isolated or len(request.inputs) - len(lost_inputs) < quorum:
             return
@@ -249,14 +255,12 @@ class RoundDriver:
             message = "No node has an intact replica of the upload. Send the update again."
             report = InputReport(weight_factor=0.0, rejection_code="input_lost", message=message)
             await self._reject_inputs(seal_id, request, lost_inputs, report)
-        elif old_bases:
+        elif reasons:
             await self._run_transaction(
                 progression.exclude_digests,
                 seal_id=seal_id,
-                digests=[model.model_digest for model in old_bases],
-                reason=" ".join(
-                    f"The replicas of base version {m.version} are {causes[m]}." for m in old_bases
-                ),
+                digests=[digest for digest, _ in reasons],
+                reason=" ".join(reason for _, reason in reasons),
             )
 
     async def _store_and_publish(

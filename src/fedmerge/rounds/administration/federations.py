@@ -2,6 +2,7 @@
 
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.manifest import compute_document_digest
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.protocol.operator_messages import (
     ChangeLimits,
     CreateFederation,
@@ -11,6 +12,7 @@ from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import (
     Federation,
+    ReferenceFile,
     Round,
     StagedModelRecord,
     TokenTable,
@@ -22,24 +24,35 @@ from fedmerge.rounds.specs import SpecAccess
 from fedmerge.rounds.versions import read_version
 
 
-async def read_staged_model(reader: Reader, model_id: str) -> StagedModelRecord:
-    message = f"initial_model_id {model_id!r} is unknown, expired or already used."
-    return await reader.require_record(get_staged_model_key(model_id), "model_not_found", message)
+async def _adopt_staged_file(transaction: Transaction, field: str, file_id: str) -> StagedModelRecord:
+    key, message = get_staged_model_key(file_id), f"{field} {file_id!r} is unknown, expired or already used."
+    staged = await transaction.require_record(key, "model_not_found", message)
+    transaction.delete_record(key)
+    return staged
 
 
 async def _is_created_by(reader: Reader, federation: Federation, request: CreateFederation) -> bool:
-    """A repeated call stages the initial model again, so any copy of that model matches."""
+    """A repeated call stages its files again, so any copy of them matches."""
     if request.initial_model_id is not None and federation.has_initial_model:
         staged = await reader.read_record(get_staged_model_key(request.initial_model_id))
         initial = await read_version(reader, federation.name, 0)
         if staged is not None and staged.model_digest == initial.manifest.model_digest:
             request = request.model_copy(update={"initial_model_id": initial.object_id})
+    if request.reference_inputs_id is not None:
+        staged = await reader.read_record(get_staged_model_key(request.reference_inputs_id))
+        keys = FederationKeys(federation.name)
+        if staged and (file := await reader.read_record(keys.get_reference_key(staged.model_digest))):
+            request = request.model_copy(update={"reference_inputs_id": file.object_id})
     return federation.creation_digest == compute_document_digest(request)
 
 
 async def create_federation(
-    transaction: Transaction, request: CreateFederation, specs: SpecAccess
+    transaction: Transaction,
+    request: CreateFederation,
+    specs: SpecAccess,
+    reference_inputs: ReferenceInputs | None = None,
 ) -> Federation:
+    """``reference_inputs`` describes the staged file ``request.reference_inputs_id``."""
     existing = await transaction.read_record(FederationKeys(request.name).federation)
     if existing is not None and not existing.is_deleted:
         if not await _is_created_by(transaction, existing, request):
@@ -65,9 +78,10 @@ async def create_federation(
         round=Round(number=1),
         has_initial_model=request.initial_model_id is not None,
         has_labeled_credentials=True,
+        reference_inputs=reference_inputs,
     )
     if request.initial_model_id is not None:
-        staged = await read_staged_model(transaction, request.initial_model_id)
+        staged = await _adopt_staged_file(transaction, "initial_model_id", request.initial_model_id)
         manifest = lifecycle.create_manifest(
             federation, staged.model_digest, transaction.now, version=0, round=0
         )
@@ -75,7 +89,9 @@ async def create_federation(
         transaction.put_record(
             keys.get_version_key(0), Version(manifest=manifest, object_id=request.initial_model_id)
         )
-        transaction.delete_record(get_staged_model_key(request.initial_model_id))
+    if (file_id := request.reference_inputs_id) is not None:
+        staged = await _adopt_staged_file(transaction, "reference_inputs_id", file_id)
+        transaction.put_record(keys.get_reference_key(staged.model_digest), ReferenceFile(object_id=file_id))
     federation = lifecycle.open_round_if_allowed(federation, transaction.now)
     await specs.put_spec(transaction, federation, request.spec, None)
     transaction.put_record(keys.tokens, TokenTable(generation=0, members_by_token_hash=members_by_token_hash))
