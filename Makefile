@@ -3,7 +3,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 INSTALL := .venv/bin/pip install --quiet --constraint requirements.lock
 PYTEST := OMP_NUM_THREADS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
-.PHONY: demo test test-etcd-3.5 test-flower lint lock
+.PHONY: demo test test-unit test-etcd-3.5 test-flower lint lock
 
 demo: .venv/installed
 	.venv/bin/fedmerge demo
@@ -14,6 +14,12 @@ test: .venv/installed-dev
 	scripts/install-seaweedfs .venv/bin
 	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'
 	$(PYTEST)
+
+# Needs no cluster. It omits the tests that compile the kernels again or replay the released algorithms.
+test-unit: .venv/installed-dev
+	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'
+	$(PYTEST) tests/rounds tests/formats tests/importance tests/merge --ignore tests/merge/released \
+		$(addprefix --ignore tests/merge/,test_compilation.py test_determinism.py reference/test_reproducibility.py)
 
 # Repeats the tests of etcd's behaviour on the etcd 3.5 of Debian 13. Needs a Debian host.
 test-etcd-3.5: .venv/installed-dev
