@@ -17,6 +17,8 @@ The draft compared its chain with the archive every 30 s. A former coordinator's
 archive current that was 30 s behind. Each segment is now followed by a listing. The draft also let a store that an older copy had
 replaced delete the archive's newer objects; an archive that is ahead now pauses the writer.
 
+A large spec and reference inputs are objects, and a federation cannot continue without them. So a segment waits for those that it names.
+
 ## Objects
 
 | Question | Options | Choice |

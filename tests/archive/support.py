@@ -53,6 +53,7 @@ def destroy_all_disks(cluster):
     delete_commit_logs(cluster)
     for name in cluster.nodes:
         cluster.delete_disk(name)
+        cluster.nodes[name].config_path.with_name("known-voters.json").unlink(missing_ok=True)
 
 
 def list_alert_messages(cluster, name="archive_lagging"):

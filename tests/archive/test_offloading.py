@@ -5,8 +5,7 @@ import shutil
 import pytest
 
 from fedmerge import Client
-from fedmerge.client import OperatorClient
-from fedmerge.errors import UnavailableError
+from fedmerge.errors import ConflictError
 from tests.archive.support import (
     create_arguments,
     destroy_all_disks,
@@ -39,11 +38,13 @@ def download_digests(federation, versions, state_directory):
     return [client.verify_model(client.download_model(version)).model_digest for version in versions]
 
 
-def test_offloaded_versions_download_replay_and_survive_the_loss_of_all_disks(url, start_cluster, tmp_path):
+def test_offloaded_versions_download_replay_and_survive_the_loss_of_all_disks(
+    s3_url, start_cluster, tmp_path
+):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec, max_rounds_per_week=100)
     operator = federation.operator
-    run_archive_command(cluster, "configure", url)
+    run_archive_command(cluster, "configure", s3_url)
     versions = [run_fine_tuning_round(federation) for _ in range(9)]  # They share tensors.
     digests, object_ids = [version.model_digest for version in versions], list_stored_ids(cluster)
     change_retention(federation, 1, 5)
@@ -60,7 +61,7 @@ def test_offloaded_versions_download_replay_and_survive_the_loss_of_all_disks(ur
 
     wait_until_archived(cluster)
     destroy_all_disks(cluster)
-    restore_backup(cluster, "--from-archive", url)
+    restore_backup(cluster, "--from-archive", s3_url)
     assert [operator.replay_on_cluster(version.number) for version in versions] == digests
     run_json_command("cluster", "nodes", "--wait", *config)
     assert len(list_stored_ids(cluster)) < len(object_ids) - 16
@@ -89,8 +90,8 @@ def test_only_verified_objects_leave_and_the_policy_brings_them_back(directory_u
 
     directory.rename(unmounted)
     versions.append(federation.run_round())
-    with pytest.raises(UnavailableError, match="Only the archive"):
-        OperatorClient(cluster.operator_config_path, retry_timeout_seconds=1).roll_back(1, round_number=10)
+    with pytest.raises(ConflictError, match="Only the archive"):
+        operator.roll_back(1, round_number=10)
     unmounted.rename(directory)
     wait_until(lambda: run_archive_command(cluster, "status")["offloaded_object_count"] == 20)
     wait_for_object_count(cluster, 7)

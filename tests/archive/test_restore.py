@@ -1,5 +1,6 @@
 """``cluster restore --from-archive`` after the loss of every disk."""
 
+import hashlib
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -7,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from fedmerge import Client
+from fedmerge import Client, create_mlp_spec
+from fedmerge.client import OperatorClient
 from fedmerge.errors import UploadRejectedError
 from tests.archive.support import (
     destroy_all_disks,
@@ -161,22 +163,25 @@ def test_undone_version_is_no_base_and_a_later_rollback_invalidates_the_restored
         second.upload(federation.create_update(2, kept))
 
 
-def test_restore_keeps_the_changes_before_a_damaged_segment(directory_url, start_cluster, tmp_path):
-    cluster, directory = start_cluster(node_count=2), tmp_path / "off site" / "log"
-    federation = start_federation(cluster, tmp_path, 3)
-    kept = federation.run_round()
+def test_large_spec_is_archived_before_the_metadata_that_names_it(directory_url, start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "off site"
+    names = [hashlib.sha256(b"%d" % index).hexdigest() for index in range(20_000)]  # A spec above 1 MiB.
+    federation = start_federation(
+        cluster, tmp_path, spec=create_mlp_spec((4, 4, len(names)), class_names=names)
+    )
     run_archive_command(cluster, "configure", directory_url)
     wait_until_archived(cluster)
-    kept_paths = set(directory.iterdir())
-    lost = federation.run_round()
-    wait_until_archived(cluster)
+    (directory / "objects").rename(tmp_path / "objects")
+    (directory / "objects").touch()  # Each copy of a chunk fails, but no write of a segment.
+    federation.operator.add_classes(["new"])
+    wait_for_archive_error(cluster)
     destroy_all_disks(cluster)
-    for path in set(directory.iterdir()) - kept_paths:
-        path.write_bytes(path.read_bytes()[:-1])
+    (directory / "objects").unlink()
+    (tmp_path / "objects").rename(directory / "objects")
 
-    assert not restore_backup(cluster, "--from-archive", directory_url)["is_complete"]
-    latest = federation.operator.get_latest_version()
-    assert (latest.number > lost.number, latest.model_digest) == (True, kept.model_digest)
+    restore_backup(cluster, "--from-archive", directory_url)
+    with OperatorClient(cluster.operator_config_path, state_directory=tmp_path / "new-state") as operator:
+        assert list(operator.get_spec().class_names) == names
 
 
 def test_surviving_commit_logs_complete_the_archive(directory_url, start_cluster, tmp_path):

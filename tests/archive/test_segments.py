@@ -1,8 +1,14 @@
-"""The selection of the chain of segments, also if two coordinators have written at once."""
+"""The chain of segments that a restore reads, also if two coordinators have written at once."""
+
+from contextlib import closing
 
 import pytest
 
-from fedmerge.archive.segments import Segment, select_chain
+from fedmerge.archive.files import Archive
+from fedmerge.archive.segments import Segment, read_metadata, select_chain, write_segment
+from fedmerge.errors import IntegrityError, UnavailableError
+from fedmerge.metadata.store import Changes, Entry
+from fedmerge.protocol.archive_messages import ArchiveSettings
 
 
 @pytest.mark.parametrize(
@@ -19,3 +25,37 @@ from fedmerge.archive.segments import Segment, select_chain
 )
 def test_chain_leads_from_a_snapshot_to_the_highest_position(expected, others):
     assert select_chain(Segment(*fields) for fields in [*others, *expected]) == expected
+
+
+@pytest.fixture
+def archive(directory_url):
+    with closing(Archive(ArchiveSettings(url=directory_url, key="ab" * 32))) as archive:
+        yield archive
+
+
+@pytest.mark.anyio
+async def test_damaged_segment_ends_the_metadata_and_a_damaged_snapshot_is_an_error(archive, tmp_path):
+    await archive.prepare_location()
+    values = ({"kept": b"1", "deleted": b"1"}, {"deleted": None, "added": b"2"}, {"kept": b"3"})
+    for index, changes in enumerate(values):
+        entries = {key: value and Entry(key, value, index + 1) for key, value in changes.items()}
+        await write_segment(archive, Segment(0, index, index + 1), Changes(entries, index + 1), now=index)
+
+    async def read_values():
+        snapshot, problem = await read_metadata(archive)
+        return {key: entry.value for key, entry in snapshot.entries.items()}, snapshot.time, problem
+
+    assert await read_values() == ({"kept": b"3", "added": b"2"}, 2, None)
+    (tmp_path / "off site/log/0-2-3").write_bytes((tmp_path / "off site/log/0-1-2").read_bytes())
+    *state, problem = await read_values()
+    assert state == [{"kept": b"1", "added": b"2"}, 1] and "log/0-2-3" in problem
+    (tmp_path / "off site/log/0-0-1").write_bytes(b"")
+    with pytest.raises(IntegrityError, match="damaged"):
+        await read_values()
+
+
+@pytest.mark.anyio
+async def test_write_does_not_create_an_absent_directory(archive, tmp_path):
+    with pytest.raises(UnavailableError, match="not accessible"):
+        await archive.write_file("objects/upload/0", b"chunk")
+    assert not (tmp_path / "off site").exists()

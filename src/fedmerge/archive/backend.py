@@ -11,8 +11,8 @@ class Backend(ABC):
     """Names are relative paths. A failure is an ``OSError``, and an absent file a ``FileNotFoundError``."""
 
     @abstractmethod
-    def check_suitability(self) -> None:
-        """Raise unless an archive can be created here."""
+    def prepare_location(self) -> None:
+        """Make the location writable, or raise if it cannot hold an archive."""
 
     @abstractmethod
     def write_file(self, name: str, content: bytes) -> None:
@@ -38,12 +38,15 @@ class DirectoryBackend(Backend):
     def __init__(self, root: Path) -> None:
         self._root = root
 
-    def check_suitability(self) -> None:
+    def prepare_location(self) -> None:
         if not self._root.parent.is_dir():  # It can be an unmounted volume, so it is not created.
             raise NotADirectoryError(f"{self._root.parent} is not a directory")
+        create_directory(self._root)
 
     def write_file(self, name: str, content: bytes) -> None:
-        create_directory((self._root / name).parent)
+        for directory in reversed(Path(name).parents[:-1]):  # Not the root, whose volume may be unmounted.
+            (self._root / directory).mkdir(exist_ok=True)
+            sync_directory((self._root / directory).parent)
         write_file_durably(self._root / name, content)
 
     def read_file(self, name: str) -> bytes:

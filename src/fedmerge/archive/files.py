@@ -54,8 +54,8 @@ class Archive:
     def close(self) -> None:
         self._threads.close()
 
-    async def check_suitability(self) -> None:
-        await self._run_call(lambda: self._backend.check_suitability())
+    async def prepare_location(self) -> None:
+        await self._run_call(lambda: self._backend.prepare_location())
 
     async def read_identity(self) -> Identity:
         return Identity.decode_stored(await self.read_file(_IDENTITY_NAME))

@@ -32,7 +32,7 @@ class S3Backend(Backend):
             endpoint_url = access.endpoint_url and str(access.endpoint_url)
             self._client = session.client("s3", endpoint_url=endpoint_url, config=_CONFIG)
 
-    def check_suitability(self) -> None:
+    def prepare_location(self) -> None:
         with _convert_errors():
             if self._client.get_bucket_versioning(Bucket=self._bucket).get("Status") == "Enabled":
                 raise OSError(f"the bucket {self._bucket} has versioning, so it would keep erased files")

@@ -48,7 +48,8 @@ def select_chain(segments: Iterable[Segment]) -> list[Segment]:
 
 async def list_file_names(archive: Archive) -> set[str]:
     """Return the names of all segments, also of partly written ones."""
-    return {f"{_DIRECTORY}/{name}" for name in await archive.list_directory(_DIRECTORY) if name[:1].isdigit()}
+    names = filter(_NAME_PATTERN.match, await archive.list_directory(_DIRECTORY))
+    return {f"{_DIRECTORY}/{name}" for name in names}
 
 
 async def list_chain(archive: Archive) -> list[Segment]:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedmerge.cli.connect import create_operator_client
+from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.options import ConfigOption, JsonOption
 from fedmerge.cli.output import print_result, show_progress
 from fedmerge.errors import IntegrityError
@@ -44,6 +44,7 @@ def configure_archive(
 
     client, path = _create_client(config_path), key_path or config_path.with_name(KEY_FILE_NAME)
     client.configure_archive(load_settings(url, path, creates_key=key_path is None))
+    delete_permits(config_path)
     print_result({"url": url, "key_file": str(path)}, as_json)
     typer.echo(f"Keep a copy of {path} off site. Without it, the archive cannot be read.", err=True)
 

@@ -5,7 +5,6 @@ from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.metadata.keys import Key
 from fedmerge.metadata.request_log import RequestLog
-from fedmerge.metadata.store import Entry
 from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus, Review
 from fedmerge.rounds import records
 
@@ -21,13 +20,6 @@ def get_deletion_key(deletion_id: str) -> Key[records.Deletion]:
 
 def get_staged_model_key(model_id: str) -> Key[records.StagedModelRecord]:
     return Key(STAGED_MODEL_PREFIX + model_id, records.StagedModelRecord)
-
-
-def find_referenced_object_id(entry: Entry) -> str | None:
-    """Return the object that ``entry`` names, if that is a file of a federation's configuration."""
-    prefix, _, kind, *_ = *entry.key.split("/"), "", ""
-    is_file = (prefix, kind) == ("federation-data", "reference-inputs")
-    return records.ReferenceFile.decode_stored(entry.value).object_id if is_file else None
 
 
 class FederationKeys:

@@ -4,7 +4,7 @@ import asyncio
 
 from fedmerge.archive.files import Archive, format_chunk_name
 from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
-from fedmerge.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.records import StoredObject
@@ -51,6 +51,15 @@ class ArchiveSource:
         if self._archive is None or self._archive.settings != record.settings:
             self._archive = Archive(record.settings)  # The previous one's threads end with its last call.
         return self._archive, record
+
+    async def require_readable(self, stored_object: StoredObject) -> None:
+        """Refuse a file of which a part is offloaded, during an outage of the archive."""
+        for source in stored_object.sources or (stored_object,):
+            if source.is_offloaded:
+                try:
+                    await self.fetch_chunk(source, 0)
+                except UnavailableError as error:
+                    raise ConflictError("archive_unavailable", error.message) from None
 
     async def fetch_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         """Return a chunk of an object that has an ``archive_id``, or raise ``UnavailableError``."""

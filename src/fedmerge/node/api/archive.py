@@ -50,7 +50,7 @@ async def configure_archive(call: Call) -> None:
 
 async def _claim_archive(node: NodeContext, archive: Archive, new_id: str) -> Identity:
     """Write the identity with this cluster's epoch, which stops any earlier cluster's writes."""
-    await archive.check_suitability()
+    await archive.prepare_location()
     identity, chain = await _find_identity(archive), await segments.list_chain(archive)
     await node.repository.store.get_confirmed(EPOCH_KEY.path)
     listing = await node.repository.store.list_prefix(EPOCH_KEY.path)

@@ -135,9 +135,7 @@ async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
     with suppress(NotFoundError, VersionRemovedError):  # The transaction reports these.
         model = await call.node.get_file_object(call.federation.name, request.version, "model")
-        for source in model.sources or (model,):
-            if source.is_offloaded:  # During an outage of the archive, the next round would lack its base.
-                await call.node.storage.archive_source.fetch_chunk(source, 0)
+        await call.node.storage.archive_source.require_readable(model)  # The next round needs its base.
     number = await call.run_federation_command(rollback.roll_back, request)
     return await _describe_changed_version(call, number)
 

@@ -69,7 +69,7 @@ class _Archiver:
         complete_until = progress.complete_until or 0.0
         erased_revision = progress.erased_revision if progress.epoch_number == epoch.number else 0
         self._objects = objects = ObjectSynchronizer(
-            node, store, archive, record.archive_id, guard, complete_until, erased_revision
+            node, store, archive, record.identity, guard, complete_until, erased_revision
         )
         self._shipper = LogShipper(
             store, archive, record, epoch.number, self._get_time, objects.copy_referenced_objects

@@ -7,13 +7,14 @@ from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 
-from fedmerge.archive.files import OBJECT_DIRECTORY, Archive
+from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, NotFoundError
 from fedmerge.metadata.store import Entry, Guard, MetadataStore
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.context import NodeContext
-from fedmerge.rounds.keys import DELETION_PREFIX, find_referenced_object_id
+from fedmerge.rounds.configuration_files import find_configuration_object_id
+from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
 from fedmerge.storage.object_index import CatalogMirror, change_object, read_entry
 from fedmerge.storage.records import StoredObject
@@ -34,7 +35,7 @@ class ObjectSynchronizer:
         node: NodeContext,
         store: MetadataStore,
         archive: Archive,
-        archive_id: str,
+        identity: Identity,
         guard: Guard,
         complete_until: float,
         erased_revision: int,
@@ -44,7 +45,8 @@ class ObjectSynchronizer:
         self._node = node
         self._store = store
         self._archive = archive
-        self._archive_id = archive_id
+        self._identity = identity
+        self._archive_id = identity.archive_id
         self._guard = guard
         self._present_ids: set[str] = set()  # The objects of which the archive may have a file.
         # For each object that the archive lacks, a time at which it had not been committed yet.
@@ -69,12 +71,9 @@ class ObjectSynchronizer:
         await self._copy_pending_objects()
 
     async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
-        """Copy the files without which a restored federation cannot continue, such as reference inputs.
-
-        A failure must not delay the metadata, so it leaves the object to ``synchronize_objects``.
-        """
-        for object_id in filter(None, map(find_referenced_object_id, entries)):
-            with suppress(FedmergeError):
+        """Copy the specs and reference inputs that ``entries`` name, so that those precede their records."""
+        for object_id in filter(None, map(find_configuration_object_id, entries)):
+            with suppress(NotFoundError):  # A later change has deleted the object.
                 if self._is_pending(stored_object := (await read_entry(self._store, object_id))[0]):
                     await self._copy_object(stored_object)
 
@@ -129,7 +128,7 @@ class ObjectSynchronizer:
         deletions = await self._store.list_prefix(DELETION_PREFIX, after_revision=self.erased_revision)
         is_erasure = any(Deletion.decode_stored(e.value).state == "collecting" for e in deletions.entries)
         if is_erasure or time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS:
-            await shipper.ship_changes()  # It raises unless this cluster owns the archive.
+            await shipper.ship_changes()  # It raises if the archive has later metadata.
             await self._list_present_objects()
         present_ids = self._present_ids.copy()
         await self.mirror.refresh()
@@ -137,6 +136,7 @@ class ObjectSynchronizer:
         if deleted_ids or is_erasure:
             await shipper.ship_changes(is_erasure)  # The archived metadata must not name a deleted object.
             await run_for_each(self._archive.delete_object, deleted_ids, _OBJECT_CONCURRENCY)
+            await self._archive.check_identity(self._identity)  # An unmounted directory appears empty.
             self._present_ids -= deleted_ids
         if is_erasure:
             self.erased_revision = deletions.revision
@@ -150,6 +150,7 @@ class ObjectSynchronizer:
             if entry.stored_object.archive_id == self._archive_id
         }
         listed_ids = set(await self._archive.list_directory(OBJECT_DIRECTORY))
+        await self._archive.check_identity(self._identity)
         self._present_ids |= listed_ids
         for object_id in archived_ids - listed_ids:
             with suppress(NotFoundError):

@@ -1,0 +1,17 @@
+"""The stored objects without which a federation cannot continue: a large spec, and reference inputs."""
+
+from fedmerge.metadata.store import Entry
+from fedmerge.rounds.keys import FederationKeys
+from fedmerge.rounds.specs import get_spec_record_key
+
+
+def find_configuration_object_id(entry: Entry) -> str | None:
+    """Return the object that ``entry`` names, if it is the record of such a file."""
+    parts = entry.key.split("/")
+    if len(parts) != 4:
+        return None
+    _, name, _, digest = parts
+    for key in (get_spec_record_key(name, digest), FederationKeys(name).get_reference_key(digest)):
+        if key.path == entry.key:
+            return key.decode_record(entry.value).object_id
+    return None
