@@ -18,3 +18,5 @@ changed the factors of four rounds, and their accuracy by -1 to +2 points.
 **Tests.** In `tests/merge/test_outliers.py`: `test_an_accident_among_three_inputs_hardly_enters_the_merged_weights`,
 `test_a_deliberately_high_rate_that_replaces_the_base_is_not_rejected` and
 `test_another_start_is_discounted_even_if_training_moves_almost_as_far`. The test of an unreported rate is expected to fail.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

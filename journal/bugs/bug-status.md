@@ -5,9 +5,9 @@ never in a release. The [README](../../README.md#known-issues) tells how to avoi
 
 | State | Meaning | Known | New |
 | --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 74 | 219 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 21 | 34 |
-| Open | It has no fix. | 6 | 14 |
+| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 77 | 228 |
+| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 18 | 27 |
+| Open | It has no fix. | 6 | 12 |
 | Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
 | Not a bug | No promise is broken. | | 2 |
 
@@ -34,8 +34,8 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K14 | Logit order and labels were wrong after `catalog add` | Fixed | `tests/torch/test_member_stacks.py::test_logits_follow_the_catalog_whatever_the_size_of_the_classifier`<br>`tests/torch/test_member_stacks.py::test_validation_set_with_other_class_directories_is_renumbered` | [k14-logit-order](k14-logit-order.md) | |
 | K15 | Label counts were stale or from one shard | Fixed | `tests/torch/test_member_streams.py::test_prior_moves_from_the_last_rounds_counts_to_this_rounds`<br>`tests/torch/test_label_counts.py::test_counts_follow_an_endless_distributed_balancing_sampler`<br>`tests/torch/test_member_ranks.py::test_update_depends_on_neither_restarts_nor_the_rank_count`<br>`tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` | [k15-stale-label-counts](k15-stale-label-counts.md), [shards-taken-for-copies](shards-taken-for-copies.md) | The member [declares its sharding](../design/declared-sharding.md). |
 | K16 | A two-step optimizer lost its hooks | Fixed | `tests/torch/test_optimizer_wrappers.py::test_two_step_optimizer_is_clipped` | [k16-two-step-optimizer](k16-two-step-optimizer.md) | |
-| K17 | Long training was rejected, and accidents passed | Partly fixed | `tests/torch/test_training_lengths.py::test_member_with_ten_times_the_epochs_is_merged_in_every_round`<br>`tests/merge/test_outliers.py::test_exploded_normalisation_gains_are_rejected_without_an_honest_majority`<br>`tests/merge/test_outliers.py::test_a_round_in_which_every_input_exploded_is_refused`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` (xfail) | [k17-long-training-and-accidents](k17-long-training-and-accidents.md), [accident-among-three-inputs](accident-among-three-inputs.md) | An unreported wrong rate among three inputs keeps weight. Rejecting by size rejected honest members. |
-| K18 | Huge finite statistics spoiled the model | Partly fixed | `tests/merge/test_outliers.py::test_exploded_statistics_are_rejected`<br>`tests/merge/test_outliers.py::test_discounted_class_means_hardly_move_the_classifier`<br>`tests/properties/test_honest_federations.py::test_a_moderately_scaled_feature_map_costs_at_most_one_point` (xfail) | [k18-huge-statistics](k18-huge-statistics.md) | A discount was added, but a factor of 8 can stay within the honest range. |
+| K17 | Long training was rejected, and accidents passed | Fixed | `tests/torch/test_training_lengths.py::test_member_with_ten_times_the_epochs_is_merged_in_every_round`<br>`tests/merge/test_outliers.py::test_exploded_normalisation_gains_are_rejected_without_an_honest_majority`<br>`tests/merge/test_outliers.py::test_a_round_in_which_every_input_exploded_is_refused`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` | [k17-long-training-and-accidents](k17-long-training-and-accidents.md), [accident-among-three-inputs](accident-among-three-inputs.md) | [screening-evidence](../design/screening-evidence.md) |
+| K18 | Huge finite statistics spoiled the model | Fixed | `tests/merge/test_outliers.py::test_exploded_statistics_are_rejected`<br>`tests/merge/test_outliers.py::test_discounted_class_means_hardly_move_the_classifier`<br>`tests/properties/test_honest_federations.py::test_a_moderately_scaled_feature_map_costs_at_most_one_point` | [k18-huge-statistics](k18-huge-statistics.md) | [screening-evidence](../design/screening-evidence.md) |
 | K19 | Accuracy and confidence fell between rounds | Partly fixed | `tests/merge/classifier/test_accuracy.py::test_confidence_matches_accuracy_whatever_the_scale_of_the_base`<br>`tests/merge/classifier/test_accuracy.py::test_members_that_shrink_their_features_do_not_train_against_ever_longer_rows`<br>`tests/properties/test_absent_members.py::test_exclusive_classes_of_an_absent_member_with_few_samples_lose_at_most_five_points` (xfail) | [k19-classifier-collapse](k19-classifier-collapse.md), [class-offsets](../design/class-offsets.md) | Absent members with few images still lose about 20 points. Five forms of transport were compared. |
 | K20 | Version 1 from independent starts is poor | Fixed | `tests/merge/test_trained_networks.py::test_first_version_from_independent_starts_beats_most_members_of_a_deep_network` | [k20-independent-starts](k20-independent-starts.md) | For a spec with a backbone. |
 | K21 | Spreadsheet syntax became classes or members | Partly fixed | `tests/formats/test_class_list.py::test_line_that_is_probably_no_name_is_refused`<br>`tests/cli/test_user_files.py::test_an_ambiguous_members_file_is_refused_with_its_cause`<br>`tests/end_to_end/test_unusual_documents.py::test_class_names_of_a_spec_file_are_normalized`<br>`tests/end_to_end/test_unusual_documents.py::test_title_of_a_class_file_is_refused` | [k21-malformed-names](k21-malformed-names.md) | A title above free-text names is detected only by its words or an empty line. |
@@ -98,7 +98,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K78 | The model depended on a member's unit order | Partly fixed | `tests/merge/test_unit_order.py::test_permuted_members_give_the_same_model_and_mean_step`<br>`tests/merge/test_unit_order.py::test_both_candidates_are_scored_with_the_same_shares`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) | [k78-unit-order](k78-unit-order.md), [unit-order-far-from-base](unit-order-far-from-base.md) | It still does far from the base. Two other matchings weakened the outlier stage. |
 | K79 | A bias beside a frozen weight ignored importance | Partly fixed | `tests/merge/averaging/test_objective_minimum.py::test_bias_beside_a_frozen_weight_minimizes_the_objective`<br>`tests/merge/averaging/test_objective_minimum.py::test_member_has_no_weight_in_a_row_that_it_lacks`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` | [k79-bias-beside-frozen-weight](k79-bias-beside-frozen-weight.md), [noise-after-restore](noise-after-restore.md) | With under three contributors, privacy noise raises the objective, so both original cases still fail. |
 | K80 | An empty layer failed every merge | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_empty_layer_merges_with_a_permuted_input` | [k80-empty-layer](k80-empty-layer.md) | |
-| K81 | Influence bounds rejected honest members | Partly fixed | `tests/merge/test_outliers.py::test_a_single_class_member_that_lost_the_base_to_weight_decay_keeps_its_weight`<br>`tests/merge/test_outliers.py::test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) | [k81-honest-members-rejected](k81-honest-members-rejected.md), [inputs-without-a-base-set-the-median](inputs-without-a-base-set-the-median.md), [few-learners-are-discounted](few-learners-are-discounted.md) | Honest diagonal updates can still be discounted, and in one case rejected. The rules that were tried also admitted faulty ones. |
+| K81 | Influence bounds rejected honest members | Fixed | `tests/merge/test_outliers.py::test_a_single_class_member_that_lost_the_base_to_weight_decay_keeps_its_weight`<br>`tests/merge/test_outliers.py::test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` | [k81-honest-members-rejected](k81-honest-members-rejected.md), [inputs-without-a-base-set-the-median](inputs-without-a-base-set-the-median.md), [few-learners-are-discounted](few-learners-are-discounted.md) | [screening-evidence](../design/screening-evidence.md) |
 | K82 | Screening rejected honest members | Fixed | `tests/merge/test_outliers.py::test_the_number_of_catalog_rows_in_an_update_discounts_nobody`<br>`tests/merge/test_outliers.py::test_members_of_every_size_keep_their_weight` | [k82-screening-rejects-honest-members](k82-screening-rejects-honest-members.md) | |
 | K83 | Added members stopped all reviews | Fixed | `tests/api/test_version_status.py::test_members_without_a_score_of_the_reference_do_not_raise_the_required_count`<br>`tests/api/test_version_status.py::test_new_members_download_a_reference_that_precedes_their_first_version` | [k83-added-members-stop-reviews](k83-added-members-stop-reviews.md) | |
 | K84 | The operator's actions left wrong statuses | Fixed | `tests/api/test_version_status.py::test_decrease_that_the_operator_approved_leaves_no_tolerance`<br>`tests/api/test_version_status.py::test_rollback_to_a_rollback_withdraws_the_model_that_it_abandons`<br>`tests/api/test_version_status.py::test_removal_of_the_only_member_without_a_report_completes_the_review` | [k84-operator-actions-and-reviews](k84-operator-actions-and-reviews.md) | |
@@ -133,29 +133,21 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding` (intended) |
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` |
 | [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` |
-| [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
-| [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` (xfail) |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
 | [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/recovery` (xfail) |
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/recovery` (xfail) |
 | [Uploads wait for minutes on a node whose large peer packets are dropped](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 | [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` |
-| [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` (one case xfail) |
 
 ### Partly fixed
 
 | Bug | Test |
 | --- | --- |
-| [An accident among three inputs kept too much weight](accident-among-three-inputs.md) | `tests/merge/test_outliers.py::test_an_accident_among_three_inputs_hardly_enters_the_merged_weights`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` (xfail) |
 | [Personalisation fitted augmented copies of its held-out samples](augmented-held-out-samples.md) | `tests/torch/test_personalization.py::test_augmented_copies_of_held_out_samples_are_not_fitted` |
-| [A discount among three inputs exposed a member's buffers](discount-exposes-buffers.md) | `tests/merge/test_rare_changes.py::test_discounted_third_input_does_not_reveal_a_buffer`<br>`tests/merge/test_rare_changes.py::test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third` |
 | [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` (xfail) |
 | [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` (xfail) |
 | [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` No xfail test for a new node id. |
-| [An honest diagonal update was rejected as random weights](honest-diagonal-update-rejected.md) | `tests/properties/test_honest_federations.py::test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` (xfail) |
-| [The discount of another start depended on the inputs' order](input-order-changes-discount.md) | `tests/merge/test_outliers.py::test_only_long_training_explains_weights_that_lost_the_base`<br>`tests/merge/test_outliers.py::test_another_start_is_discounted_if_training_moves_three_base_norms` (xfail) |
-| [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one` (xfail)<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` (xfail) |
 | [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
 | [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/client/test_blinding.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail)<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
@@ -164,7 +156,6 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
 | [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/recovery` (one case xfail) |
-| [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` (xfail) |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
@@ -186,6 +177,15 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
+| [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` |
+| [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` |
+| [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` |
+| [An accident among three inputs kept too much weight](accident-among-three-inputs.md) | `tests/merge/test_outliers.py::test_an_accident_among_three_inputs_hardly_enters_the_merged_weights`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` |
+| [A discount among three inputs exposed a member's buffers](discount-exposes-buffers.md) | `tests/merge/test_rare_changes.py::test_discounted_third_input_does_not_reveal_a_buffer`<br>`tests/merge/test_rare_changes.py::test_two_discounted_inputs_do_not_reveal_the_buffer_of_the_third` |
+| [An honest diagonal update was rejected as random weights](honest-diagonal-update-rejected.md) | `tests/properties/test_honest_federations.py::test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` |
+| [The discount of another start depended on the inputs' order](input-order-changes-discount.md) | `tests/merge/test_outliers.py::test_only_long_training_explains_weights_that_lost_the_base`<br>`tests/merge/test_outliers.py::test_another_start_is_discounted_if_training_moves_three_base_norms` |
+| [Late inputs without a base got the others rejected](inputs-without-a-base-set-the-median.md) | `tests/merge/test_outliers.py::test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one`<br>`tests/merge/test_outliers.py::test_random_weights_are_rejected_beside_only_late_inputs_without_a_base` |
+| [Three kinds of honest update were rejected](rejection-needs-evidence.md) | `tests/merge/test_outliers.py::test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted`<br>`tests/properties/test_honest_federations.py::test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight` |
 | [`Member` hung on an endless loader over an indexed data set](endless-indexed-loader.md) | `tests/torch/test_member_streams.py::test_loss_function_reads_one_epoch_of_an_indexed_loader`<br>`tests/torch/test_member_streams.py::test_sample_count_ends_an_endless_loader_subclass_in_create_update` |
 | [A functional collective deadlocked `start_round`](functional-collective-deadlocks.md) | `tests/torch/test_member_collectives.py::test_functional_collectives_on_first_rank_are_refused`<br>`tests/torch/test_member_collectives.py::test_overload_of_a_collective_on_an_isolated_rank_is_refused` |
 | [Reordered copies with left padding counted as shards](left-padded-copies-count-as-shards.md) | `tests/torch/test_member_shards.py::test_sharding_is_required_unless_the_loader_shows_it` |

@@ -17,3 +17,5 @@ very few elements.
 
 **Tests.** `test_discounted_third_input_does_not_reveal_a_buffer` and `test_running_statistics_of_two_inputs_are_hidden_and_stay_between_them`
 in `tests/merge/test_blinding.py`. The one on two discounted inputs is expected to fail.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

@@ -15,3 +15,5 @@ still keeps its weight.
 A lower bound in the outlier stage has not been tried. It must not discount honest members whose units weight decay has shrunk.
 
 **Test.** `test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` in tests/properties/test_downscaled_inputs.py.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

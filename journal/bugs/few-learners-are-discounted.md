@@ -1,4 +1,4 @@
-# If most members hardly learn, those that do are discounted (open)
+# If most members hardly learn, those that do are discounted
 
 **Found by** seed 5058 of `tests/properties`. In round 1 of seed 31397, the discount costs 47 points.
 
@@ -22,3 +22,5 @@ Only the last keeps the protection. It gains over 5 points in 14 honest rounds, 
 diagonal updates do not contain.
 
 **Test.** `test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` is expected to fail.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

@@ -19,3 +19,5 @@ norm, and some in a network of 8 inputs, where alignment finds a cosine above 0.
 
 **Tests.** In `tests/merge/test_outliers.py`, the two that end in `without_a_gain` and the one on a lone classifier. In `tests/properties`,
 `test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected`.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

@@ -27,3 +27,5 @@ the factor 1 in 2 of the 6 orders of three inputs. No function of s fixes that. 
 `test_a_round_of_multiples_of_the_base_is_refused_but_one_that_grew_as_much_is_not` and
 `test_another_start_is_discounted_even_if_training_moves_almost_as_far` run every order.
 `test_another_start_is_discounted_if_training_moves_three_base_norms` is expected to fail.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

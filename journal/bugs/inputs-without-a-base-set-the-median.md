@@ -22,3 +22,5 @@ input. The first fix accepted it, together with random weights. `test_weight_dec
 
 **Test.** `test_late_inputs_without_a_base_do_not_make_weight_decay_a_fault` and
 `test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones`.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

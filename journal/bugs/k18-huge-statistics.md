@@ -20,3 +20,5 @@ A class with one holder takes that holder's mean.
 **Tests.** In `tests/merge/test_outliers.py`: `test_discounted_class_means_hardly_move_the_classifier`,
 `test_a_scaled_classifier_of_a_diagonal_update_is_discounted`, `test_an_exploded_overconfidence_curve_is_rejected` and
 `test_exploded_statistics_are_rejected`.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

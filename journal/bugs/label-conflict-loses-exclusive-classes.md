@@ -1,4 +1,4 @@
-# A member with unfamiliar images loses its exclusive classes (open)
+# A member with unfamiliar images loses its exclusive classes
 
 **Found by** independent tests of the outlier stage, with inverted images.
 
@@ -19,3 +19,5 @@ rose from 63.8% to 71.3%. It was reverted after an independent review, for these
   to the peers' accuracy. No rule that learns these classes can pass them, because both kinds of member send the same statistics. They are restored.
 
 **Test.** `test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` in `tests/properties` is expected to fail.
+
+**Later.** [Algorithm 4](../design/screening-evidence.md) fixes the remaining case, and its tests pass.

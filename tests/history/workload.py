@@ -9,7 +9,7 @@ import numpy as np
 from fedmerge import Update, create_mlp_spec
 from fedmerge.formats.omission import find_omissible_names, omit_tensors
 from fedmerge.formats.tensor_file import compute_model_digest
-from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, STEP_COUNT_KEY, WEIGHT_PREFIX
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.federations import create_random_update
 
@@ -94,6 +94,8 @@ class FederationSettings:
             update = create_named_update(self.spec, class_names, seed, self.importance)
         # With this key, every version that has a base also has a mean step.
         arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
+        # Random weights without a step count can be rejected as untrained.
+        arrays[STEP_COUNT_KEY] = np.array(100, np.float32)
         if not (self.is_fine_tuned and base_version):
             return Update(arrays, sample_count, base_version)
         base = load_model(base_version)

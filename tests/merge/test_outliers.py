@@ -16,7 +16,12 @@ from fedmerge.formats.update_schema import (
 from fedmerge.importance import ClassStatistics
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.graph import InputReport
-from fedmerge.merge.outliers.labels import ClassSample, compute_conflicts, find_mislabelled_inputs
+from fedmerge.merge.outliers.labels import (
+    ClassSample,
+    compute_conflicts,
+    find_mislabelled_inputs,
+    find_scaled_means,
+)
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.permutation import permute_tensor
 from tests.merge.alignment_support import create_model, create_permutations
@@ -116,14 +121,12 @@ def test_a_faulty_input_is_rejected_with_its_reason(code, options, peer_count):
 
 
 def test_a_large_change_without_a_step_count_is_only_discounted_if_that_protects_the_others():
-    assert get_weight_factor(train_member(0, 6 * STEP, gain=0.1), train_peers(3, gain=0.1)) == 1 / 512
+    assert get_weight_factor(train_member(0, 6 * STEP, gain=0.1), train_peers(3, gain=0.1)) == 2**-18
 
 
-@pytest.mark.parametrize("evidence", [{"step_count": 100}, {"gain": 0.1}])
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 8), (6, 1 / 32)])
-def test_a_large_change_in_the_same_steps_is_discounted_as_that_of_another_optimizer(
-    evidence, peer_count, expected
-):
+@pytest.mark.parametrize(("evidence", "expected"), [({"step_count": 100}, 1 / 32), ({"gain": 0.1}, 2**-11)])
+@pytest.mark.parametrize("peer_count", [2, 6])
+def test_a_large_change_is_discounted_less_with_a_reported_schedule(evidence, peer_count, expected):
     update = train_member(0, 3.3 * STEP, **evidence)
     assert get_weight_factor(update, train_peers(peer_count, **evidence)) == expected
 
@@ -153,11 +156,9 @@ def test_a_change_that_long_training_explains_keeps_its_weight(evidence, peer_ev
     assert_none_is_discounted([train_member(0, 3 * STEP, **evidence), *train_peers(3, **peer_evidence)])
 
 
-@pytest.mark.parametrize(
-    ("peer_count", "expected"), [(5, [1, 1 / 2, 1 / 4, 1 / 8, 1 / 32]), (2, [1, 1 / 2, 1 / 4, 1 / 4, 1 / 8])]
-)
-def test_weight_factor_falls_with_the_change_and_keeps_three_inputs_hidden(peer_count, expected):
-    peers = train_peers(peer_count, step_count=100)
+@pytest.mark.parametrize("peer_count", [2, 5])
+def test_weight_factor_falls_with_the_change(peer_count):
+    peers, expected = train_peers(peer_count, step_count=100), [1, 1 / 2, 1 / 4, 1 / 8, 1 / 32]
     updates = (train_member(0, ratio * STEP, step_count=100) for ratio in (1.3, 1.6, 1.9, 2.3, 3.3))
     assert [get_weight_factor(update, peers) for update in updates] == expected
 
@@ -251,10 +252,10 @@ def test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_w
     assert_none_is_discounted([train_member(0, STEP / 10), *train_peers(3, start=decayed)])
 
 
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, 1 / 16), (5, 1 / 64)])
-def test_a_small_change_is_only_discounted_however_little_the_others_changed(peer_count, expected):
+@pytest.mark.parametrize("peer_count", [2, 5])
+def test_a_small_change_is_only_discounted_however_little_the_others_changed(peer_count):
     peers = train_peers(peer_count, step=STEP / 10, step_count=9, rate=0.1)
-    assert get_weight_factor(train_member(0, STEP / 2, step_count=9, rate=0.1), peers) == expected
+    assert get_weight_factor(train_member(0, STEP / 2, step_count=9, rate=0.1), peers) == 1 / 64
 
 
 @pytest.mark.parametrize("peer_gain", [0.04, 0.0, -0.01])
@@ -270,7 +271,7 @@ def test_random_weights_are_rejected_even_if_training_moves_further(scale):
     assert_rejected([update], train_peers(4, step=25 * STEP, gain=0.8), "outlier_random")
 
 
-@pytest.mark.parametrize(("step_count", "expected"), [(100, (2**-20, 2**-11)), (1000, (1, 1))])
+@pytest.mark.parametrize(("step_count", "expected"), [(100, (2**-20, 2**-20)), (1000, (1, 1))])
 def test_only_long_training_explains_weights_that_lost_the_base(step_count, expected):
     update = train_member(0, start=OTHER_MODEL, gain=0.2, step_count=step_count, rate=0.1)
     peers = train_peers(2, step=9 * STEP, gain=0.1, step_count=100, rate=0.1)
@@ -286,9 +287,9 @@ def test_random_matrices_are_unrelated_although_the_normalisation_gains_agree():
     assert_rejected([update], peers, "outlier_random", spec=NETWORK_SPEC, base_model=base)
 
 
-@pytest.mark.parametrize(("peer_count", "expected"), [(2, [1 / 1024, 1 / 8]), (5, [1 / 1024, 1 / 32])])
-def test_a_tripled_rate_squares_the_discount_of_a_tripled_change(peer_count, expected):
-    peers = train_peers(peer_count, step_count=9, rate=0.1)
+@pytest.mark.parametrize("peer_count", [2, 5])
+def test_a_tripled_rate_squares_the_discount_of_a_tripled_change(peer_count):
+    peers, expected = train_peers(peer_count, step_count=9, rate=0.1), [1 / 1024, 1 / 32]
     updates = (train_member(0, 3 * STEP, step_count=9, rate=rate) for rate in (0.3, 0.1))
     assert [get_weight_factor(update, peers) for update in updates] == expected
 
@@ -320,7 +321,6 @@ def test_an_accident_among_three_inputs_hardly_enters_the_merged_weights(options
     assert abs(measure_retained_change(train_member(0, step_count=9, gain=0.1, **options), peers)) < 0.05
 
 
-@pytest.mark.xfail(reason="Without a reported rate, one of three inputs keeps a least factor.", strict=True)
 def test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights():
     assert abs(measure_retained_change(train_member(0, 3 * STEP), train_peers(2))) < 0.05
 
@@ -336,15 +336,39 @@ def test_another_start_is_discounted_even_if_training_moves_almost_as_far(peer_c
     options = {"step": 12 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
     update = train_member(0, start=OTHER_MODEL, **options)
     min_factor, max_factor = compute_weight_factor_range(update, train_peers(peer_count, **options))
-    assert 0 < min_factor <= max_factor <= 1 / 16
+    assert min_factor == max_factor == 2**-20
 
 
-@pytest.mark.xfail(reason="Alignment can give large unrelated weights a base scale of 0.4.", strict=True)
 def test_another_start_is_discounted_if_training_moves_three_base_norms():
     options = {"step": 20 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
     update = train_member(0, start=OTHER_MODEL, **options)
     _, max_factor = compute_weight_factor_range(update, train_peers(2, **options))
     assert max_factor <= 1 / 16
+
+
+def test_reordered_units_are_no_other_start_if_training_moves_two_base_norms():
+    options = {"step": 13 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
+    permutations = create_permutations(SPEC, np.random.default_rng(0))
+    start = {tensor.name: permute_tensor(BASE[tensor.name], tensor, permutations) for tensor in SPEC.tensors}
+    assert_none_is_discounted([train_member(0, start=start, **options), *train_peers(2, **options)])
+
+
+def test_alignment_does_not_make_some_of_many_unrelated_inputs_look_related():
+    """The inputs' norms lie on both sides of the one above which alignment can imitate an intact base."""
+    starts = (create_model(SPEC, np.random.default_rng(seed)) for seed in range(5))
+    updates = [train_member(seed, (19 + seed) * STEP, start=start) for seed, start in enumerate(starts, 1)]
+    assert_none_is_discounted(updates)
+
+
+def test_an_input_that_learned_sets_the_limit_if_most_inputs_hardly_learn():
+    learners = [train_member(seed, 4 * STEP, step_count=9, gain=gain) for seed, gain in enumerate((0.7, 0.2))]
+    assert_none_is_discounted([*learners, *train_peers(4, step_count=9, gain=0.1)])
+
+
+def test_late_inputs_do_not_lower_the_limit_of_the_current_ones():
+    late = [train_member(seed, step_count=9) for seed in range(3)]
+    peers = train_peers(2, base_version=2, step_count=9)
+    assert_none_is_discounted([*late, *peers], old_bases={0: OldBase(2, BASE)})
 
 
 def test_weight_decay_is_not_rejected_as_random_weights_without_a_gain():
@@ -386,7 +410,7 @@ def test_a_start_from_an_older_model_is_discounted_far_more_than_weight_decay():
     assert 0 < get_weight_factor(update, peers, base_model=base) <= 1 / 512
     decayed = train_member(0, STEP / 4, start={name: 0.6 * a for name, a in base.items()}, **schedule)
     assert get_weight_factor(decayed, peers, base_model=base) == 1 / 16
-    assert get_weight_factor(decayed, peers[:2], base_model=base) == 1 / 8
+    assert get_weight_factor(decayed, peers[:2], base_model=base) == 1 / 16
 
 
 @pytest.mark.parametrize("evidence", [{}, {"gain": 0.9, "step_count": 600, "rate": 0.001}])
@@ -428,7 +452,7 @@ def test_large_coefficients_of_a_feature_map_are_no_fault_if_the_features_are_us
 
 def test_scaled_statistics_get_the_same_discount_among_three_inputs_as_among_more():
     update, peers = scale_arrays(train_member(0), 25, "class_statistics/means"), train_peers(4)
-    assert get_weight_factor(update, peers[:2]) == get_weight_factor(update, peers) == 2**-13
+    assert get_weight_factor(update, peers[:2]) == get_weight_factor(update, peers) == 2**-30
 
 
 def test_discounted_class_means_hardly_move_the_classifier():
@@ -445,6 +469,19 @@ def test_a_class_that_only_a_discounted_input_holds_is_still_recognised():
     logits = CLASS_MEANS @ result.tensors["layers.1.weight"].T + result.tensors["layers.1.bias"]
     assert result.input_reports[update.digest].weight_factor <= 1 / 128
     assert logits.argmax(axis=1).tolist() == list(range(12))
+
+
+def test_scaled_class_means_are_ignored_also_for_exclusive_classes():
+    update = scale_arrays(train_member(0), 8, "class_statistics/means")
+    assert_harmless(update, train_peers(4, classes=range(9)))
+
+
+@pytest.mark.parametrize("name", ["stem_norm.running_mean", "stem_norm.running_var"])
+def test_running_statistics_that_are_eight_times_too_large_are_discounted(name):
+    base = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0))
+    first, *peers = train_peers(4, step=0.1, start=base, spec=NETWORK_SPEC)
+    update = scale_arrays(first, 8, f"weight/{name}")
+    assert 0 < get_weight_factor(update, peers, spec=NETWORK_SPEC, base_model=base) <= 1 / 4
 
 
 def test_a_scaled_classifier_of_a_diagonal_update_is_discounted():
@@ -536,7 +573,6 @@ def test_random_weights_are_rejected_beside_one_input_with_a_base_and_late_ones(
     assert get_weight_factor(update, [*late, *peers], old_bases={0: OldBase(1, None)}) == 0
 
 
-@pytest.mark.xfail(reason="Without a gain, a decayed base resembles random weights.", raises=AssertionError)
 def test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one():
     decayed_base = {name: array / 10 for name, array in BASE.items()}
     update = train_member(0, 5 * STEP, start=decayed_base, base_version=1)
@@ -544,13 +580,25 @@ def test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one():
     assert get_weight_factor(update, peers, old_bases={0: OldBase(1, None)}) > 0
 
 
-@pytest.mark.xfail(
-    reason="No peer shows how much of the base training keeps.", raises=AssertionError, strict=True
-)
 def test_random_weights_are_rejected_beside_only_late_inputs_without_a_base():
     late = [train_member(seed + 1, start=OTHER_MODEL) for seed in range(3)]
     update = train_member(0, start=OTHER_MODEL, base_version=1)
     assert get_weight_factor(update, late, old_bases={0: OldBase(1, None)}) == 0
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        pytest.param({"gain": -0.7, "overconfidence": TRAINED_OVERCONFIDENCE}, 0, id="lost its accuracy"),
+        pytest.param({"gain": 0.1, "overconfidence": TRAINED_OVERCONFIDENCE}, 1, id="accurate"),
+        pytest.param({"step_count": 9}, 1, id="trained"),
+        pytest.param({"start": {name: array / 10 for name, array in BASE.items()}}, 1, id="decayed"),
+    ],
+)
+def test_the_only_input_with_a_base_is_not_rejected_with_a_sign_of_training(options, expected):
+    late = [train_member(seed + 1, start=OTHER_MODEL) for seed in range(3)]
+    update = train_member(0, **{"start": OTHER_MODEL, "base_version": 1, **options})
+    assert get_weight_factor(update, late, old_bases={0: OldBase(1, None)}) == expected
 
 
 def test_a_label_conflict_without_a_third_holder_rejects_nobody():
@@ -594,6 +642,15 @@ def test_a_label_order_is_found_in_class_means_with_as_much_noise_as_signal():
         for index, order in enumerate([rows[::-1], rows, rows])
     }
     assert list(find_mislabelled_inputs(samples, OutlierParameters())) == [0]
+
+
+def test_the_noise_of_rare_classes_does_not_make_their_means_too_long():
+    generator, rows = np.random.default_rng(0), np.arange(20)
+    samples = {
+        index: ClassSample(rows, np.full(20, count), generator.normal(0, count**-0.5, (20, 50)), 50, 20)
+        for index, count in enumerate([0.2, 64.0, 64.0])
+    }
+    assert find_scaled_means(samples, OutlierParameters()) == []
 
 
 def test_the_feature_offsets_of_two_peers_are_no_label_conflict():
@@ -664,6 +721,25 @@ def test_a_label_conflict_does_not_replace_the_classes_of_absent_members():
         train_peers(4, start=base, classes=range(9)),
     )
     assert_harmless(update, peers, base_model=base)
+
+
+def predict_classes(result, class_means):
+    logits = class_means @ result.tensors["layers.1.weight"].T + result.tensors["layers.1.bias"]
+    return logits.argmax(axis=1).tolist()
+
+
+def test_unfamiliar_images_teach_only_new_classes_if_the_base_recognises_the_others():
+    """Classes 0 to 5 are shared, the holders of 6 to 8 are absent, and 9 to 11 are new."""
+    base = merge_members(train_peers(4, classes=range(9))).tensors
+    class_means = np.random.default_rng(1).standard_normal((12, 48))
+    expected_means = np.concatenate([CLASS_MEANS[:9], class_means[9:]])
+    for _ in range(2):  # The second base has learned the new classes.
+        update = train_member(0, start=base, class_means=class_means)
+        peers = train_peers(4, start=base, classes=range(6), overconfidence=TRAINED_OVERCONFIDENCE)
+        result = merge_members([update, *peers], base_model=base)
+        report, base = result.input_reports[update.digest], result.tensors
+        assert (report.weight_factor, "resemble none" in report.message) == (1 / 4, True)
+        assert predict_classes(result, expected_means) == list(range(12))
 
 
 def test_a_label_order_without_a_matching_class_is_harmless():

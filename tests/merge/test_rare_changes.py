@@ -8,7 +8,9 @@ from torch import nn
 from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import permute_tensor
-from fedmerge.torch import derive_spec
+from fedmerge.torch import create_update as create_torch_update
+from fedmerge.torch import derive_spec, load_model
+from fedmerge.torch.model.state import copy_model_arrays
 from tests.merge.released.cases import NETWORK_SPEC, perturb_model
 from tests.merge.test_outliers import scale_arrays, train_member, train_peers
 from tests.support.catalogs import create_class_names
@@ -120,6 +122,30 @@ def test_running_statistics_of_two_inputs_are_hidden_and_stay_between_them(sampl
     own, other, merged = (item.tensors["0.running_mean"] for item in (*updates[:2], result))
     assert compute_explained_shares([merged - own], [other - own]) < 16 / 17
     assert (np.abs(merged - (own + other) / 2) <= np.abs(other - own) / 2 + 1e-4).all()
+
+
+@pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
+def test_two_discounted_inputs_do_not_reveal_the_running_statistics_of_the_third(importance):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(32, 256), nn.BatchNorm1d(256), nn.ReLU(), nn.Linear(256, 4))
+    spec, base, updates = derive_spec(model, torch.zeros(2, 32)), copy_model_arrays(model), []
+    for _ in range(3):
+        load_model(model, base)
+        inputs, labels = 0.5 * torch.randn(32) + 1.5 * torch.randn(512, 32), torch.arange(512) % 4
+        optimizer = torch.optim.SGD(model.train().parameters(), 1e-4)
+        for _ in range(80):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs), labels).backward()
+            optimizer.step()
+        updates.append(create_torch_update(model, [(inputs, labels)], base_model=base, importance=importance))
+    prefixes = ("class_statistics/means", "weight/3.weight")
+    updates[1:] = [scale_arrays(update, 20, p) for update, p in zip(updates[1:], prefixes, strict=True)]
+    result = merge_updates(spec, updates, base_model=base)
+    assert [0 < result.input_reports[u.digest].weight_factor < 2**-6 for u in updates] == [False, True, True]
+    variance = updates[0].tensors["1.running_var"]
+    for name, scale in (("1.running_mean", np.sqrt(variance)), ("1.running_var", variance)):
+        errors = (result.tensors[name] - updates[0].tensors[name]) / scale
+        assert 0.05 < errors.std() < 0.2
 
 
 def test_rows_that_only_a_permuted_late_input_changed_keep_the_base():

@@ -4,7 +4,8 @@ import pytest
 import torch
 from torch import nn
 
-from fedmerge import merge_updates
+from fedmerge import Update, merge_updates
+from fedmerge.formats.update_schema import INPUT_SCALE_KEY
 from fedmerge.torch import derive_spec, load_model
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import copy_model_arrays
@@ -13,8 +14,11 @@ from tests.torch.stream_training import train_batches
 CLASS_COUNT = 10
 
 
-@pytest.mark.parametrize("input_scale", [1, 1 / 4.4, 1 / 255])
-def test_one_member_with_smaller_inputs_does_not_lower_the_accuracy(input_scale):
+@pytest.mark.parametrize(
+    ("input_scale", "reports_scale"),
+    [(1, True), (1 / 4.4, True), (1 / 255, True), (1 / 4.4, False), (1 / 255, False)],
+)
+def test_one_member_with_smaller_inputs_does_not_lower_the_accuracy(input_scale, reports_scale):
     def draw_samples(sample_count):
         labels = torch.randperm(sample_count) % CLASS_COUNT
         return centers[labels] + torch.randn(sample_count, 20), labels
@@ -27,7 +31,9 @@ def test_one_member_with_smaller_inputs_does_not_lower_the_accuracy(input_scale)
         optimizer = torch.optim.AdamW(model.parameters(), 0.005)
         trainer.attach_optimizer(optimizer)
         train_batches(trainer, model.train(), optimizer, batches * 3)
-        return trainer.finish_round(importance="kronecker", noise_seed=0)
+        update = trainer.finish_round(importance="kronecker", noise_seed=0)
+        arrays = {key: a for key, a in update.arrays.items() if reports_scale or key != INPUT_SCALE_KEY}
+        return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
     torch.manual_seed(0)
     centers = torch.randn(CLASS_COUNT, 20)

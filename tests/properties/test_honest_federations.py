@@ -43,7 +43,6 @@ def test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected()
     assert check_seed(5049)[1]["rejection"] == []
 
 
-@pytest.mark.xfail(reason="A diagonal update has no accuracy_gain that excuses its change.", strict=False)
 def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
     federation = Federation(draw_plan(5058))
     reports = federation.merge_updates(federation.train_members()).reports
@@ -156,7 +155,6 @@ def test_a_member_with_inverted_inputs_is_not_rejected(federation):
     assert federation.merge_updates(federation.train_members()).reports[0].rejection_code is None
 
 
-@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
 def test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned(federation):
     first, *others = federation.plan.members
     members = (replace(first, classes=(*first.classes, 12, 13, 14)), *others)
@@ -170,13 +168,11 @@ def test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned(fede
     assert is_correct[is_exclusive].float().mean() > 0.25
 
 
-@pytest.mark.xfail(reason="Its class statistics may have wrong labels, so they are ignored.", strict=False)
 def test_a_member_with_inverted_inputs_keeps_a_quarter_of_its_weight(federation):
     federation.members[0].inputs.neg_()
     assert federation.merge_updates(federation.train_members()).reports[0].weight_factor >= 1 / 4
 
 
-@pytest.mark.xfail(reason="One statistic x 8 can stay within the range of honest inputs.", strict=False)
 def test_a_moderately_scaled_feature_map_costs_at_most_one_point(federation):
     updates, key = federation.train_members(), "feature_map/input_basis"
     update = updates.pop(0)

@@ -14,6 +14,7 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.averaging.substituted_rows import SubstitutedRowContext
 from fedmerge.merge.classifier.layer import supports_discriminant
 from fedmerge.merge.graph import MergePlan, TaskContext
+from fedmerge.merge.outliers.exclusive_classes import hide_unusable_rows
 from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
 from fedmerge.merge.rare_changes import hide_rare_changes
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
@@ -62,7 +63,7 @@ class InputPreparer:
         outliers, indices = context.get_result(self.outlier_key), self._list_accepted_inputs(context)
         factors, plan = outliers["weight_factors"][indices].tolist(), select_inputs(self.plan, indices)
         stored = AlignedInputs(
-            SubsetContext(context, indices),
+            SubsetContext(hide_unusable_rows(context, outliers), indices),
             plan,
             self._parameters,
             normalize_weights([w * f for w, f in zip(compute_size_weights(plan), factors, strict=True)]),

@@ -13,6 +13,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.averaging.batch_norm import hide_statistic
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
 from fedmerge.merge.graph import BASE_INDEX, Rows, TensorReference, select_rows
@@ -134,20 +135,26 @@ def _round_buffer(inputs: AlignedInputs, name: str) -> dict[TensorReference, Arr
     which must fit its weights.
     """
     tensor, indices = inputs.get_tensor_spec(name), np.flatnonzero(find_hiding_inputs(inputs.shares)).tolist()
-    if len(indices) >= MIN_CONTRIBUTOR_COUNT or (len(indices) == 1 and tensor.role != "buffer"):
+    if len(indices) >= MIN_CONTRIBUTOR_COUNT or inputs.is_frozen(name):
         return {}
-    if inputs.is_frozen(name):
-        return {}
-    arrays = [inputs.read_aligned(index, name) for index in indices]
-    pair = np.array([*arrays, inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)][:2], np.float64)
-    first, second = np.where(np.isfinite(pair).all(axis=0), pair / 2, 0)
-    units = np.ldexp(1.0, np.frexp(first - second)[1])
-    midpoint = round_to_dtype(np.rint((first + second) / units) * units, tensor)
+    if len(indices) == 1 and tensor.role != "buffer":
+        arrays = [hide_statistic(inputs, indices[0], name)]
+    else:
+        arrays = _round_midpoint(inputs, indices, name)
     return {
         TensorReference(index, WEIGHT_PREFIX + name): permute_tensor(
-            np.where(first != second, midpoint, array),
+            array,
             tensor,
             {group: np.argsort(order, kind="stable") for group, order in inputs.permutations[index].items()},
         )
         for index, array in zip(indices, arrays, strict=True)
     }
+
+
+def _round_midpoint(inputs: AlignedInputs, indices: Sequence[int], name: str) -> list[Array]:
+    arrays = [inputs.read_aligned(index, name) for index in indices]
+    pair = np.array([*arrays, inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)][:2], np.float64)
+    first, second = np.where(np.isfinite(pair).all(axis=0), pair / 2, 0)
+    units = np.ldexp(1.0, np.frexp(first - second)[1])
+    midpoint = round_to_dtype(np.rint((first + second) / units) * units, inputs.get_tensor_spec(name))
+    return [np.where(first != second, midpoint, array) for array in arrays]

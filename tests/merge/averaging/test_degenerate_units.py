@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedmerge.formats.spec import LayerSpec, ModelSpec, create_mlp_spec
+from fedmerge.formats.update_schema import STEP_COUNT_KEY
 from tests.merge.averaging.support import (
     create_batch_norm_spec,
     create_linear_spec,
@@ -40,7 +41,9 @@ def test_dead_row_does_not_inflate_the_running_variance(importance, dead_count, 
         weight = member["weight/weight"].reshape(6, -1)
         member["weight/variance"] = np.square(weight).sum(axis=1)
         member["weight/mean"] = member["weight/bias"] + 0.1 * weight.sum(axis=1)
+        member[STEP_COUNT_KEY] = np.array(10, np.float32)
     for member in members[:dead_count]:
+        member[STEP_COUNT_KEY] = np.array(1000, np.float32)  # A discount would remove the dead row.
         shrink_row(member, scale)
         member["weight/variance"][0] += 1e-4  # A running average lags behind the weight.
     tensors = merge_with_base(spec, members, base)

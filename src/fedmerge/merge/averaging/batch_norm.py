@@ -4,12 +4,14 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, ModelSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.degenerate_rows import find_degenerate_rows
 from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
-from fedmerge.merge.graph import Arrays
+from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector, sum_floats, sum_rows
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, find_hiding_inputs
 
 
 def get_statistic_names(layer: LayerSpec) -> tuple[str, str]:
@@ -24,6 +26,34 @@ def has_statistics(spec: ModelSpec, layer: LayerSpec) -> bool:
         return False
     shapes = {spec.tensors_by_name[name].shape for name in layer.tensor_names}
     return len(shapes) == 1 and len(shapes.pop()) == 1
+
+
+def round_to_power_of_two(values: Array, max_units: Array) -> Array:
+    """Round each of ``values`` to a multiple of the largest power of 2 up to its entry of ``max_units``."""
+    units = np.ldexp(0.5, np.frexp(max_units)[1])
+    return np.where(max_units > 0, np.rint(values / units) * units, values)
+
+
+def hide_statistic(inputs: AlignedInputs, index: int, name: str) -> Array:
+    """Return the aligned running statistic ``name`` of one input, rounded to about its change from the base.
+
+    The statistic must still fit the input's weights, so the unit is at most half of the standard deviation
+    for a mean, and half of the value for a variance.
+    """
+    layer = next(layer for layer in inputs.plan.spec.layers if name in layer.tensor_names)
+    values = inputs.read_aligned(index, name).astype(np.float64)
+    scales = values
+    if name != layer.running_var and has_statistics(inputs.plan.spec, layer):
+        scales = np.sqrt(inputs.read_aligned(index, get_statistic_names(layer)[1]).astype(np.float64))
+    changes = np.abs(values - inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name).astype(np.float64))
+    rounded = round_to_power_of_two(values, np.minimum(2 * changes, scales / 2))
+    return round_to_tensor(rounded, inputs.get_tensor_spec(name))
+
+
+def hide_predicted_mean(inputs: AlignedInputs, mean: Array, variance: Array) -> Array:
+    """Round a running ``mean`` from the uploaded input means, unless three inputs have similar shares."""
+    is_exposed = sum(find_hiding_inputs(inputs.shares)) < MIN_CONTRIBUTOR_COUNT <= len(inputs.indices)
+    return round_to_power_of_two(mean, np.sqrt(variance) / 2) if is_exposed and inputs.plan.has_base else mean
 
 
 def _read_statistics(inputs: AlignedInputs, batch_norm: LayerSpec) -> tuple[Array, Array]:

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.merge.averaging.batch_norm import get_statistic_names
+from fedmerge.merge.averaging.batch_norm import get_statistic_names, hide_predicted_mean
 from fedmerge.merge.averaging.degenerate_rows import find_degenerate_rows
 from fedmerge.merge.averaging.diagonal import average_tensor, compute_weighted_mean
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
@@ -254,7 +254,8 @@ class FoldedLayer:
             solved_mean = multiply_vector(folded[is_degenerate], input_mean[: self.input_count])
             folded_bias[is_degenerate] += solved_mean - (scale * output_mean)[is_degenerate]
         if self._is_free(mean_name):
-            values[mean_name] = output_mean + self._get_vector(values, self._bias_name)
+            mean = output_mean + self._get_vector(values, self._bias_name)
+            values[mean_name] = hide_predicted_mean(self.inputs, mean, values[variance_name])
         error = folded_bias - self._fold_vectors(values)[1]
         if norm.bias and self._is_free(norm.bias):
             values[norm.bias] += error

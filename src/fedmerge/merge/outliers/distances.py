@@ -1,6 +1,5 @@
 """Compares each input's weights with those of its base, in one streaming pass."""
 
-import math
 from dataclasses import replace
 
 import numpy as np
@@ -16,9 +15,9 @@ from fedmerge.merge.omission import is_omitted
 from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 from fedmerge.merge.permutation import is_identity
 
-NORM, BASE_NORM, DISTANCE, BASE_DISTANCE = range(4)
-"""The columns of a measurement: the root mean squares of w, of its base b, of w - b, and of b minus the
-plan's base. The last three are 0 for an input without a base."""
+NORM, BASE_NORM, DISTANCE, STORED_DISTANCE = range(4)
+"""The columns of a measurement: the root mean squares of w, of its base b, of w - b in the nearer unit order,
+and of w - b in the stored one. The last three are 0 for an input without a base."""
 
 _MAX_SQUARE_SUM = 1e76
 
@@ -30,24 +29,21 @@ def list_base_indices(plan: MergePlan) -> list[int]:
     )
 
 
-def measure_in_nearer_order(inputs: AlignedInputs, names: list[str]) -> tuple[Array, AlignedInputs]:
-    """Measure each input aligned or unaligned, whichever is nearer its base. Also return it in that order.
+def measure_in_nearer_order(inputs: AlignedInputs, names: list[str]) -> Array:
+    """Return the float64 measurements (K, 4) of the tensors ``names``, taken as one vector.
 
     Inputs are aligned to the first one. If that is broken, its units mislead the matching of the others.
     """
-    aligned = _measure_parameters(inputs, names)
-    if all(is_identity(order) for by_group in inputs.permutations for order in by_group.values()):
-        return aligned, inputs
-    unaligned = _measure_parameters(replace(inputs, permutations=[{}] * len(aligned)), names)
-    is_nearer = aligned[:, DISTANCE] < unaligned[:, DISTANCE]
-    permutations = [inputs.permutations[index] if is_nearer[index] else {} for index in inputs.indices]
-    return np.where(is_nearer[:, None], aligned, unaligned), replace(inputs, permutations=permutations)
+    aligned = stored = _measure_parameters(inputs, names)
+    if not all(is_identity(order) for by_group in inputs.permutations for order in by_group.values()):
+        stored = _measure_parameters(replace(inputs, permutations=[{}] * len(aligned)), names)
+    is_nearer = aligned[:, DISTANCE] < stored[:, DISTANCE]
+    return np.column_stack([np.where(is_nearer[:, None], aligned, stored), stored[:, DISTANCE]])
 
 
 def _measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
-    """Return the float64 measurements (K, 4) of the tensors ``names``, taken as one vector."""
-    plan = inputs.plan
-    sums = np.zeros((len(plan.inputs), 4))
+    """Return the first three columns, in the unit order of ``inputs``."""
+    sums = np.zeros((len(inputs.indices), 3))
     for name in names:
         sums += _sum_squares(inputs, name)
     return np.sqrt(sums / sum(inputs.get_tensor_spec(name).element_count for name in names))
@@ -69,8 +65,8 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
         return sum_squares_and_distance(values, base)
 
     def compare_with_base(index: int) -> Array:
-        """Return ‖w‖² and ‖w - b‖², saturated. The base b of a base is the plan's; without one, b = w."""
-        base_index = plan.get_base_index(index) if index >= 0 else BASE_INDEX if plan.has_base else None
+        """Return ‖w‖² and ‖w - b‖², saturated. For a base, or an input without one, b = w."""
+        base_index = plan.get_base_index(index) if index >= 0 else None
         sums = np.zeros(2)
         for rows in list_streaming_blocks(*get_matrix_shape(tensor)):
             sums += compare_rows(index, base_index, rows)
@@ -86,27 +82,25 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
     indices = [*(index for index in inputs.indices if index not in unchanged), *list_base_indices(plan)]
     sums = dict(zip(indices, map_in_parallel(compare_with_base, indices, tensor.element_count), strict=True))
     sums |= {index: np.array([sums[base_index][0], 0.0]) for index, base_index in unchanged.items()}
-    result = np.zeros((len(plan.inputs), 4))
+    result = np.zeros((len(plan.inputs), 3))
     for index, row in enumerate(result):
         row[NORM] = sums[index][0]
         if (base_index := plan.get_base_index(index)) is not None:
-            row[DISTANCE], (row[BASE_NORM], row[BASE_DISTANCE]) = sums[index][1], sums[base_index]
+            row[DISTANCE], row[BASE_NORM] = sums[index][1], sums[base_index][0]
     return result
 
 
 def measure_running_statistics(inputs: AlignedInputs, layer: LayerSpec) -> Array:
-    """Return the measurements (K, 4) of one number: the root mean square activation √mean(μ² + var)."""
+    """Return mean(μ²) and mean(var) of each input and of its base, as (2, K, 2)."""
 
-    def measure_activation(index: int) -> float:
+    def measure_moments(index: int) -> Array:
         keys = (WEIGHT_PREFIX + name for name in get_statistic_names(layer))
         mean, variance = (inputs.context.read_tensor(index, key).astype(np.float64) for key in keys)
-        return math.sqrt(min((dot_all(mean, mean) + sum_floats(variance)) / mean.size, _MAX_SQUARE_SUM))
+        sums = np.array([dot_all(mean, mean), sum_floats(variance)])
+        return np.asarray(np.minimum(sums / mean.size, _MAX_SQUARE_SUM))
 
     plan = inputs.plan
-    base_norms = {index: measure_activation(index) for index in list_base_indices(plan)}
-    measurements = np.zeros((len(plan.inputs), 4))
-    for index, row in enumerate(measurements):
-        row[NORM] = measure_activation(index)
-        if (base_index := plan.get_base_index(index)) is not None:
-            row[BASE_NORM], row[DISTANCE] = base_norms[base_index], abs(row[NORM] - base_norms[base_index])
-    return measurements
+    moments: dict[int | None, Array] = {None: np.zeros(2)}
+    moments |= {index: measure_moments(index) for index in (*list_base_indices(plan), *inputs.indices)}
+    pairs = [(moments[index], moments[plan.get_base_index(index)]) for index in inputs.indices]
+    return np.array(pairs).transpose(2, 0, 1)

@@ -23,6 +23,11 @@ def compute_scale_ratios(scales: Array) -> Array:
     return np.asarray(np.fmax(np.maximum(ratios, 1 / ratios), 1))
 
 
+def compute_shrink_ratios(magnitudes: Array) -> Array:
+    """Return max(m / x, 1) for the first layer's input ``magnitudes`` x (K,) and their median m."""
+    return np.asarray(np.fmax(_compute_median(magnitudes) / np.where(magnitudes > 0, magnitudes, np.nan), 1))
+
+
 def pool_input_scales(scales: Array) -> Arrays:
     """Return the median of ``scales`` with three significant bits as ``input_scale``, if there is one."""
     if math.isnan(median := _compute_median(scales)):

@@ -74,12 +74,18 @@ def find_mislabelled_inputs(
     return {key: value / parameters.max_label_conflict for key, value in conflicts.items() if value > limit}
 
 
-def matches_other_classes(samples: Mapping[int, ClassSample], key: int) -> bool:
-    """Return whether most class means of ``samples[key]`` match another class of the other samples.
+class Resemblance(NamedTuple):
+    """What the distances from an input's class means to those of its peers say about a label conflict."""
 
-    A match is less than half as far as the second nearest class. Unfamiliar images also cause a conflict, but
-    they are about equally far from several classes.
-    """
+    has_matching_classes: bool
+    """Most means match another class: it is less than half as far as the second nearest."""
+    is_unfamiliar: bool
+    """Most are about equally far from two classes, although the base tells the peers' classes apart."""
+
+
+def compare_with_peers(
+    samples: Mapping[int, ClassSample], key: int, parameters: OutlierParameters
+) -> Resemblance:
     sample, peers = samples[key], [item for peer_key, item in samples.items() if peer_key != key]
     rows = np.unique(np.concatenate([peer.rows for peer in peers]))
     counts, means = np.zeros(rows.size), np.zeros((rows.size, sample.means.shape[1]))
@@ -87,13 +93,29 @@ def matches_other_classes(samples: Mapping[int, ClassSample], key: int) -> bool:
         counts[rows.searchsorted(peer.rows)] += peer.counts
         means[rows.searchsorted(peer.rows)] += peer.counts[:, None] * peer.means
     means /= counts[:, None]
-    match_count = 0
+    match_count = ambiguous_count = 0
     for row, mean in zip(sample.rows, sample.means, strict=True):
         differences = means - mean
         squared_distances = dot_rows(differences, differences)
         nearest, second = np.argsort(squared_distances, kind="stable")[:2]
         match_count += rows[nearest] != row and 4 * squared_distances[nearest] < squared_distances[second]
-    return bool(2 * match_count > sample.rows.size)
+        ambiguous_count += 2 * squared_distances[nearest] > squared_distances[second]
+    accurate_count = sum(peer.base_accuracy > 2 * parameters.significant_gain for peer in peers)
+    is_unfamiliar = 2 * ambiguous_count > sample.rows.size and 2 * accurate_count > len(peers)
+    return Resemblance(bool(2 * match_count > sample.rows.size), bool(is_unfamiliar))
+
+
+def find_scaled_means(samples: Mapping[int, ClassSample], parameters: OutlierParameters) -> list[int]:
+    """Return the ``samples`` of one base whose class means are far longer than the median sample's."""
+    samples = {key: sample for key, sample in samples.items() if len(sample.means)}
+    squares = {key: dot_all(item.means, item.means) / len(item.means) for key, item in samples.items()}
+    ratio = parameters.max_class_mean_ratio
+    limit = ratio * ratio * statistics.median_high(squares.values() or [0.0])
+    # The means of few samples are longer by their noise.
+    noises = {
+        key: item.variance * sum_floats(1 / item.counts) / len(item.means) for key, item in samples.items()
+    }
+    return [key for key in samples if squares[key] - 2 * noises[key] > limit > 0]
 
 
 def compute_conflicts(samples: Mapping[int, ClassSample], parameters: OutlierParameters) -> dict[int, float]:

@@ -15,13 +15,15 @@ class OutlierParameters:
     """A learning rate above this multiple of the median may be that of another optimizer."""
     significant_gain: float = 0.2
     """A difference in ``accuracy_gain`` that neither noise nor a member's class mix explains."""
-    min_private_weight_factor: float = 1 / 4
-    """For the three most typical inputs, if only the size of the change is unusual."""
 
     max_magnitude_ratio: float = 30.0
     """For the scale of a layer's parameters or activations, or of a buffer, over the round's median."""
 
     max_label_conflict: float = 1 / 3
     """A larger conflict is discounted, and above twice this value the class statistics are ignored."""
+    unfamiliar_weight_factor: float = 1 / 4
+    """For a conflict that unfamiliar images explain. It is the least factor that still hides other inputs."""
+    max_class_mean_ratio: float = 4.0
+    """Class statistics are ignored if their means are this much longer than the median input's."""
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6

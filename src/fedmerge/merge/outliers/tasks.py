@@ -14,6 +14,7 @@ from fedmerge.formats.update_schema import (
     LEARNING_RATE_KEY,
     NOISE_VARIANCE_KEY,
     STEP_COUNT_KEY,
+    WEIGHT_PREFIX,
 )
 from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
@@ -21,10 +22,25 @@ from fedmerge.merge.averaging.components import list_components
 from fedmerge.merge.averaging.folding import divide_or_default
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.graph import Arrays, InputReport, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.graph import (
+    BASE_INDEX,
+    Arrays,
+    InputReport,
+    MergePlan,
+    Task,
+    TaskContext,
+    TensorReference,
+)
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 from fedmerge.merge.outliers.distances import BASE_NORM, DISTANCE, NORM, list_base_indices
-from fedmerge.merge.outliers.input_scales import compute_scale_ratios, pool_input_scales
+from fedmerge.merge.outliers.evidence import Measurements
+from fedmerge.merge.outliers.exclusive_classes import USABLE_ROWS_PREFIX
+from fedmerge.merge.outliers.faults import create_report
+from fedmerge.merge.outliers.input_scales import (
+    compute_scale_ratios,
+    compute_shrink_ratios,
+    pool_input_scales,
+)
 from fedmerge.merge.outliers.measurements import (
     list_class_measurement_reads,
     list_measurement_reads,
@@ -32,16 +48,13 @@ from fedmerge.merge.outliers.measurements import (
     measure_component,
 )
 from fedmerge.merge.outliers.parameters import OutlierParameters
-from fedmerge.merge.outliers.weight_factors import (
-    Measurements,
-    compute_step,
-    compute_weight_factors,
-    create_report,
-)
+from fedmerge.merge.outliers.relation import measure_base_relation
+from fedmerge.merge.outliers.weight_factors import compute_step, compute_weight_factors
 from fedmerge.merge.permutation import get_tensor_groups
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
 
+_CLASSES_KEY = "outliers/classes"
 _SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
 
 
@@ -69,9 +82,10 @@ def build_outlier_tasks(
             if list_classifier_reads(plan, layer):
                 measure = partial(measure_class_statistics, layer=layer, parameters=parameters)
                 statistics = tuple(list_class_measurement_reads(plan, layer))
-                tasks.append(
-                    Task("outliers/classes", partial(_run_measurement, plan, None, (), measure), statistics)
-                )
+                names = layer.tensor_names if plan.has_base else ()
+                base = tuple(TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in names)
+                function = partial(_run_measurement, plan, None, (), measure)
+                tasks.append(Task(_CLASSES_KEY, function, statistics + base, unlikely_reads=frozenset(base)))
     keys = tuple(task.key for task in tasks)
     reads = tuple(
         TensorReference(index, key)
@@ -79,9 +93,17 @@ def build_outlier_tasks(
         for key in (ACCURACY_GAIN_KEY, INPUT_SCALE_KEY, LEARNING_RATE_KEY, STEP_COUNT_KEY, NOISE_VARIANCE_KEY)
         if key in summary.keys
     )
-    function = partial(_weigh_inputs, plan, parameters, keys)
     likely_result = {"weight_factors": np.ones(len(plan.inputs)), "step": np.array(1.0)}
-    return [*tasks, Task("outliers", function, reads, keys, likely_result=likely_result)]
+    return [
+        *tasks,
+        Task(
+            "outliers",
+            partial(_weigh_inputs, plan, parameters, keys),
+            reads,
+            keys,
+            likely_result=likely_result,
+        ),
+    ]
 
 
 def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
@@ -120,7 +142,9 @@ def _weigh_inputs(
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
     step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
-    return pooled_scale | {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+    classes = context.get_result(_CLASSES_KEY) if _CLASSES_KEY in keys else {}
+    usable_rows = {name: mask for name, mask in classes.items() if name.startswith(USABLE_ROWS_PREFIX)}
+    return pooled_scale | usable_rows | {"weight_factors": factors, "faults": faults, "step": np.array(step)}
 
 
 def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
@@ -136,7 +160,7 @@ def _read_scalars(plan: MergePlan, context: TaskContext, key: str) -> Array:
 def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskContext) -> Measurements:
     read_scalars = partial(_read_scalars, plan, context)
 
-    def read_class_result(name: str, dtype: type) -> Array:
+    def read_result(name: str, dtype: type) -> Array:
         return next((result[name] for result in results if name in result), np.zeros(len(plan.inputs), dtype))
 
     def concatenate_results(name: str) -> Array:
@@ -150,10 +174,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
     # The classifier's change depends on the number of classes that a member stocks.
     is_hidden = ~is_classifier | is_classifier.all()
     # The gains of normalisation layers are near 1 even in unrelated models.
-    hidden, matrices = squares[is_hidden], squares[is_hidden & has_matrix]
-    matrix_squares, base_squares = sum_rows(matrices[..., NORM]), sum_rows(matrices[..., BASE_NORM])
-    products = (matrix_squares + base_squares - sum_rows(matrices[..., DISTANCE])) / 2
-    base_scales = divide_or_default(products, base_squares, 1.0)
+    hidden, is_matrix = squares[is_hidden], is_hidden & has_matrix
     magnitudes = np.concatenate([layers[..., [NORM, BASE_NORM]], activations, buffers])
     layer_floors = np.where(has_matrix, np.sqrt(row_counts / sizes), 1)
     ages = np.array([summary.age for summary in plan.inputs])
@@ -162,6 +183,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         base_magnitudes=magnitudes[..., BASE_NORM],
         magnitude_floors=np.r_[layer_floors, np.ones(len(activations)), np.full(len(buffers), np.inf)],
         is_activation=np.repeat([False, True, False], [len(layers), len(activations), len(buffers)]),
+        statistics=concatenate_results("statistics"),
         norms=np.sqrt(sum_rows(squares[..., NORM])),
         base_norms=np.sqrt(sum_rows(squares[..., BASE_NORM])),
         hidden_norms=np.sqrt(sum_rows(hidden[..., NORM])),
@@ -171,14 +193,15 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         squared_distances=divide_or_default(hidden[..., DISTANCE], row_fractions[is_hidden], 0.0)
         / (np.square(1 + ages) * (1 + _read_noise_variances(plan, context))),
         squared_base_norms=hidden[..., BASE_NORM],
-        base_scales=base_scales,
-        matrix_base_norms=np.sqrt(base_squares),
-        orthogonal_norms=np.sqrt(np.maximum(matrix_squares - base_scales * products, 0)),
-        label_excesses=read_class_result("label_excesses", float),
-        has_matching_classes=read_class_result("has_matching_classes", bool),
-        has_single_class=read_class_result("has_single_class", bool),
-        base_accuracies=np.fmax(read_class_result("base_accuracies", float), 0),
+        relation=measure_base_relation(plan.spec, squares[is_matrix], sizes[is_matrix]),
+        label_excesses=read_result("label_excesses", float),
+        has_matching_classes=read_result("has_matching_classes", bool),
+        is_unfamiliar=read_result("is_unfamiliar", bool),
+        has_scaled_means=read_result("has_scaled_means", bool),
+        has_single_class=read_result("has_single_class", bool),
+        base_accuracies=np.fmax(read_result("base_accuracies", float), 0),
         input_scale_ratios=compute_scale_ratios(read_scalars(INPUT_SCALE_KEY)),
+        input_shrink_ratios=compute_shrink_ratios(read_result("data_magnitudes", float)),
         ages=ages,
         sample_counts=np.array([summary.sample_count for summary in plan.inputs], np.float64),
         step_counts=read_scalars(STEP_COUNT_KEY),

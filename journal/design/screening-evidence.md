@@ -1,0 +1,95 @@
+# Screening by tests with a known error, instead of thresholds
+
+**Problem.** Eight wrong answers of the [outlier stage](outlier-stage.md) had `xfail` tests or none. Each earlier fix had moved a threshold, and
+traded one of them for another. I saved the updates of 164 federations of `tests/properties` (seeds 60000 to 60159, and 5049, 5058, 5116 and 31397):
+656 rounds with 2,815 updates. On 80 of them, one member also trained rounds 1 and 3 with four times its rate, with inverted or shuffled input
+features, and with shifted or permuted labels. All figures here are from those, so they are tuning figures.
+[docs/internals/influence.md](../../docs/internals/influence.md) has the rules, and figures from other seeds.
+
+## Does an input contain its base?
+
+A fixed cosine of 0.37 decided that. It rejected a decayed base at 0.13, which is 9 standard deviations above chance in the stored unit order. And it
+accepted unrelated weights, to which alignment gave a base scale of 0.4. The fault was to mix both orders in one number.
+
+`relation.py` has one bound for both: the best of P orders of independent weights stays below σ √(9 + 2 ln P), and the stored order has P = 1. It needs
+no peer, so it also works beside late inputs without a base, and no longer depends on the inputs' order. It replaced the cosine, a special
+case for a lone classifier, the formula for another start's excess, and that formula's limit of 6.25 base norms.
+
+| Wrong guess | What showed it | Now |
+| --- | --- | --- |
+| Significance is enough | Reasoning only: with 10⁸ weights, any common structure of trained weights is significant | Also a cosine of 0.1 |
+| No significant base means another start | An honest linear model of seed 60091 moved 2.3 base norms, where 3 σ is half the base | The base must have been visible |
+| Each input can be judged alone | Reasoning only: if all are unrelated, those just too large for the test keep the base scale that alignment gave them, and look typical | Only a significant base counts as kept |
+| The SDK should report a digest of its start | Not built. `Member` loads the base itself, and adds momentum to it. The mistake is made by code that cannot report it. | |
+
+## The limit of the change
+
+The change in points, summed over the rounds, and the number of honest updates with a factor of ¼ or less. "Unreported" has three inputs without
+a step count or a rate, one of them at four times its rate.
+
+| Variant, each by itself | Honest, 656 rounds | Strongly discounted | Rate x 4, 145 rounds | Unreported, 145 rounds |
+| --- | --- | --- | --- | --- |
+| Before | 0 | 87 | 0 | 0 |
+| No discount at all | +44, worst round -27 | 0 | +64, worst -6 | +19, worst -9 |
+| **No least factor among three inputs** | -0.5 | 87 | -0.8 | -12, worst -2.5 |
+| A least factor only with a reported rate | +0.7 | 87 | -0.9 | -12 |
+| **The median weighted by the gain** | +19 | 84 | 0 | -0.7 |
+| The last but two, the last, a steeper discount without a rate, and a limit of 1.5 | +52 | 59 | +10 | -9, worst -9 |
+
+On these small tasks, four times the rate is often the better rate, so they show what a discount costs, not what it protects. The limit stayed 1.25,
+because on the benchmark's tasks a harmful tripled rate [moves as little as 1.8 times as far](outlier-stage.md).
+
+The least factor existed to hide the other two inputs, which rounding now does, so it is deleted. That alone left 9% of a tripled change
+in the merged weights even at the factor 1/64, where the share explains 3%. So an input without a schedule gets the discount of a high rate above twice its limit.
+
+Seed 60088 lost 18 points to discounts, because two late inputs entered the median with the half of their change that the merge applies. They now count in full.
+
+**No rule can leave every honest input undiscounted.** Another optimizer or ten times the steps gives the same update as a wrong rate, and does the same harm
+to the mean. Of the 72 honest rounds with a strong discount, the discount cost 0.5 points on average, from -18 to +27, before these changes.
+
+## One statistic times 8
+
+I scaled each statistic of one member in 8 federations. Only class means (up to 25 points), feature maps (12), running means (23) and, with diagonal importance,
+running variances (7) did harm. They passed because a magnitude below 1 was never unusual, and because a discounted input's exclusive classes keep their means.
+
+| Measure, over the round's median | Honest: 99%, largest | Times 8: median | Chosen |
+| --- | --- | --- | --- |
+| Length of the class means | 1.27, 1.97 | 8 | Ignore the statistics above 4 |
+| The move that the feature map predicts, at least one deviation | 2.7, 489 | 2.7 | Yes, on a trained base and with the change as an allowance |
+| Running means, at least half a deviation | 1.75, 5.6 | 6.8 | Yes |
+| Running variances | 2.3, 7.0 | 8 | Yes |
+| The map of the mean feature against the classifier's Kronecker input mean, in deviations; absolute | 0.18, 0.48 | 1.4 | No: it is the sharpest, but diagonal updates lack it |
+
+The first version tested the move on every base, and gave the three learners of seed 5058 factors down to 2⁻²⁰. Members with a single class caused other
+false discounts, and are exempt. In a second sweep of 16 federations, the remaining losses of over 5 points were in one of four single-class members, where dropping
+any member moves the accuracy by as much. One map cost 5 points without a discount.
+
+## Unfamiliar images
+
+[The earlier attempt](../bugs/label-conflict-loses-exclusive-classes.md) kept the exclusive classes of every conflicting input, also with wrong labels. The missing
+condition was a base on which wrong labels would have shown. With a conflict above ⅔, these inputs had a median ratio above ½ between the squared distances
+to the nearest and the second nearest class:
+
+| The peers' base accuracy | Inverted or shuffled features | Wrong labels |
+| --- | --- | --- |
+| Above 0.4 | 100 of 106 | 9 of 108 |
+| Below | 68 of 71 | 15 of 69 |
+
+So only the first row counts as unfamiliar. Such an input keeps ¼, and a view hides its other classes from the classifier. Against ignoring it, the accuracy on ordinary
+test images changed by 0.0 points on average in 101 such rounds (worst -6.7), and by +0.2 in the 12 with wrong labels (worst -5.8).
+
+**The rest is undecidable.** A member with wrong labels whose true classes nobody else holds has the same images, labels and statistics as one whose products
+look different. Learning its exclusive classes is right for the second. For the first it renames products that the model would not know otherwise, as any member
+without shared classes can.
+
+## Inputs that are 255 times smaller
+
+[The reported scale](input-scale.md) is missing in updates of a `loss_function` or an earlier SDK. The first layer's Kronecker factor has the same information, and
+weight decay cannot shrink it. That note dismissed it because diagonal updates and frozen layers lack it. But neither folds a BatchNorm, which I take to be the cause of the
+harm. It only discounts, because a hand-written spec may list another layer first.
+
+## The running statistics of the only undiscounted input
+
+They cannot be mixed with the base's, which fit other weights. They are rounded to about their change, but to at most half a deviation, or half the variance.
+With Kronecker importance that was not enough: the published mean is predicted from the uploaded input means, which are exact. With fewer than three similar shares it is
+rounded too, and β compensates, so the function in eval mode is the same.
