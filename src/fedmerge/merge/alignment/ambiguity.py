@@ -4,14 +4,14 @@ A match is *ambiguous* if another unit of the base is nearer than the assigned o
 units, that does not depend on the order in which a member stored them.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_margins
 from fedmerge.merge.alignment.pinning import get_movable_key, get_own_base_index
-from fedmerge.merge.alignment.tasks import MOVABLE_KEY, Locations, read_permutations
+from fedmerge.merge.alignment.tasks import AMBIGUITY_KEY, MOVABLE_KEY, Locations, read_permutations
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import gather_units
 
@@ -41,8 +41,19 @@ def find_ambiguous_units(
     return {"is_ambiguous": is_ambiguous}
 
 
-def find_ambiguous_inputs(keys: Sequence[str], min_fraction: float, context: TaskContext) -> Arrays:
-    """Mark the inputs with more than ``min_fraction`` of ambiguous units; return nothing if there is none."""
-    mask = np.concatenate([context.get_result(key)["is_ambiguous"] for key in keys], axis=1)
+def find_ambiguous_inputs(keys: Mapping[str, str], min_fraction: float, context: TaskContext) -> Arrays:
+    """Mark the inputs with more than ``min_fraction`` of ambiguous units; return nothing if there is none.
+
+    ``keys`` is by group. In the later stages, an input is movable in each group that has an ambiguous unit.
+    """
+    masks = {group: context.get_result(key)["is_ambiguous"] for group, key in keys.items()}
+    mask = np.concatenate(list(masks.values()), axis=1)
     is_ambiguous = mask.sum(axis=1) > min_fraction * mask.shape[1]
-    return {"is_ambiguous": is_ambiguous} if is_ambiguous.any() else {}
+    movable = {get_movable_key(group): item.any(axis=1) for group, item in masks.items() if item.any()}
+    return {"is_ambiguous": is_ambiguous, **movable} if is_ambiguous.any() else {}
+
+
+def decide_realignment(min_fraction: float, context: TaskContext) -> Arrays:
+    """Return an empty result unless ``min_fraction`` of the inputs have many ambiguous units."""
+    is_ambiguous = context.get_result(AMBIGUITY_KEY).get("is_ambiguous", np.zeros(1, np.bool_))
+    return {"is_ambiguous": is_ambiguous} if is_ambiguous.sum() >= min_fraction * is_ambiguous.size else {}

@@ -13,7 +13,7 @@ class AlignmentParameters:
     min_moved_fraction: float = 0.25
     """Realignment runs if this fraction of the inputs had more than this fraction of their units moved.
 
-    With a base, it also limits the fraction of an input's matches that may be ambiguous.
+    With a base, the units with an ambiguous match count instead of the moved ones.
     """
 
     defer_refinement: bool = False

@@ -17,8 +17,8 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.alignment import ambiguity, distances
 from fedmerge.merge.alignment import tasks as functions
-from fedmerge.merge.alignment.ambiguity import find_ambiguous_inputs, find_ambiguous_units
 from fedmerge.merge.alignment.attachments import Step, list_steps
 from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
@@ -78,18 +78,30 @@ class Alignment:
 
 
 def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: AlignmentParameters) -> Alignment:
-    """Return the tasks that align every input; none without a group, or for a single input that is not late.
-
-    A late input is combined with the base, so it needs the base's unit order even if it is the only one.
-    """
+    """Return the tasks that align every input; none without a group, or for a single input without a base."""
     forward_steps, refinement_steps = list_steps(plan.spec)
-    input_count = len(plan.inputs)
-    is_rebased = plan.has_base and any(item.age for item in plan.inputs)
-    if (input_count < 2 and not is_rebased) or not refinement_steps:
+    if (len(plan.inputs) < 2 and not plan.has_base) or not refinement_steps:
         return Alignment((), {})
     schedule = _Schedule(plan, shares, refinement_steps)
     schedule.add_pinning(refinement_steps)
+    if len(plan.inputs) == 1 and not plan.inputs[0].age:
+        result_keys = schedule.add_single_input(forward_steps + refinement_steps)
+    else:
+        result_keys = _add_stages(schedule, plan, forward_steps, refinement_steps, parameters)
+    keys = tuple(result_keys.values())
+    moved = Task(MOVED_KEY, partial(functions.find_moved_groups, keys), dependencies=keys)
+    return Alignment((*schedule.tasks, moved), result_keys)
 
+
+def _add_stages(
+    schedule: "_Schedule",
+    plan: MergePlan,
+    forward_steps: tuple[Step, ...],
+    refinement_steps: tuple[Step, ...],
+    parameters: AlignmentParameters,
+) -> dict[str, str]:
+    """Return the keys of the final permutations, by group."""
+    input_count = len(plan.inputs)
     # A refinement step waits for later groups. Without them, each group runs through the stages on its own.
     sweep_count = plan.settings.realignment_count if input_count > 1 else 0
     is_deferred = parameters.defer_refinement and sweep_count > 0 and not plan.has_base
@@ -97,7 +109,6 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
     if plan.has_base:
         schedule.add_stage("own-base", steps, range(input_count), None, matches_own_base=True)
         schedule.add_ambiguity_check(refinement_steps, parameters.min_moved_fraction)
-    if plan.has_base:
         schedule.add_stage("base", steps, [0], None)
     start = 1
     while start < input_count:
@@ -111,9 +122,7 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
         schedule.add_decision(result_keys, parameters.min_moved_fraction)
         schedule.add_sweeps([steps] * sweep_count, parameters.fold_count)
         result_keys = schedule.add_final_results(result_keys)
-    keys = tuple(result_keys.values())
-    moved = Task(MOVED_KEY, partial(functions.find_moved_groups, keys), dependencies=keys)
-    return Alignment((*schedule.tasks, moved), result_keys)
+    return result_keys
 
 
 class _Schedule:
@@ -127,7 +136,6 @@ class _Schedule:
         self._locations: list[dict[str, tuple[str, int]]] = [{} for _ in plan.inputs]
         self._read_keys: dict[str, list[str]] = {}
         self._is_realigning = False
-        self._distant_keys: tuple[str, ...] = ()
         self._ambiguity_keys: tuple[str, ...] = ()
         # One input of a small model takes less than a task, so its tasks are not split by layer.
         self._is_small = 2 * sum(step.cost_seconds for step in refinement_steps) < _TASK_SECONDS
@@ -162,11 +170,6 @@ class _Schedule:
                 inspection_keys.setdefault(group, []).append(key)
         keys = tuple(self._add_separation_test(step, inputs, inspection_keys[step.group]) for step in steps)
         self.tasks.append(Task(MOVABLE_KEY, partial(functions.merge_results, keys), dependencies=keys))
-        if plan.has_base:
-            keys = tuple(dict.fromkeys(chain(*inspection_keys.values())))
-            task = Task(DISTANT_KEY, partial(functions.find_distant_inputs, keys), (), (MOVABLE_KEY, *keys))
-            self._add_conditional_task(task, MOVABLE_KEY)
-            self._distant_keys = (DISTANT_KEY,)
 
     def _add_separation_test(self, step: Step, inputs: Sequence[int], inspection_keys: Sequence[str]) -> str:
         """Return the key of the task that lists the group's movable inputs. ``inputs[0]`` is the anchor."""
@@ -242,16 +245,48 @@ class _Schedule:
                     key, task_steps, inputs[shard::task_count], reference_keys, matches_own_base
                 )
 
+    def add_single_input(self, steps: Sequence[Step]) -> dict[str, str]:
+        """Keep the order of a round's only input, unless it is the base in another order.
+
+        Later inputs from that base are rebased unit by unit, so the version must have the base's order.
+        """
+        stored_keys = self.add_initial_results()
+        self.add_stage("own-base", steps, [0], None, matches_own_base=True)
+        self._add_distance_check(DECISION_KEY, distances.detect_reordering, MOVABLE_KEY)
+        self._is_realigning = True
+        return self.add_final_results(stored_keys)
+
+    def _add_distance_check(
+        self, key: str, decide: Callable[[Sequence[str], TaskContext], Arrays], condition_key: str
+    ) -> None:
+        plan, indices = self._plan, range(len(self._plan.inputs))
+        inputs = dict.fromkeys([*(get_own_base_index(plan, index) for index in indices), *indices])
+        keys = tuple(f"align/distances-{index}" for index in range(len(self._layers)))
+        for task_key, items in zip(keys, self._layers, strict=True):
+            tensors = [tensor for _, tensor in items]
+            locations = self._get_locations(indices, get_tensor_groups(tensors))
+            task = Task(
+                task_key,
+                partial(distances.measure_distances, plan, tensors, locations),
+                _list_weight_reads(inputs, tensors),
+                self._list_dependencies(locations, [condition_key]),
+                len(inputs) * _estimate_streaming_seconds(tensors),
+            )
+            self._add_conditional_task(task, condition_key)
+        self._add_conditional_task(
+            Task(key, partial(decide, keys), (), (condition_key, *keys)), condition_key
+        )
+
     def add_ambiguity_check(self, steps: Sequence[Step], min_fraction: float) -> None:
         """Make the later stages depend on an input with many ambiguous matches; see ``ambiguity.py``."""
         plan, indices = self._plan, range(len(self._plan.inputs))
         inputs = dict.fromkeys([*(get_own_base_index(plan, index) for index in indices), *indices])
-        keys = tuple(f"align/ambiguous/{step.group}" for step in steps)
-        for key, step in zip(keys, steps, strict=True):
+        keys = {step.group: f"align/ambiguous/{step.group}" for step in steps}
+        for step in steps:
             locations = self._get_locations(indices, step.groups)
             task = Task(
-                key,
-                partial(find_ambiguous_units, plan, step, locations),
+                keys[step.group],
+                partial(ambiguity.find_ambiguous_units, plan, step, locations),
                 _list_weight_reads(inputs, (attachment.tensor for attachment in step.attachments)),
                 self._list_dependencies(locations, [MOVABLE_KEY]),
                 step.cost_seconds,
@@ -259,8 +294,12 @@ class _Schedule:
                 has_sparse_reads=True,
             )
             self._add_conditional_task(task, MOVABLE_KEY)
-        function = partial(find_ambiguous_inputs, keys, min_fraction)
-        self._add_conditional_task(Task(AMBIGUITY_KEY, function, (), (MOVABLE_KEY, *keys)), MOVABLE_KEY)
+        function = partial(ambiguity.find_ambiguous_inputs, keys, min_fraction)
+        self._add_conditional_task(
+            Task(AMBIGUITY_KEY, function, (), (MOVABLE_KEY, *keys.values())), MOVABLE_KEY
+        )
+        if len(indices) > 1:
+            self._add_distance_check(DISTANT_KEY, distances.find_distant_inputs, AMBIGUITY_KEY)
         self._ambiguity_keys = (AMBIGUITY_KEY,)
 
     def add_sweeps(self, sweeps: Sequence[Sequence[Step]], fold_count: int) -> None:
@@ -282,7 +321,7 @@ class _Schedule:
         keys = tuple(initial_keys.values())
         function = partial(functions.decide_realignment, keys, min_moved_fraction)
         if self._ambiguity_keys:
-            function = partial(functions.run_conditionally, AMBIGUITY_KEY, function)
+            function = partial(ambiguity.decide_realignment, min_moved_fraction)
         self.tasks.append(Task(DECISION_KEY, function, dependencies=(*keys, *self._ambiguity_keys)))
         self._is_realigning = True
         self._locations = [
@@ -312,15 +351,15 @@ class _Schedule:
 
     def _add_reference_task(self, key: str, tensors: _LayerTensors, inputs: Sequence[int]) -> None:
         groups = get_tensor_groups(tensor for _, tensor in tensors)
-        locations, bases = self._get_locations(inputs, groups), [BASE_INDEX] if self._distant_keys else []
+        locations, bases = self._get_locations(inputs, groups), [BASE_INDEX] if self._plan.has_base else []
         task = Task(
             key,
             functions.AverageInputs(self._plan, tensors, locations, self._shares, groups, bool(bases)),
             self._list_input_reads(inputs, tensors) + _list_weight_reads(bases, (t for _, t in tensors)),
-            self._list_dependencies(locations, [MOVABLE_KEY, *self._distant_keys, *self._ambiguity_keys]),
+            self._list_dependencies(locations, [AMBIGUITY_KEY, DISTANT_KEY] if bases else [MOVABLE_KEY]),
             cost_seconds=len(inputs) * _estimate_streaming_seconds(tensor for _, tensor in tensors),
         )
-        self._add_conditional_task(task, AMBIGUITY_KEY if self._ambiguity_keys else MOVABLE_KEY)
+        self._add_conditional_task(task, AMBIGUITY_KEY if bases else MOVABLE_KEY)
 
     def _add_conditional_task(self, task: Task, movable_key: str) -> None:
         condition_key = DECISION_KEY if self._is_realigning else movable_key

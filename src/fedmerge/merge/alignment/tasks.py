@@ -13,7 +13,6 @@ from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import BaseReader, InputReader, compute_references, match_group
 from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key, get_own_base_index
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
-from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
 from fedmerge.merge.permutation import Permutations, create_identity, is_identity
 
@@ -24,10 +23,10 @@ DISTANT_KEY = "align/distant"
 """The task whose result ``is_distant`` (inputs,) marks the inputs that the base replaces in references."""
 
 AMBIGUITY_KEY = "align/ambiguity"
-"""The task whose result is empty if the inputs' matches to their bases are final."""
+"""The task that says, by group, whose matches to their bases are not final. It is empty if all are."""
 
 DECISION_KEY = "align/decision"
-"""The task whose result is empty unless realignment runs."""
+"""The task whose result is empty if the initial permutations are final."""
 
 MOVED_KEY = "align/moved"
 """The task whose result is empty if every final permutation is the identity."""
@@ -57,7 +56,7 @@ class MatchInputs:
     """Runs ``steps`` for each of ``inputs``. ``reference_keys`` is by tensor name, or None for the base.
 
     With ``matches_own_base``, the reference is each input's own base, and the cost is the Euclidean one.
-    With ``needs_ambiguity``, the inputs keep their permutations if the result of ``AMBIGUITY_KEY`` is empty.
+    With ``needs_ambiguity``, only the inputs that the result of ``AMBIGUITY_KEY`` marks are matched.
     """
 
     plan: MergePlan
@@ -75,8 +74,7 @@ class MatchInputs:
                 return flatten_tensor(context.read_tensor(base_index, WEIGHT_PREFIX + name))
             return flatten_tensor(context.get_result(self.reference_keys[name])[name])
 
-        is_final = self.needs_ambiguity and not context.get_result(AMBIGUITY_KEY)
-        movable = {} if is_final else context.get_result(self.movable_key)
+        movable = context.get_result(AMBIGUITY_KEY if self.needs_ambiguity else self.movable_key)
         result = {
             step.group: np.tile(create_identity(step.size), (len(self.inputs), 1)) for step in self.steps
         }
@@ -88,7 +86,7 @@ class MatchInputs:
             for step in self.steps:
                 is_movable = movable.get(get_movable_key(step.group))
                 if is_movable is not None and is_movable[input_index]:
-                    classes = movable.get(get_classes_key(step.group))
+                    classes = context.get_result(self.movable_key).get(get_classes_key(step.group))
                     permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
                 if step.group in permutations:
                     result[step.group][row] = permutations[step.group]
@@ -104,28 +102,20 @@ class AverageInputs:
     inputs: Mapping[int, Locations]
     shares: Sequence[float]
     groups: Sequence[str]
-    replaces_distant_inputs: bool
+    has_base: bool
 
     def __call__(self, context: TaskContext) -> Arrays:
         keys = (get_movable_key(group) for group in self.groups)
-        if context.get_result(MOVABLE_KEY).keys().isdisjoint(keys):
+        if context.get_result(AMBIGUITY_KEY if self.has_base else MOVABLE_KEY).keys().isdisjoint(keys):
             return {}
 
         def read_input(index: int) -> tuple[InputReader, float, Permutations]:
-            if self.replaces_distant_inputs and context.get_result(DISTANT_KEY)["is_distant"][index]:
+            if self.has_base and context.get_result(DISTANT_KEY)["is_distant"][index]:
                 return BaseReader(context, self.plan, BASE_INDEX), self.shares[index], {}
             permutations = read_permutations(context, self.inputs[index])
             return InputReader(context, self.plan, index), self.shares[index], permutations
 
         return compute_references(self.tensors, map(read_input, self.inputs))
-
-
-def find_distant_inputs(inspection_keys: Sequence[str], context: TaskContext) -> Arrays:
-    """Weight factors depend on the alignment, so they cannot keep an outlier out of its references."""
-    items = (item for key in inspection_keys for item in sorted(context.get_result(key).items()))
-    parts = [array.T for name, array in items if name.startswith("distances/")]
-    squares = sum_rows(np.concatenate(parts).astype(np.float64, order="C"))
-    return {"is_distant": squares > 4 * np.sort(squares)[squares.size // 2]}
 
 
 def stack_permutations(group: str, size: int, inputs: Sequence[Locations], context: TaskContext) -> Arrays:
@@ -137,7 +127,7 @@ def stack_permutations(group: str, size: int, inputs: Sequence[Locations], conte
 def decide_realignment(
     initial_keys: Sequence[str], min_moved_fraction: float, context: TaskContext
 ) -> Arrays:
-    """From a shared start hardly any unit moves, and realignment would only repeat the first result."""
+    """Without a base: from a shared start hardly any unit moves, and a sweep would change nothing."""
     stacks = merge_results(initial_keys, context).values()
     moved_counts = np.sum([(stack != np.arange(stack.shape[1])).sum(axis=1) for stack in stacks], axis=0)
     is_moved = moved_counts > min_moved_fraction * sum(stack.shape[1] for stack in stacks)
