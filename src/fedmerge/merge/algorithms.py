@@ -29,6 +29,7 @@ class Algorithm:
     ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults.
     ``blinds_repeated_merges`` permits a ``noise_variance``, and ``retires_classes`` retired classes.
     ``accepts_reduced_updates`` permits inputs that omit tensors, and ``scores_models`` scored models.
+    Without ``sorts_by_order_digest``, ``InputSummary.order_digest`` is empty.
     """
 
     version: int
@@ -40,6 +41,7 @@ class Algorithm:
     retires_classes: bool = False
     accepts_reduced_updates: bool = False
     scores_models: bool = False
+    sorts_by_order_digest: bool = False
 
     @property
     def parameters(self) -> Any:
@@ -73,6 +75,7 @@ ALGORITHMS = {
             algorithm_4.build_graph,
             accepts_old_bases=True,
             scores_models=True,
+            sorts_by_order_digest=True,
             retires_classes=True,
             accepts_reduced_updates=True,
         ),

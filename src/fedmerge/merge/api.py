@@ -30,7 +30,7 @@ from fedmerge.merge.local_executor import (
     ProgressCallback,
     run_task_graph,
 )
-from fedmerge.merge.request import create_plan, get_models_by_index
+from fedmerge.merge.request import compute_order_digest, create_plan, get_models_by_index
 from fedmerge.merge.sources import (
     LoadedInput,
     LoadedInputReader,
@@ -386,4 +386,7 @@ def _summarize_update(
         (update.validate_stored if is_replay else update.validate)(spec, importance)
     except InvalidInputError as error:
         raise InvalidInputError(error.code, f"{item.name}: {error.message}") from None
-    return InputSummary(update.digest, update.sample_count, frozenset(update.arrays))
+    order_digest = compute_order_digest(spec, update.describe())
+    return InputSummary(
+        update.digest, update.sample_count, frozenset(update.arrays), order_digest=order_digest
+    )

@@ -36,6 +36,7 @@ class InputSummary:
     ``is_carried`` marks an absent member's update from an earlier round. ``age`` counts the merged versions
     between the update's base and the plan's base. ``base_index`` is the input index of the model that the
     update was trained from, or None if there is none; read it through ``MergePlan.get_base_index``.
+    ``order_digest`` is the result of ``compute_order_digest``.
     """
 
     digest: str
@@ -44,6 +45,7 @@ class InputSummary:
     is_carried: bool = False
     age: int = 0
     base_index: int | None = BASE_INDEX
+    order_digest: str = ""
 
 
 @dataclass(frozen=True)
@@ -85,8 +87,8 @@ class MergePlan:
         return None if base_index == BASE_INDEX and not self.has_base else base_index
 
 
-def get_canonical_sort_key(summary: InputSummary) -> tuple[int, str]:
-    return -summary.sample_count, summary.digest
+def get_canonical_sort_key(summary: InputSummary) -> tuple[int, str, str]:
+    return -summary.sample_count, summary.order_digest, summary.digest
 
 
 def select_rows(array: Array, rows: Rows) -> Array:

@@ -6,10 +6,11 @@ from dataclasses import replace
 import numpy as np
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.formats.digest import UpdateDescriptor, compute_chunk_digest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.update_schema import find_omitted_names
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, WEIGHT_PREFIX, find_omitted_names
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.graph import BASE_INDEX, InputSummary, MergePlan, get_canonical_sort_key
 
@@ -18,6 +19,16 @@ def get_models_by_index(request: MergeRequest) -> dict[int, ModelReference]:
     """Return the base models by the input index under which tasks read them."""
     old_bases = {BASE_INDEX - 1 - position: model for position, model in enumerate(request.old_bases)}
     return old_bases if request.base is None else {BASE_INDEX: request.base, **old_bases}
+
+
+def compute_order_digest(spec: ModelSpec, descriptor: UpdateDescriptor) -> str:
+    """Return the digest of the tensors that no order of the hidden units changes.
+
+    It sorts inputs of equal size, whose sequence decides how they are matched to each other.
+    """
+    keys = [WEIGHT_PREFIX + tensor.name for tensor in spec.tensors if not any(tensor.axes)]
+    tensors = filter(None, map(descriptor.tensors_by_key.get, [*keys, CLASS_STATISTIC_KEYS.counts]))
+    return compute_chunk_digest(digest for tensor in tensors for digest in tensor.block_digests)
 
 
 def create_plan(
@@ -48,7 +59,7 @@ def create_plan(
         if algorithm.accepts_old_bases:
             base_index = indices.get(item.base_version, None if item.age else BASE_INDEX)
             summary = replace(summary, age=item.age, base_index=base_index)
-        inputs.append(summary)
+        inputs.append(summary if algorithm.sorts_by_order_digest else replace(summary, order_digest=""))
     order = sorted(range(len(inputs)), key=lambda position: get_canonical_sort_key(inputs[position]))
     sorted_inputs = tuple(inputs[position] for position in order)
     masks = {

@@ -8,6 +8,7 @@ from fedmerge.errors import FedmergeError
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.merge.graph import REFERENCE_INDEX
 from fedmerge.merge.local_executor import ProgressCallback
+from fedmerge.merge.request import compute_order_digest
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
@@ -38,18 +39,19 @@ async def load_job(
     """``pending_ids`` are the uploads of ``request`` that are not accepted yet."""
 
     async def load_input(item: RequestInput) -> JobInput:
-        if item.upload_id in pending_ids:
+        if is_pending := item.upload_id in pending_ids:
             plan = await node.get_upload_plan(federation_name, str(item.upload_id))
-            predicted = node.storage.predict_object(plan)
-            return JobInput(plan.descriptor.sample_count, plan.descriptor.entries, predicted, is_pending=True)
-        descriptor, stored_object = await asyncio.gather(
-            node.read_descriptor(federation_name, str(item.upload_id)),
-            read_object(node, federation_name, item),
-        )
-        return JobInput(descriptor.sample_count, descriptor.entries, stored_object)
+            descriptor, stored_object = plan.descriptor, node.storage.predict_object(plan)
+        else:
+            descriptor, stored_object = await asyncio.gather(
+                node.read_descriptor(federation_name, str(item.upload_id)),
+                read_object(node, federation_name, item),
+            )
+        order_digest = compute_order_digest(specs[item.spec_digest], descriptor)
+        return JobInput(descriptor.sample_count, descriptor.entries, order_digest, stored_object, is_pending)
 
-    inputs = await asyncio.gather(*map(load_input, request.inputs))
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
+    inputs = await asyncio.gather(*map(load_input, request.inputs))
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     if request.reference_inputs:
         object_id = await read_object_id(node.repository, federation_name, request.reference_inputs.digest)

@@ -24,6 +24,7 @@ class JobInput:
 
     sample_count: int
     entries: tuple[TensorEntry, ...]
+    order_digest: str
     stored_object: StoredObject
     is_pending: bool = False
 
@@ -43,6 +44,7 @@ class MergeJob:
 
 class InputDocument(Schema):
     sample_count: int
+    order_digest: str
     table_index: int
     stored_object: StoredObject
     is_pending: bool = False
@@ -70,6 +72,7 @@ class JobDocument(Schema):
         inputs = tuple(
             InputDocument(
                 sample_count=item.sample_count,
+                order_digest=item.order_digest,
                 table_index=table_indices.setdefault(
                     (requested.spec_digest, item.entries), len(table_indices)
                 ),
@@ -118,7 +121,9 @@ class InputCatalog:
         tables = [_locate_update_tensors(job.specs[table.spec_digest], table.entries) for table in job.tables]
         keys = [frozenset(table) for table in tables]
         summaries = [
-            InputSummary(requested.digest, item.sample_count, keys[item.table_index])
+            InputSummary(
+                requested.digest, item.sample_count, keys[item.table_index], order_digest=item.order_digest
+            )
             for requested, item in zip(request.inputs, job.inputs, strict=True)
         ]
         base_specs = {index: job.specs[m.spec_digest] for index, m in get_models_by_index(request).items()}
