@@ -4,7 +4,6 @@ import runpy
 import sys
 from pathlib import Path
 
-import pytest
 from flwr.app import Context, RecordDict
 
 from examples.flower_app import task
@@ -14,9 +13,6 @@ task_identity = test_strategy.task_identity
 seed_noise_generator = test_strategy.seed_noise_generator
 
 
-@pytest.mark.xfail(
-    reason="The extrapolation costs accuracy at this rate.", raises=AssertionError, strict=False
-)
 def test_high_learning_rate_is_as_accurate_as_with_algorithm_2(monkeypatch):
     monkeypatch.setitem(sys.modules, "task", task)
     config = {"seed": 0, "learning-rate": 0.1, "strategy": "fedmerge"}

@@ -180,24 +180,55 @@ def test_a_reordered_input_gives_the_same_model(importance):
         np.testing.assert_allclose(result.tensors[name], tensor, atol=2e-3)
 
 
+def reorder_update(spec, update, permutations):
+    """``update`` must have diagonal importance."""
+    arrays = {
+        key: permute_tensor(array, spec.tensors_by_name[key.partition("/")[2]], permutations)
+        for key, array in update.arrays.items()
+    }
+    return Update(arrays, update.sample_count)
+
+
 @pytest.mark.parametrize("reordered_index", [0, 1, 3])
 def test_one_reordered_input_far_from_the_base_changes_no_match(reordered_index):
     spec, generator = create_mlp_spec([24, 48, 48, 5]), np.random.default_rng(6)
     model = create_model(spec, generator)
     updates = [create_update(spec, model, "diagonal", 9 - index, generator, noise=3) for index in range(4)]
     expected, _ = run_alignment(spec, updates, model)
-    update, permutations = updates[reordered_index], create_permutations(spec, generator)
-    arrays = {
-        key: permute_tensor(array, spec.tensors_by_name[key.partition("/")[2]], permutations)
-        for key, array in update.arrays.items()
-    }
-    updates[reordered_index] = Update(arrays, update.sample_count)
+    permutations = create_permutations(spec, generator)
+    updates[reordered_index] = reorder_update(spec, updates[reordered_index], permutations)
     found, executed_keys = run_alignment(spec, updates, model)
     assert not [key for key in executed_keys if "reference" in key]
     for group, stack in found.items():
         restored = stack.copy()
         restored[reordered_index] = permutations[group][stack[reordered_index]]
         assert np.array_equal(restored, expected[group])
+
+
+@pytest.mark.parametrize("reordered_count", [1, 5])
+@pytest.mark.parametrize("noises", [None, (9,) * 5, (0.5, 0.5, 3, 9, 9), (0.5, 0.5, 0.5, 0.5, 9)], ids=str)
+def test_inputs_that_are_matched_to_each_other_get_the_same_matches_in_any_order(noises, reordered_count):
+    """The inputs have equal sizes. Without ``noises``, they start independently."""
+    spec, generator = create_mlp_spec([24, 48, 48, 5]), np.random.default_rng(6)
+    base = create_model(spec, generator) if noises else None
+    updates = [
+        create_update(spec, base or create_model(spec, generator), "diagonal", 9, generator, noise)
+        for noise in noises or (0,) * 5
+    ]
+
+    def compute_matches(updates):
+        """Return the sets of matched units, which their biases identify."""
+        found, executed_keys = run_alignment(spec, updates, base)
+        assert [key for key in executed_keys if "reference" in key]
+        plan, read_tensor = prepare_merge(spec, updates, base)
+        indices = range(len(plan.inputs))
+        biases = ([read_tensor(i, f"weight/{g}.bias", None)[found[g][i]] for i in indices] for g in found)
+        return {frozenset(units) for stack in biases for units in zip(*stack, strict=True)}
+
+    reordered = [reorder_update(spec, item, create_permutations(spec, generator)) for item in updates]
+    assert compute_matches(reordered[:reordered_count] + updates[reordered_count:]) == compute_matches(
+        updates
+    )
 
 
 def test_a_late_input_is_matched_to_its_own_base():
@@ -326,7 +357,7 @@ def test_task_size_does_not_change_the_permutations(importance, monkeypatch):
     assert all(np.array_equal(found[group], stack) for group, stack in expected.items())
 
 
-def test_a_single_input_needs_no_alignment():
+def test_a_single_input_without_a_base_needs_no_alignment():
     spec, generator = SPECS["mlp"], np.random.default_rng(12)
     update = create_update(spec, create_model(spec, generator), "diagonal", 9, generator)
     assert build_alignment(prepare_merge(spec, [update])[0], [1.0], AlignmentParameters()).tasks == ()

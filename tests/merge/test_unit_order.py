@@ -81,14 +81,29 @@ def test_single_late_input_gives_the_same_model_in_any_unit_order(importance, un
     assert result.model_digest == expected.model_digest
 
 
-@pytest.mark.xfail(
-    reason="A single current input is published in its own unit order.", raises=AssertionError, strict=True
-)
-def test_late_input_is_rebased_onto_a_version_of_one_permuted_input():
-    old_base, (first, late, *_) = create_round("diagonal", UNCHANGED_NAMES["none"])
+@pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
+@pytest.mark.parametrize("unchanged", ["none", "bias", "weight"])
+def test_late_input_is_rebased_onto_a_version_of_one_permuted_input(importance, unchanged):
+    old_base, (first, late, *_) = create_round(importance, UNCHANGED_NAMES[unchanged])
     bases = (merge_single_input(old_base, permute_units(first, seed)) for seed in (0, 1))
-    expected, actual = (merge_late_input(base, old_base, late).tensors[HIDDEN_BIAS] for base in bases)
-    np.testing.assert_allclose(np.sort(actual), np.sort(expected), atol=1e-6)
+    expected, actual = (merge_late_input(base, old_base, late).model_digest for base in bases)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("swapped_count", [0, 2])
+def test_only_input_moves_back_only_units_that_it_reordered(swapped_count):
+    """The first input swaps two units and changes all; the second is unrelated to the base."""
+    base, (first, *_) = create_round("diagonal", UNCHANGED_NAMES["none"])
+    weight, order = (
+        first[f"weight/{HIDDEN_WEIGHT}"],
+        np.r_[np.arange(swapped_count)[::-1], swapped_count:WIDTH],
+    )
+    weight += weight.std() * np.random.default_rng(0).standard_normal(weight.shape, np.float32) / 2
+    swapped = {k: a.take(order, a.shape.index(WIDTH)) if WIDTH in a.shape else a for k, a in first.items()}
+    unrelated = create_named_update(SPEC, CATALOG, swapped_count, "diagonal").arrays
+    for arrays, expected in ((swapped, first), (unrelated, unrelated)):
+        published = merge_single_input(base, arrays)[HIDDEN_WEIGHT]
+        assert np.array_equal(published, expected[f"weight/{HIDDEN_WEIGHT}"])
 
 
 @pytest.mark.parametrize(("unchanged", "shares"), [("bias", SHARES), ("bias-of-most", np.full(5, 0.2))])

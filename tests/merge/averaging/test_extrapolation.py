@@ -25,8 +25,8 @@ def create_round(spec, importance="kronecker"):
     return members, base
 
 
-def merge_with_base(spec, members, base):
-    return merge_members(spec, members, [100] * 3, base, algorithm_version=4).tensors
+def merge_with_base(spec, members, base, sample_count=10_000):
+    return merge_members(spec, members, [sample_count] * 3, base, algorithm_version=4).tensors
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):
@@ -45,6 +45,20 @@ def test_linear_layer_matches_the_dense_reference(has_bias):
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
     if has_bias:
         np.testing.assert_allclose(fold_tensors(merged) @ dense.mean, dense.solve() @ dense.mean, atol=1e-3)
+
+
+@pytest.mark.parametrize("sample_count", [64, 255])
+@pytest.mark.parametrize("common_change", [0, 0.1, 1])
+def test_disagreement_shortens_the_change_of_a_first_layer_with_few_samples(common_change, sample_count):
+    spec = create_linear_spec()
+    members, base = create_round(spec)
+    base["weight"] = 0.9 * base["weight"] - np.float32(common_change)
+    changes = np.array([member["weight/weight"] - base["weight"] for member in members])
+    noise_share = min(changes.var(axis=0, ddof=1).sum() / 3 / np.square(changes.mean(axis=0)).sum(), 1)
+    dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
+    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance, 1 - 2 * noise_share)
+    merged = merge_with_base(spec, members, base, sample_count)
+    np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
 
 
 def test_batch_norm_gets_the_members_output_statistics_after_the_extrapolation():

@@ -1,15 +1,48 @@
 """Continues a hidden layer's merged change along the inputs that vary little.
 
 Local training converges along inputs of high variance, and stops early along the others. The merge cancels
-the members' noise, so it can go further there than any member could. See journal/design/extrapolation.md.
+the members' noise, so it can go further there than any member could, unless too much noise remains. See
+journal/design/extrapolation.md.
 """
+
+import math
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.factors import InverseFactor, Moments
 from fedmerge.merge.averaging.folding import FoldedLayer
-from fedmerge.merge.kernels.floats import dot_rows, multiply_vector
+from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.graph import BASE_INDEX
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
+from fedmerge.merge.parallel import list_row_blocks
+from fedmerge.merge.shares import get_size_class
+
+
+def estimate_noise_share(inputs: AlignedInputs, layer: LayerSpec) -> float:
+    """Return q in [0, 1]: the variance of the weight's mean change, over that change's squared norm.
+
+    With many samples per weight, members differ by their classes and not by chance, so q is 0. That holds for
+    a convolution too, which is fitted at every position. Only coarse sample counts may affect a model.
+    """
+    name, shares = str(layer.weight), inputs.shares
+    shape, concentration = get_matrix_shape(inputs.get_tensor_spec(name)), math.fsum(n * n for n in shares)
+    sample_count = sum(4 ** get_size_class(summary.sample_count) for summary in inputs.plan.inputs)
+    is_scarce = sample_count < inputs.parameters.min_samples_per_weight * math.prod(shape)
+    if layer.kind != "linear" or not is_scarce or concentration >= 1:
+        return 0.0
+    mean_square, squared_mean = 0.0, 0.0
+    for rows in list_row_blocks(*shape):
+        base = inputs.read_stored_rows(BASE_INDEX, name, rows).astype(np.float64)
+        mean = np.zeros_like(base)
+        for index, share in enumerate(shares):
+            change = inputs.read_float32_matrix(index, name, rows) - base
+            mean_square += share * dot_all(change, change)
+            mean += share * change
+        squared_mean += dot_all(mean, mean)
+    variance = max(mean_square - squared_mean, 0.0) * concentration / (1 - concentration)
+    return variance / squared_mean if variance < squared_mean else 1.0
 
 
 def compute_extrapolation(folded: FoldedLayer, matrix: Array, moments: Moments, factor: float) -> Array:

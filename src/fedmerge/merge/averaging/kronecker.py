@@ -13,7 +13,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.activation_scale import ActivationTarget
-from fedmerge.merge.averaging.extrapolation import compute_extrapolation
+from fedmerge.merge.averaging.extrapolation import compute_extrapolation, estimate_noise_share
 from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
@@ -31,7 +31,13 @@ class KroneckerLayer:
         self._folded = folded = FoldedLayer(inputs, layer, batch_norm)
         is_hidden = folded.has_free_weight and layer.name != inputs.plan.spec.classifier
         has_shared_base = is_hidden and inputs.plan.has_base
-        damping_factor = self._compute_damping_factor() if has_shared_base else 1.0
+        is_first = layer.name == next(
+            item.name for item in inputs.plan.spec.layers if item.supports_kronecker
+        )
+        # λ: members far from the base have different features, so their factors are not comparable, and the
+        # merge approaches the plain mean. The first layer reads the data. See journal/design/solver-step.md.
+        norm_ratio = folded.compute_norm_ratio() if has_shared_base and not is_first else 1.0
+        damping_factor = norm_ratio * norm_ratio
         self._parameters = parameters = inputs.parameters.adapt_to_shared_base(damping_factor)
         self._factors = factors = LayerFactors(inputs, layer, folded.has_bias, parameters)
 
@@ -57,6 +63,8 @@ class KroneckerLayer:
         if has_shared_base:
             self._constant = self._trust * self._objective.compute_gain(self._offset)
             factor = parameters.extrapolation_factor / damping_factor
+            if is_first:
+                factor *= 1 - 2 * estimate_noise_share(inputs, layer)
             self._target = compute_extrapolation(
                 folded, self._mean + self._offset, factors.pooled_moments, factor
             )
@@ -86,16 +94,6 @@ class KroneckerLayer:
         if self._activations:
             matrix = self._activations.match(matrix, folded)
         return folded.unfold(matrix, self._factors.pooled_moments.mean)
-
-    def _compute_damping_factor(self) -> float:
-        """Return λ ≥ 1. As it grows, the layer's merge approaches the plain mean.
-
-        Members far from the base have different features, so their factors are not comparable. The first
-        layer is exempt, because its inputs are the data. See journal/design/solver-step.md.
-        """
-        first_layer = next(layer for layer in self._inputs.plan.spec.layers if layer.supports_kronecker)
-        ratio = 1.0 if self._layer.name == first_layer.name else self._folded.compute_norm_ratio()
-        return ratio * ratio
 
     def _project_member(self, index: int) -> tuple[Array, Array]:
         """Return W_k V_kᵀ and U_k W_k, and record the member's output statistics from the same products."""

@@ -29,6 +29,8 @@ class AveragingParameters:
     """The trust falls if the solution's squared distance from the plain mean exceeds this multiple of the
     inputs' variance. At 2, that is the mean squared distance between two inputs."""
     extrapolation_factor: float = 1.0
+    min_samples_per_weight: int = 16
+    """With fewer, the disagreement between inputs counts as noise, and shortens the first layer's change."""
 
     activation_scale: bool = True
     activation_penalty: float = 100.0
