@@ -222,7 +222,7 @@ def test_inputs_that_are_matched_to_each_other_get_the_same_matches_in_any_order
         assert [key for key in executed_keys if "reference" in key]
         plan, read_tensor = prepare_merge(spec, updates, base)
         indices = range(len(plan.inputs))
-        biases = ([read_tensor(i, f"weight/{g}.bias", None)[found[g][i]] for i in indices] for g in found)
+        biases = ([read_tensor(i, f"weight/{g}.bias")[found[g][i]] for i in indices] for g in found)
         return {frozenset(units) for stack in biases for units in zip(*stack, strict=True)}
 
     reordered = [reorder_update(spec, item, create_permutations(spec, generator)) for item in updates]
