@@ -189,6 +189,19 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     assert recovery.compute_explained_shares(known, [history.changes[3, 1]]) < recovery.MAX_EXPLAINED_SHARE
 
 
+def test_update_from_the_recovered_version_gets_no_noise_when_it_is_sent_again(start_cluster, tmp_path):
+    """No lost merge can have had it."""
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    history.run_round()
+    revert_to_backup(cluster, tmp_path / "backup")
+    base_version = history.operator.get_version().number
+    update = recovery.create_update(recovery.BASE, recovery.create_change(1), base_version)
+    history.operator.cancel_round(round_number=history.clients[0].upload(update).round)
+    assert history.clients[0].upload(update).digest == update.digest
+
+
 @pytest.mark.parametrize("is_classifier_repeated", [True, False])
 @pytest.mark.parametrize("widths", [(8, 128, 64), (70_000, 64)], ids=["one_block", "two_blocks"])
 def test_named_classifier_rows_decide_the_noise_in_any_row_order(
@@ -272,6 +285,48 @@ def test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one(
             fisher = {name: np.ones_like(array) for name, array in tensors.items()}
             update = Update.from_arrays(tensors, fisher, 100, class_names=names)
             receipt = client.upload(Update(update.arrays, 100, base_version))
+        if member_count < len(clients):
+            operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        version = client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+        return (read_model(operator.download_model(version))[repeated_name] - base[repeated_name])[rows]
+
+    known = [run_round(0, 4), run_round(operator.roll_back(0).number, 3), draw_change(repeated_name, 0)[rows]]
+    share = recovery.compute_explained_shares(known, [draw_change(repeated_name, 3)[rows]])
+    assert share < recovery.MAX_EXPLAINED_SHARE
+
+
+@pytest.mark.parametrize("part", ["hidden_rows", "class_rows", "bias"])
+def test_new_changes_do_not_hide_repeated_rows_or_a_small_tensor(shared_cluster, tmp_path, part):
+    """Every other change is new and larger. The classes are in another order in each upload."""
+    names = create_class_names(64)
+    spec = create_mlp_spec((128, 128, 64, 64), class_names=names)
+    base = create_random_update(spec).tensors
+    write_model_file(tmp_path / "initial", base)
+    options = {"quorum": 3, "initial_model": tmp_path / "initial", "max_rounds_per_week": 100}
+    federation = start_federation(shared_cluster, tmp_path, 4, spec=spec, **options)
+    operator, clients = federation.operator, list(federation.clients.values())
+    repeated_name, rows = {
+        "hidden_rows": ("layers.0.weight", slice(16)),
+        "class_rows": ("layers.2.weight", slice(32)),
+        "bias": ("layers.0.bias", slice(None)),
+    }[part]
+
+    def draw_change(name, *seed):
+        return 0.002 * np.random.default_rng(seed).standard_normal(base[name].shape, np.float32)
+
+    def run_round(base_version, member_count):
+        for member, client in enumerate(clients[:member_count]):
+            changes = {n: 4 * draw_change(n, member, base_version, i + 1) for i, n in enumerate(base)}
+            changes[repeated_name][rows] = draw_change(repeated_name, member)[rows]
+            tensors = {name: base[name] + change for name, change in changes.items()}
+            order = np.random.default_rng([member, base_version]).permutation(len(names))
+            tensors |= {name: tensors[name][order] for name in spec.class_tensor_names}
+            fisher = {name: np.ones_like(array) for name, array in tensors.items()}
+            arrays = Update.from_arrays(tensors, fisher, 100, class_names=[names[i] for i in order]).arrays
+            receipt = client.upload(update := Update(arrays, 100, base_version))
+            uploaded = read_upload(client, update)
+            noise_count = sum(np.count_nonzero(uploaded[name] != tensors[name]) for name in base)
+            assert noise_count <= (base_version > 0) * base[repeated_name][rows].size
         if member_count < len(clients):
             operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
         version = client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)

@@ -6,13 +6,14 @@ of three would. See journal/design/privacy-without-server-noise.md.
 """
 
 import hashlib
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 
 import ml_dtypes
 import numpy as np
 
-from fedmerge.client.count_sketch import compute_count_sketch, sketch_named_rows
+from fedmerge.client.count_sketch import compute_count_sketch, sketch_each_row, sketch_named_rows
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
@@ -20,22 +21,48 @@ from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import NOISE_VARIANCE_KEY, WEIGHT_PREFIX
 
 Sketches = Mapping[str, Array]
+"""A vector for each tensor by its name, and one for each of its rows by ``ROWS_PREFIX`` and the name."""
+ROWS_PREFIX = "rows/"
+Variances = Mapping[str, float | list[float]]
+"""By tensor name: the noise's variance relative to that of the change, for all rows or for each."""
 
 _MIN_SKETCH_SIZE = 256
-"""Smaller tensors are compared together, because the cosine of a few elements is often large by chance."""
+"""Smaller tensors are also compared together, because few elements often have a large cosine by chance."""
+_FALSE_POSITIVE_RATE = 1e-5
+"""The probability that any row of a tensor with an independent change counts as repeated."""
+_MIN_ROW_CHANGE = 1e-5
 _MIN_BUDGET_FRACTION = 1 / 24
 _BLOCK_SIZE = 1 << 20
 
 
 def sketch_tensors(model: ModelArrays) -> Sketches:
-    """Return a sketch of each tensor."""
-    class_tensors = model.class_tensor_names
-    return {
-        name: sketch_named_rows(np.moveaxis(array, class_tensors.get_axis(name), 0), model.class_names)
-        if model.class_names and name in class_tensors
-        else compute_count_sketch(array)
-        for name, array in model.items()
-    }
+    """The rows of a tensor with named classes are those classes."""
+    sketches, class_tensors = {}, model.class_tensor_names
+    for name, array in model.items():
+        if model.class_names and name in class_tensors:
+            array = np.moveaxis(array, class_tensors.get_axis(name), 0)
+            sketches[name] = sketch_named_rows(array, model.class_names)
+        else:
+            sketches[name] = compute_count_sketch(array)
+        if array.ndim > 1:
+            sketches[ROWS_PREFIX + name] = sketch_each_row(array)
+    return sketches
+
+
+def subtract_base(sketch: Array, base: Array) -> Array:
+    """Remove every multiple of the base, which all members know, and so also a common weight decay.
+
+    A row becomes 0 if only rounding errors remain, which weight decay would repeat exactly.
+    """
+    base = base.astype(np.float64)
+    change, norms = sketch - base, _dot_rows(base, base)[..., None]
+    change -= base * _dot_rows(change, base)[..., None] / np.where(norms > 0, norms, 1)
+    is_rounding = (sketch.ndim > 1) & (_dot_rows(change, change)[..., None] < _MIN_ROW_CHANGE**2 * norms)
+    return np.where(is_rounding, 0, change)
+
+
+def _dot_rows(first: Array, second: Array) -> Array:
+    return np.asarray(np.einsum("...i,...i", first, second))
 
 
 def compute_max_explained_share(input_count: int, repetition_count: int) -> float:
@@ -50,16 +77,34 @@ def compute_max_explained_share(input_count: int, repetition_count: int) -> floa
 
 def choose_noise_variances(
     change: Sketches, earlier_changes: Sequence[Sketches], max_explained_share: float
-) -> dict[str, float]:
-    """Return the variance for each tensor that needs noise, relative to that of its ``change``."""
-    small_names = [name for name, sketch in change.items() if sketch.size < _MIN_SKETCH_SIZE]
-    groups = [[name] for name, sketch in change.items() if sketch.size >= _MIN_SKETCH_SIZE]
-    variances: dict[str, float] = {}
-    for names in filter(None, [*groups, small_names]):
-        share = max((_measure_share(names, change, earlier) for earlier in earlier_changes), default=0.0)
-        if share > max_explained_share:
-            variances |= dict.fromkeys(names, share / max_explained_share - 1)
+) -> Variances:
+    """Return the variances of the tensors that need noise. A new change hides no other tensor or row."""
+    names = [name for name, sketch in change.items() if sketch.ndim == 1]
+    small_names = [name for name in names if change[name].size < _MIN_SKETCH_SIZE]
+    groups = [[name] for name in names if change[name].size >= _MIN_SKETCH_SIZE]
+    variances: dict[str, float | list[float]] = {}
+    for group in filter(None, [*groups, small_names]):
+        share = max((_measure_share(group, change, earlier) for earlier in earlier_changes), default=0.0)
+        for name in group:
+            shares = np.array([max(share, max_explained_share)])
+            for key, earlier in itertools.product((name, ROWS_PREFIX + name), earlier_changes):
+                if key in change and key in earlier and earlier[key].shape == change[key].shape:
+                    shares = np.maximum(shares, _measure_row_shares(change[key], earlier[key]))
+            if (values := shares / max_explained_share - 1).any():
+                variances[name] = values.tolist() if np.ptp(values) > 1e-6 else float(values.max())
     return variances
+
+
+def _measure_row_shares(first: Array, second: Array) -> Array:
+    """Return each row's squared cosine, or 0 where independent changes could give it. A vector is one row."""
+    first, second = np.atleast_2d(first, second)
+    norms = _dot_rows(first, first) * _dot_rows(second, second)
+    is_defined = (norms > 0) & (norms < math.inf)
+    shares = np.where(is_defined, np.square(_dot_rows(first, second)) / np.where(is_defined, norms, 1), 0)
+    # In d dimensions, chance exceeds s with a probability below (1 - s)^((d - 1) / 2). The base takes one.
+    exponents = np.maximum(np.count_nonzero(first, axis=1) - 2, 0) / 2
+    probabilities = np.maximum(1 - shares, 0) ** exponents
+    return np.where(probabilities * len(shares) < _FALSE_POSITIVE_RATE, shares, 0)
 
 
 def _measure_share(names: Sequence[str], change: Sketches, earlier: Sketches) -> float:
@@ -73,17 +118,22 @@ def _measure_share(names: Sequence[str], change: Sketches, earlier: Sketches) ->
 
 
 def blind_update(
-    spec: ModelSpec, update: Update, base: Mapping[str, Array], variances: Mapping[str, float], salt: int
+    spec: ModelSpec, update: Update, base: Mapping[str, Array], variances: Variances, salt: int
 ) -> Update:
     """Return ``update`` with noise. ``base`` has its rows, and each repetition needs another ``salt``."""
     arrays, noise_norm, change_norm = dict(update.arrays), 0.0, 0.0
     for name, array in sorted(update.tensors.items()):
-        if spec.tensors_by_name[name].has_importance:
-            squared_norm = float(np.square(np.subtract(array, base[name], dtype=np.float64)).sum())
-            noise_norm += variances.get(name, 0) * squared_norm
-            change_norm += squared_norm
+        if not spec.tensors_by_name[name].has_importance:
+            continue
+        axis = spec.class_tensor_names.get_axis(name) if update.class_names else 0
+        rows, base_rows = (np.moveaxis(np.atleast_1d(item), axis, 0) for item in (array, base[name]))
+        squares = np.square(np.subtract(rows, base_rows, dtype=np.float64)).sum(tuple(range(1, rows.ndim)))
+        row_variances = np.broadcast_to(variances.get(name, 0.0), len(rows))
+        noise_norm += float((row_variances * squares).sum())
+        change_norm += float(squares.sum())
         if name in variances:
-            arrays[WEIGHT_PREFIX + name] = _blind_tensor(array, base[name], variances[name], salt)
+            blinded = np.moveaxis(_blind_tensor(rows, base_rows, row_variances, salt), 0, axis)
+            arrays[WEIGHT_PREFIX + name] = np.ascontiguousarray(blinded).reshape(array.shape)
     arrays[NOISE_VARIANCE_KEY] = np.array(noise_norm / (change_norm or 1), np.float32)
     for tensor in spec.tensors:
         if tensor.tied_to in variances and WEIGHT_PREFIX + tensor.name in arrays:
@@ -91,8 +141,8 @@ def blind_update(
     return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 
-def _blind_tensor(array: Array, base: Array, variance: float, salt: int) -> Array:
-    """Add isotropic noise to each row, with ``variance`` times the squared norm of the row's change.
+def _blind_tensor(array: Array, base: Array, variances: Array, salt: int) -> Array:
+    """Add isotropic noise to each row, with its one of ``variances`` times the squared norm of its change.
 
     The seed is a hash of ``array``, which no other member knows.
     """
@@ -103,9 +153,10 @@ def _blind_tensor(array: Array, base: Array, variance: float, salt: int) -> Arra
     row_count = max(_BLOCK_SIZE // max(shape[1], 1), 1)
     for rows in (slice(start, start + row_count) for start in range(0, shape[0], row_count)):
         change = blinded[rows].astype(np.float64) - base[rows]
-        deviations = np.sqrt(variance * np.square(change).sum(axis=1, keepdims=True) / max(shape[1], 1))
+        deviations = np.sqrt(variances[rows] * np.square(change).sum(axis=1) / max(shape[1], 1))[:, None]
         change += deviations * generator.standard_normal(change.shape)
         # Rounding to the nearest 16-bit value would remove small noise, so the rounding is stochastic.
         dither = (deviations > 0) * generator.uniform(-0.5, 0.5, change.shape) * np.spacing(blinded[rows])
-        blinded[rows] = np.clip(base[rows] + change + dither, -limit, limit)
+        noisy = np.clip(base[rows] + change + dither, -limit, limit)
+        blinded[rows] = np.where(deviations > 0, noisy, blinded[rows])
     return blinded.reshape(array.shape)

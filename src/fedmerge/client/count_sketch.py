@@ -5,9 +5,10 @@ arrays, which a subset of the elements does not.
 """
 
 import hashlib
+import math
 import zlib
 from collections.abc import Sequence
-from functools import cache
+from functools import lru_cache
 
 import numpy as np
 
@@ -18,12 +19,13 @@ MAX_BUCKET_COUNT = 4099
 
 _BLOCK_SIZE = 64 * MAX_BUCKET_COUNT
 _ROW_GROUP_COUNT = 251
+_ROW_SKETCH_SIZE = 32
 
 
-@cache
-def _draw_signs() -> Array:
+@lru_cache(16)
+def _draw_signs(count: int = 2 * _BLOCK_SIZE) -> Array:
     """Sketches are stored, so this uses a stream that never changes, unlike NumPy's."""
-    bits = np.frombuffer(hashlib.shake_128().digest(2 * _BLOCK_SIZE), np.uint8) & 1
+    bits = np.frombuffer(hashlib.shake_128().digest(count), np.uint8) & 1
     return np.asarray(2 * bits.astype(np.float32) - 1)
 
 
@@ -37,6 +39,19 @@ def compute_count_sketch(array: Array) -> Array:
         stop = signed.size - signed.size % sketch.size
         sketch += signed[:stop].reshape(-1, sketch.size).sum(axis=0, dtype=np.float64)
         sketch[: signed.size - stop] += signed[stop:]
+    return sketch
+
+
+def sketch_each_row(rows: Array) -> Array:
+    """Return a float32 linear sketch (N, at most 32) of each of the N ``rows``, which may have more axes."""
+    column_count = math.prod(rows.shape[1:])
+    if column_count <= _ROW_SKETCH_SIZE:
+        return rows.reshape(len(rows), column_count).astype(np.float32)
+    signs = _draw_signs(column_count * _ROW_SKETCH_SIZE).reshape(column_count, -1)
+    step = -(-_BLOCK_SIZE // column_count)
+    sketch = np.empty((len(rows), _ROW_SKETCH_SIZE), np.float32)
+    for block in (slice(start, start + step) for start in range(0, len(rows), step)):
+        sketch[block] = rows[block].reshape(-1, column_count).astype(np.float32, copy=False) @ signs
     return sketch
 
 

@@ -12,16 +12,19 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fedmerge.client.blinding import (
+    ROWS_PREFIX,
     Sketches,
     blind_update,
     choose_noise_variances,
     compute_max_explained_share,
     sketch_tensors,
+    subtract_base,
 )
 from fedmerge.client.files import translate_state_errors
 from fedmerge.client.transport import logger
 from fedmerge.errors import FedmergeError
-from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.catalog import RowNames, find_rows
+from fedmerge.formats.dtypes import Array
 from fedmerge.formats.files import create_directory, replace_file
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.model_file import ModelArrays
@@ -40,7 +43,7 @@ _SKETCH_PREFIX = "sketch/"
 class Blinding(StoredRecord):
     """``digest`` is that of the update with its noise."""
 
-    variances: dict[str, float]
+    variances: dict[str, float | list[float]]
     salt: int
     digest: Digest
 
@@ -107,7 +110,10 @@ class RepeatedChanges:
         input_count = min(len(manifest.inputs) if manifest else quorum for manifest in replaced)
         variances = choose_noise_variances(
             change,
-            [earlier or change for earlier in self._read_replaced_changes(chain, replaced)],
+            [
+                earlier or change
+                for earlier in self._read_replaced_changes(chain, replaced, update.class_names)
+            ],
             compute_max_explained_share(input_count, len(replaced)),
         )
         if not variances:
@@ -118,7 +124,7 @@ class RepeatedChanges:
             len(variances),
         )
         blinded = blind_update(spec, update, base, variances, chain[-1].version)
-        record = Blinding(variances=variances, salt=chain[-1].version, digest=blinded.digest)
+        record = Blinding(variances=dict(variances), salt=chain[-1].version, digest=blinded.digest)
         with translate_state_errors():
             create_directory((path := self._get_path(update.digest, ".json")).parent)
             with replace_file(path, 0o600) as file:
@@ -126,9 +132,12 @@ class RepeatedChanges:
         return blinded
 
     def _read_replaced_changes(
-        self, chain: Sequence[Manifest], replaced: Sequence[Manifest | None]
+        self, chain: Sequence[Manifest], replaced: Sequence[Manifest | None], class_names: RowNames | None
     ) -> list[Sketches | None]:
-        """Return the member's changes in the ``replaced`` merges, with None for an unknown one."""
+        """Return the member's changes in the ``replaced`` merges, with None for an unknown one.
+
+        A lost merge may have had any upload that no kept one has, unless its base is newer than the loss.
+        """
 
         def list_digests(manifests: Sequence[Manifest | None]) -> set[str]:
             inputs = (item for manifest in manifests if manifest for item in manifest.inputs)
@@ -136,19 +145,28 @@ class RepeatedChanges:
 
         changes: dict[str, Sketches | None] = dict.fromkeys(list_digests(replaced))
         merged_digests = list_digests(chain)
+        recovered_version = max((item.version for item in chain if item.first_lost_version), default=0)
         for path in self._client.get_state_path("uploads").glob("*.sketch"):
             digest = blinding.digest if (blinding := self.read_blinding(path.stem)) else path.stem
             if digest in changes or (None in replaced and digest not in merged_digests):
                 try:
-                    changes[digest] = self._read_change(TensorFile.load(path))
+                    file = TensorFile.load(path)
+                    if digest in changes or int(file.metadata["base_version"]) < recovered_version:
+                        changes[digest] = self._read_change(file, class_names)
                 except FedmergeError:  # The file is damaged, or its base is lost or unavailable.
                     changes[digest] = None
         return list(changes.values())
 
-    def _read_change(self, file: TensorFile) -> Sketches:
-        class_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None
+    def _read_change(self, file: TensorFile, class_names: RowNames | None) -> Sketches:
+        """Return the sketches of an earlier change, with a row for each of ``class_names``."""
+        own_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None
         sketches = {key.removeprefix(_SKETCH_PREFIX): a for key, a in file.items() if key != CLASS_NAMES_KEY}
-        return self._subtract_base(sketches, self._read_base(int(file.metadata["base_version"]), class_names))
+        change = self._subtract_base(sketches, self._read_base(int(file.metadata["base_version"]), own_names))
+        if class_names and own_names:
+            rows = np.array(find_rows(class_names, own_names))
+            for key in change.keys() & {ROWS_PREFIX + n for n in self._client.get_spec().class_tensor_names}:
+                change[key] = np.where(rows[:, None] >= 0, change[key][rows], 0)
+        return change
 
     def _read_base(self, version: int, class_names: RowNames | None) -> ModelArrays:
         model = ModelArrays.load(self._client.download_model(version))
@@ -156,13 +174,8 @@ class RepeatedChanges:
             return ModelArrays(dict(model))
         return model.apply_catalog(self._client.get_spec()).select_classes(class_names)
 
-    def _subtract_base(self, sketches: Sketches, base: ModelArrays) -> Sketches:
-        """Remove every multiple of the base, which all members know, and so also a common weight decay."""
-        bases, tensors = sketch_tensors(base), self._client.get_spec().tensors_by_name
-        changes = {
-            name: sketch - bases[name] for name, sketch in sketches.items() if tensors[name].has_importance
-        }
-        return {
-            name: change - bases[name] * (change @ bases[name]) / (bases[name] @ bases[name] or 1)
-            for name, change in changes.items()
-        }
+    def _subtract_base(self, sketches: Sketches, base: ModelArrays) -> dict[str, Array]:
+        bases, tensors = sketch_tensors(base), self._client.get_spec().tensors
+        names = [tensor.name for tensor in tensors if tensor.has_importance]
+        keys = (key for name in names for key in (name, ROWS_PREFIX + name) if key in sketches)
+        return {key: subtract_base(sketches[key], bases[key]) for key in keys}

@@ -56,7 +56,8 @@ def test_disagreement_shortens_the_change_of_a_first_layer_with_few_samples(comm
     changes = np.array([member["weight/weight"] - base["weight"] for member in members])
     noise_share = min(changes.var(axis=0, ddof=1).sum() / 3 / np.square(changes.mean(axis=0)).sum(), 1)
     dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
-    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance, 1 - 2 * noise_share)
+    weight = noise_share * dense.compute_mean() + (1 - noise_share) * dense.solve()
+    expected = extrapolate_weight(weight[:, :7], base["weight"], dense.covariance, 1 - 2 * noise_share)
     merged = merge_with_base(spec, members, base, sample_count)
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
 

@@ -80,6 +80,10 @@ class DenseLayer:
             for share, *factors in zip(shares, self.output_factors, self.input_factors, strict=True)
         ]
 
+    def compute_mean(self):
+        weights = np.reshape(self.elementwise_weights, self.weights.shape)
+        return np.average(self.weights, axis=0, weights=weights)
+
     def solve(self):
         right_side = sum(h @ w.ravel() for h, w in zip(self.hessians, self.weights, strict=True))
         return np.linalg.solve(sum(self.hessians), right_side).reshape(self.weights.shape[1:])

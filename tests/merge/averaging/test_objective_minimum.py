@@ -27,13 +27,12 @@ def test_unaligned_objective_is_the_exact_minimum(has_base, seed):
             basis = member[f"kronecker/layer/{side}_basis"]
             basis[:] = generator.standard_normal(basis.shape) * [[10], [3], [1]]
     options = {"activation_scale": False, "extrapolation_factor": 0}
-    result = merge_members(spec, members, [100] * 3, base if has_base else None, 4, **options)
+    result = merge_members(spec, members, [10**5] * 3, base if has_base else None, 4, **options)
     dense = DenseLayer(members, EQUAL_SHARES, has_base)
     minimum = dense.evaluate(dense.solve())
     assert dense.evaluate(fold_tensors(result.tensors)) == pytest.approx(minimum, rel=1e-4)
-    mean = np.average(dense.weights.reshape(3, -1), 0, dense.elementwise_weights).reshape(24, -1)
     assert result.unaligned_objective == pytest.approx(
-        dense.evaluate(mean) if has_base else minimum, rel=1e-4
+        dense.evaluate(dense.compute_mean()) if has_base else minimum, rel=1e-4
     )
 
 

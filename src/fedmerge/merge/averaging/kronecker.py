@@ -3,9 +3,9 @@
     ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + ρ² D + the activation penalty
 
 with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
-extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs. D is what
-that minimum gains over T. Without it, a worse unit order could score lower, since it spreads the inputs and
-so raises ρ. A layer without corrections has only the first sum.
+extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs, or fits their
+noise. D is what that minimum gains over T. Without it, a worse unit order could score lower, since it spreads
+the inputs and so raises ρ. A layer without corrections has only the first sum.
 """
 
 import numpy as np
@@ -58,13 +58,13 @@ class KroneckerLayer:
             if folded.has_free_weight
             else (self._solve_bias_offset(), 1.0)
         )
+        noise_share = estimate_noise_share(inputs, layer) if has_shared_base and is_first else 0.0
+        self._trust *= 1 - noise_share
         self._offset *= np.float32(self._trust)
         self._target, self._constant = self._mean, 0.0
         if has_shared_base:
             self._constant = self._trust * self._objective.compute_gain(self._offset)
-            factor = parameters.extrapolation_factor / damping_factor
-            if is_first:
-                factor *= 1 - 2 * estimate_noise_share(inputs, layer)
+            factor = parameters.extrapolation_factor * (1 - 2 * noise_share) / damping_factor
             self._target = compute_extrapolation(
                 folded, self._mean + self._offset, factors.pooled_moments, factor
             )
