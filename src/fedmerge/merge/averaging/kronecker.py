@@ -3,9 +3,9 @@
     ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + ρ² D + the activation penalty
 
 with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
-extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs, or fits their
-noise. D is what that minimum gains over T. Without it, a worse unit order could score lower, since it spreads
-the inputs and so raises ρ. A layer without corrections has only the first sum.
+extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs, or fits
+their noise. D is what that minimum gains over T. Without it, a worse unit order could score lower, since it
+spreads the inputs and so raises ρ. A layer without corrections has only the first sum.
 """
 
 import numpy as np

@@ -13,3 +13,5 @@ class ReferenceParameters:
     probe_count: int = 7
     """The number of inputs whose own class means test the reference."""
     min_explained_variance: float = 0.05
+    max_noise_variance: float = 0.25
+    """With more blinding noise, an input's weights do not give the features of its statistics."""

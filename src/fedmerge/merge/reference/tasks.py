@@ -15,7 +15,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import MAX_FEATURE_COUNT, get_features_key, has_large_backbone
-from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, NOISE_VARIANCE_KEY
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.reference.parameters import ReferenceParameters
@@ -133,8 +133,21 @@ class Measurement:
         """Return the reads and the dependencies for the features and the feature maps of inputs."""
         tensor_keys = (*filter(None, [self._uploaded_key]), *(TEST_KEYS if self._plan.has_base else ()))
         reads = tuple(TensorReference(index, key) for index in indices for key in tensor_keys)
+        reads += tuple(TensorReference(i, NOISE_VARIANCE_KEY) for i in indices if self._may_be_blinded(i))
         keys = (key for index in (BASE_INDEX, *indices) for key in self._passes.task_keys.get(str(index), ()))
         return reads, tuple(dict.fromkeys(keys))
+
+    def _may_be_blinded(self, index: int) -> bool:
+        """A member computes the features that it uploads before it adds noise."""
+        has_noise = NOISE_VARIANCE_KEY in self._plan.inputs[index].keys
+        return has_noise and self._plan.has_base and not self._uploaded_key
+
+    def _is_blinded(self, context: TaskContext, index: int) -> bool:
+        max_variance = self._parameters.max_noise_variance
+        return (
+            self._may_be_blinded(index)
+            and float(context.read_tensor(index, NOISE_VARIANCE_KEY)) > max_variance
+        )
 
     def _read_features(self, context: TaskContext, index: int) -> Array:
         """Return the float32 features of the base, if there is one, beside those of input ``index``."""
@@ -144,9 +157,14 @@ class Measurement:
         return np.hstack([self._passes.read_features(context, str(item)) for item in indices])
 
     def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
-        """Return an empty result unless the reference predicts the class means of the median probe."""
+        """Return an empty result unless the reference predicts the class means of the median probe.
+
+        A blinded probe passes: no feature map describes what the noise does to the merged features.
+        """
         values = [
-            measure_explained_variance(
+            1.0
+            if self._is_blinded(context, index)
+            else measure_explained_variance(
                 partial(context.read_tensor, index),
                 self._read_features(context, index),
                 self._parameters.ridge,
@@ -169,7 +187,14 @@ class Measurement:
         targets, arrays = self._passes.read_features(context, name), Arrays()
         ridge = self._parameters.ridge if self._plan.has_base else self._parameters.independent_ridge
         for index in indices:
-            regression = fit_regression(self._read_features(context, index), targets, ridge)
+            features = self._read_features(context, index)
+            if self._is_blinded(context, index):  # The base's features, alone, then explain the merged ones.
+                regression = fit_regression(features[:, : targets.shape[1]], targets, ridge)
+                regression = regression._replace(
+                    matrix=np.pad(regression.matrix, ((0, targets.shape[1]), (0, 0)))
+                )
+            else:
+                regression = fit_regression(features, targets, ridge)
             weight = self._parameters.residual_variance_weight
             regression = regression._replace(covariance=weight * regression.covariance)
             if self._plan.has_base:
