@@ -12,8 +12,9 @@ Both orders now give the same digest on the cluster.
 
 **Cost.** Such a merge runs the pinning pass, and a matching if that finds moved units.
 
-**Open.** A single input that is not late is published in its own order, because a tensor that is identical in all inputs must
-keep its bits. That model is correct. But if the input was permuted, a later input from the older base is rebased onto the wrong
-units. `test_late_input_is_rebased_onto_a_version_of_one_permuted_input` is marked `xfail`.
+**A single current input** was still published in its own order, so a later input from the older base was rebased onto the wrong
+units. Algorithm 4 matches it too, but keeps the match only if that halves the squared distance from the base of the elements that move.
+An unconditional match would reorder an input that is unrelated to the base, or far from it, which must keep its bits. Over all elements,
+the criterion would miss one swap among many units.
 
-**Test.** `test_single_late_input_gives_the_same_model_in_any_unit_order` in tests/merge/test_unit_order.py.
+**Test.** `test_single_late_input_gives_the_same_model_in_any_unit_order` and `test_late_input_is_rebased_onto_a_version_of_one_permuted_input` in tests/merge/test_unit_order.py.

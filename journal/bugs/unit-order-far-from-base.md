@@ -15,8 +15,22 @@ because it creates the permuted update again, with other samples and without omi
 **Fix.** With a base, each input is first matched to its own base by Euclidean distance. That is final unless one input has many
 ambiguous matches, a count that no unit order changes. It leaves 11 of the 292 rounds, at the same mean accuracy.
 
-**Still open.** Two of those had independent starts, where the digest orders inputs of equal size. In the others, a member had moved so
-far that the inputs were matched to each other.
+**Second fix.** In the other rounds the inputs were matched to each other, and five more decisions read the stored order.
+
+| Decision | Now based on |
+| --- | --- |
+| The sequence of inputs of equal size | The digest of the tensors without hidden units |
+| Which inputs the later stages may move | Their ambiguous units, not the separation test |
+| Which inputs the base replaces in a reference | The distance after the match to the own base |
+| Whether sweeps run | The number of ambiguous inputs, not of moved units |
+| Whether the reference inputs are used | A prediction of no change in the feature map's unit order |
+
+On seed 5, the aligned candidate's terms are now equal in both orders in all four rounds.
+
+**What no merge can fix.** In two of those rounds the stored order scores better than the matched one, by 5% and by 1%, so the guard keeps it.
+A version must score no worse than the unaligned merge of what was uploaded. A model that is the same for every stored order would
+have to score no worse than the unaligned merge of *each* order, which is the global optimum of the matching, and NP-hard. A canonical order
+before the guard would give up the promise on the uploaded bytes.
 
 **Failed attempts.** Matching the inputs to each other only if most of them moved many units left 4 rounds. But an unrelated model
 was then fitted to the base so well that the outlier stage missed it. Matching only the ambiguous inputs to the others left 10, and
@@ -24,5 +38,6 @@ also weakened that stage.
 
 **Cost.** A round with an ambiguous input has one more matching pass. Other rounds build no reference.
 
-**Test.** `test_one_reordered_input_far_from_the_base_changes_no_match` and `test_a_late_input_is_matched_to_its_own_base` in
+**Test.** `test_inputs_that_are_matched_to_each_other_get_the_same_matches_in_any_order`,
+`test_one_reordered_input_far_from_the_base_changes_no_match` and `test_a_late_input_is_matched_to_its_own_base` in
 `tests/merge/test_alignment.py`.
