@@ -54,10 +54,14 @@ class Constant(Schema):
 
 
 class FirstLayer(Schema):
-    """The features depend on the input only through operation ``operand``, which the layer ``name`` reads."""
+    """The features depend on the input only through operation ``operand``, which the layer ``name`` reads.
+
+    So do the layers ``other_names``, such as an adapter beside it.
+    """
 
     name: str
     operand: NonNegativeInt
+    other_names: tuple[str, ...] = Field(default=(), exclude_if=lambda value: not value)
 
 
 class Backbone(Schema):

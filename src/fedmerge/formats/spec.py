@@ -320,14 +320,15 @@ class ModelSpec(StoredDocument):
         backbone.validate_operations(self.backbone_shapes, self.feature_count)
         if (first := backbone.first_layer) is None:
             return
-        layer = self.layers_by_name.get(first.name)
-        if layer is None or not layer.supports_kronecker:
-            raise ValueError(f"first_layer {first.name!r} is neither a linear layer nor a convolution")
         shape = backbone.infer_shapes(self.backbone_shapes)[first.operand]
-        if (shape[-1:] if layer.kind == "linear" else shape[1:2]) != self.tensors_by_name[
-            str(layer.weight)
-        ].shape[1:2]:
-            raise ValueError(f"first_layer {first.name!r} cannot read an operand of the shape {shape}")
+        for name in (first.name, *first.other_names):
+            layer = self.layers_by_name.get(name)
+            if layer is None or not layer.supports_kronecker:
+                raise ValueError(f"first_layer {name!r} is neither a linear layer nor a convolution")
+            channel_shape = shape[-1:] if layer.kind == "linear" else shape[1:2]
+            is_same_kind = layer.kind == self.layers_by_name[first.name].kind
+            if not is_same_kind or channel_shape != self.tensors_by_name[str(layer.weight)].shape[1:2]:
+                raise ValueError(f"first_layer {name!r} cannot read an operand of the shape {shape}")
 
     def _check_catalog(self, class_names: tuple[str, ...]) -> None:
         validate_class_names(class_names, "The spec's class_names")

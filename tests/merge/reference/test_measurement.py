@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 from fedmerge import merge_updates
+from fedmerge.client.blinding import blind_update
 from tests.merge.reference.support import WIDTH, score_model, train_member, train_round
+from tests.properties.federation import Federation
+from tests.properties.plan import draw_plan
 
 
 def merge_round(trained, has_backbone=True, **options):
@@ -23,6 +26,27 @@ def test_measured_class_means_beat_predicted_ones(has_base):
     results = (merge_round(train_round(has_base), has_backbone) for has_backbone in (False, True))
     predicted, measured = (score_model(result.tensors).accuracy for result in results)
     assert 1 - measured < 0.95 * (1 - predicted)
+
+
+def test_adapter_beside_a_frozen_first_layer_gives_the_reference_its_scale():
+    """The members' inputs have the deviation 0.06. With a standard normal reference, version 2 has 33%."""
+    federation = Federation(draw_plan(60121))
+    for _ in range(2):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    assert federation.compute_accuracy(federation.models[2]) > 0.75
+
+
+def test_class_means_follow_the_blinding_noise():
+    """Without a normalisation, the noise shifts the features by more than the classes differ."""
+    federation = Federation(draw_plan(60018))
+    spec, updates = federation.spec, federation.train_members()
+    variances = {tensor.name: 1.5 for tensor in spec.tensors}
+    blinded = {i: blind_update(spec, u, federation.models[0], variances, 0) for i, u in updates.items()}
+    accuracy, expected = (
+        federation.compute_accuracy(federation.merge_updates(inputs).result.tensors)
+        for inputs in (blinded, updates)
+    )
+    assert accuracy > expected - 0.1
 
 
 def test_second_version_is_calibrated():

@@ -30,12 +30,17 @@ def list_distribution_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorRef
     return [*(TensorReference(index, key) for index in indices for key in keys), *weights]
 
 
-def has_changed_layer(context: TaskContext, plan: MergePlan, layer: LayerSpec, index: int) -> bool:
+def list_training_inputs(context: TaskContext, plan: MergePlan, layer: LayerSpec) -> list[int]:
     """A reduced update omits the factors of an unchanged layer, so those of a whole one must not count."""
-    return not plan.has_base or any(
-        context.read_tensor(index, key).tobytes() != context.read_tensor(BASE_INDEX, key).tobytes()
-        for key in (WEIGHT_PREFIX + name for name in layer.tensor_names)
-    )
+
+    def has_changed_layer(index: int) -> bool:
+        return not plan.has_base or any(
+            context.read_tensor(index, key).tobytes() != context.read_tensor(BASE_INDEX, key).tobytes()
+            for key in (WEIGHT_PREFIX + name for name in layer.tensor_names)
+        )
+
+    indices = {read.input_index for read in list_distribution_reads(plan, layer)} - {BASE_INDEX}
+    return list(filter(has_changed_layer, sorted(indices)))
 
 
 def pool_distribution(

@@ -14,7 +14,6 @@ from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_back
 from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.graph import (
-    BASE_INDEX,
     REFERENCE_INDEX,
     Arrays,
     MergePlan,
@@ -25,8 +24,8 @@ from fedmerge.merge.graph import (
 from fedmerge.merge.parallel import map_in_parallel
 from fedmerge.merge.reference.distribution import (
     create_layer_batch,
-    has_changed_layer,
     list_distribution_reads,
+    list_training_inputs,
     pool_distribution,
 )
 from fedmerge.merge.reference.interpreter import Interpreter
@@ -62,8 +61,10 @@ class ForwardPasses:
         is_fixed = plan.reference_inputs or (plan.has_base and has_large_backbone(plan.spec))
         self._distribution_reads: list[TensorReference] = []
         if (first_layer := self._backbone.first_layer) and not is_fixed:
-            self._layer = plan.spec.layers_by_name[first_layer.name]
-            self._distribution_reads = list_distribution_reads(plan, self._layer)
+            self._layers = [plan.spec.layers_by_name[n] for n in (first_layer.name, *first_layer.other_names)]
+            self._distribution_reads = [
+                r for item in self._layers for r in list_distribution_reads(plan, item)
+            ]
         self._source = first_layer.operand if first_layer and not is_fixed else 0
 
     @cached_property
@@ -113,8 +114,9 @@ class ForwardPasses:
         return np.concatenate([context.get_result(key)[name] for key in self.task_keys[name]])
 
     def _pool_distribution(self, context: TaskContext) -> Arrays:
-        indices = sorted({read.input_index for read in self._distribution_reads} - {BASE_INDEX})
-        indices = [index for index in indices if has_changed_layer(context, self._plan, self._layer, index)]
+        """A frozen layer has no factors, so the layer that most inputs trained describes the operand."""
+        trained = ((layer, list_training_inputs(context, self._plan, layer)) for layer in self._layers)
+        layer, indices = max(trained, key=lambda item: len(item[1]))
         if not indices:
             return {}
         factors = context.get_result(self._outlier_key)["weight_factors"][indices]
@@ -122,8 +124,8 @@ class ForwardPasses:
         indices = [
             index for index, factor in zip(indices, factors, strict=True) if 2 * factor >= factors.max()
         ]
-        channel_count = self._plan.spec.tensors_by_name[str(self._layer.weight)].shape[1]
-        return pool_distribution(context, self._layer, channel_count, indices)
+        channel_count = self._plan.spec.tensors_by_name[str(layer.weight)].shape[1]
+        return pool_distribution(context, layer, channel_count, indices)
 
     def _run_models(
         self,
@@ -150,7 +152,7 @@ class ForwardPasses:
             read_samples = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY)
             return create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, index)
         if self._distribution_reads and (distribution := context.get_result(_DISTRIBUTION_KEY)):
-            return create_layer_batch(self._layer, self._shapes[self._source], distribution, index)
+            return create_layer_batch(self._layers[0], self._shapes[self._source], distribution, index)
         return create_synthetic_batch(self._shapes[self._source], index)
 
 

@@ -29,18 +29,24 @@ _BATCH_ELEMENT_COUNT = 1 << 19
 
 
 class _FirstLayerRecorder(OperationMode):
-    """Keeps the name and the input of the first linear layer or convolution of ``spec`` that runs."""
+    """Keeps the input of the first linear layer or convolution that runs, and the layers that read it."""
 
     def __init__(self, recorder: GraphRecorder, spec: ModelSpec, tensors: Mapping[str, Tensor]) -> None:
         super().__init__()
         self._recorder = recorder
         self._names = {id(tensors[str(i.weight)]): i.name for i in spec.layers if i.supports_kronecker}
-        self.first_layer: tuple[str, Node] | None = None
+        self.first_layer: tuple[list[str], Node] | None = None
+        self._first_call: Call | None = None
 
     def handle_call(self, call: Call) -> Any:
         name = self._names.get(id(call.get_argument(1, "weight")))
-        if name and call.name in ("linear", *CONVOLUTIONS) and self.first_layer is None:
-            self.first_layer = name, self._recorder.get_node(call.args[0])
+        if name and call.name in ("linear", *CONVOLUTIONS):
+            first = self._first_call = self._first_call or call
+            if call.name == first.name and call.args[0] is first.args[0]:
+                node = self._recorder.get_node(call.args[0])
+                names, first_node = self.first_layer = self.first_layer or ([], node)
+                if node.index == first_node.index and name not in names:
+                    names.append(name)
         return call.run()
 
 

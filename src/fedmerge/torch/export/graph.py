@@ -143,7 +143,7 @@ class Graph:
             ancestors.update(self.operations[index][1] if index in ancestors else ())
         return ancestors
 
-    def create_backbone(self, features: Node, first_layer: tuple[str, Node] | None) -> Backbone:
+    def create_backbone(self, features: Node, first_layer: tuple[list[str], Node] | None) -> Backbone:
         """Keep what ``features`` needs. ``first_layer`` is dropped if a path bypasses its input."""
         indices = {old: new for new, old in enumerate(sorted({0} | self.find_ancestors(features)))}
         sources = list(self._sources)
@@ -166,4 +166,6 @@ class Graph:
             return backbone
         if len(operations) - 1 in backbone.find_dependents(0, operand):
             return backbone
-        return backbone.model_copy(update={"first_layer": FirstLayer(name=first_layer[0], operand=operand)})
+        name, *other_names = first_layer[0]
+        layer = FirstLayer(name=name, operand=operand, other_names=tuple(other_names))
+        return backbone.model_copy(update={"first_layer": layer})
