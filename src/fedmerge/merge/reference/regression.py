@@ -17,6 +17,10 @@ _MAX_TESTED_CLASS_COUNT = 1024
 
 TEST_KEYS = (CLASS_STATISTIC_KEYS.counts, CLASS_STATISTIC_KEYS.means, *FEATURE_MAP_KEYS)
 """The tensors of an input that this module reads."""
+COVARIANCE_KEYS = (CLASS_STATISTIC_KEYS.covariance_basis, CLASS_STATISTIC_KEYS.covariance_diagonal)
+"""``covers_class_statistics`` also reads these."""
+_MAX_VARIANCE_RATIO = 4.0
+_MIN_VARIANCE_RATIO = 1 / 16
 
 
 class Regression(NamedTuple):
@@ -65,6 +69,17 @@ def substitute_feature_map(read_tensor: Callable[..., Array], regression: Regres
         regression.offset + multiply_matrices(offset[None], own_rows)[0],
         regression.covariance + multiply_by_transpose(root),
     )
+
+
+def covers_class_statistics(read_tensor: Callable[..., Array], features: Array) -> bool:
+    """Return whether an input's samples lie among the base's ``features`` (N, D), at a similar scale."""
+    center = sum_rows(features) / len(features)
+    variance = dot_all(features - center, features - center) / len(features)
+    basis, diagonal = (read_tensor(key).astype(np.float32) for key in COVARIANCE_KEYS)
+    own_variance = dot_all(basis, basis) + sum_floats(diagonal)
+    offsets = read_tensor(CLASS_STATISTIC_KEYS.means, slice(0, _MAX_TESTED_CLASS_COUNT)) - center
+    squared_distance = own_variance + dot_all(offsets, offsets) / (len(offsets) or 1)
+    return _MIN_VARIANCE_RATIO * variance < own_variance and squared_distance < _MAX_VARIANCE_RATIO * variance
 
 
 def measure_explained_variance(read_tensor: Callable[..., Array], features: Array, ridge: float) -> float:

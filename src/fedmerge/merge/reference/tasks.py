@@ -21,8 +21,10 @@ from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.reference.parameters import ReferenceParameters
 from fedmerge.merge.reference.passes import ForwardPasses, TensorSources, split_evenly
 from fedmerge.merge.reference.regression import (
+    COVARIANCE_KEYS,
     TEST_KEYS,
     Regression,
+    covers_class_statistics,
     fit_regression,
     measure_explained_variance,
     substitute_feature_map,
@@ -133,7 +135,10 @@ class Measurement:
         """Return the reads and the dependencies for the features and the feature maps of inputs."""
         tensor_keys = (*filter(None, [self._uploaded_key]), *(TEST_KEYS if self._plan.has_base else ()))
         reads = tuple(TensorReference(index, key) for index in indices for key in tensor_keys)
-        reads += tuple(TensorReference(i, NOISE_VARIANCE_KEY) for i in indices if self._may_be_blinded(i))
+        blinded = filter(self._may_be_blinded, indices)
+        reads += tuple(
+            TensorReference(i, key) for i in blinded for key in (NOISE_VARIANCE_KEY, *COVARIANCE_KEYS)
+        )
         keys = (key for index in (BASE_INDEX, *indices) for key in self._passes.task_keys.get(str(index), ()))
         return reads, tuple(dict.fromkeys(keys))
 
@@ -156,21 +161,16 @@ class Measurement:
         indices = [BASE_INDEX, index] if self._plan.has_base else [index]
         return np.hstack([self._passes.read_features(context, str(item)) for item in indices])
 
-    def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
-        """Return an empty result unless the reference predicts the class means of the median probe.
+    def _score_probe(self, context: TaskContext, index: int) -> float:
+        """No feature map describes the effect of blinding noise, so any plausible reference is better."""
+        read_tensor, features = partial(context.read_tensor, index), self._read_features(context, index)
+        if self._is_blinded(context, index):
+            return float(covers_class_statistics(read_tensor, features[:, : features.shape[1] // 2]))
+        return measure_explained_variance(read_tensor, features, self._parameters.ridge)
 
-        A blinded probe passes: no feature map describes what the noise does to the merged features.
-        """
-        values = [
-            1.0
-            if self._is_blinded(context, index)
-            else measure_explained_variance(
-                partial(context.read_tensor, index),
-                self._read_features(context, index),
-                self._parameters.ridge,
-            )
-            for index in probes
-        ]
+    def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
+        """Return an empty result unless the reference predicts the class means of the median probe."""
+        values = [self._score_probe(context, index) for index in probes]
         median = statistics.median([value for value in values if not math.isnan(value)] or [0.0])
         return (
             {"explained_variance": np.array(median)}
