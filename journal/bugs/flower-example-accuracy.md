@@ -17,7 +17,6 @@
 which may be noise. At the rate of 0.1, the [extrapolation](../design/extrapolation.md) accounts for 5.6 of the 8 points. Probably
 it lengthens changes that are already too long. The remainder, and the 0.5 points at 0.02, were not traced to one part.
 
-**Decision.** The merge stays as it is. The extrapolation works as designed, and [gains up to 2 points](../design/solver-step.md) on the
-catalog and image tasks. A rule that disables it at high rates would need all of those measured again. CHANGELOG.md lists the cost.
+**Fix.** Algorithm 4 [shortens the first layer's change by its noise](../design/extrapolation.md#high-learning-rates). Seed 0 has 86.7 at the rate 0.1.
 
-**Test.** `test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) in tests/flower/test_example_accuracy.py.
+**Test.** `test_high_learning_rate_is_as_accurate_as_with_algorithm_2` in tests/flower/test_example_accuracy.py.

@@ -32,16 +32,3 @@ On J₀ alone, the published hidden layers of a small MLP score 1.8 times the mi
 - **The plain mean competes per layer.** A sum is additive, so that is at least as good, and publishing need not wait for all layers.
 - **The classifier's distance is not squared.** The discriminant does not minimise the predicted error exactly, so beside a squared
   distance a small perturbation could score better.
-
-## High learning rates: not solved
-
-`experiments/extrapolation/flower_rates.py`, round 4, means of seeds 1 to 3:
-
-| Members, rate | Default | No extrapolation | No momentum | Neither |
-| --- | --- | --- | --- | --- |
-| 4, 0.1 | 76.2 | 79.7 | 77.7 | 81.0 |
-| 8, 0.1 | 82.9 | 85.3 | | |
-| 4, 0.02 | 84.1 | 83.9 | | |
-
-I guessed that few members were the cause, but eight lose too. Accuracy falls as the first layer's norm grows: 32, 24, 26 and 19 in
-the first row. That layer is exempt from λ. The next thing to try is λ in its extrapolation when samples are scarce.

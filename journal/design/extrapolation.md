@@ -72,6 +72,32 @@ Round 1, where δ is the variance of the members' weights over the squared mean:
 δ depends on the alignment, so the guard would compare two different objectives. The ratio of norms does not, and has no
 constant. It misses disagreement once weight decay holds the norms constant.
 
+## High learning rates
+
+At five times its rate, the Flower example lost 8 points against algorithm 2, and accuracy fell as the first layer's norm grew. That layer is
+exempt from λ. The members' changes there had a mean cosine of 0.06 to 0.13, against 0.2 to 0.66 at the example's rate, so most of their
+mean is noise. Let q be the variance of the mean change over its squared norm. `experiments/extrapolation/flower_rates.py`, 4 members, round 4, means of seeds 1 to 4:
+
+| Rule | Rate 0.1 | Rate 0.02 |
+| --- | --- | --- |
+| Extrapolation with the factor 1 / λ | 75.1 | 83.7 |
+| None | 79.1 | 83.7 |
+| λ in the first layer too | 78.5 | 83.7 |
+| The activation scale, by row; as a cap on the layer | 77.0; 77.1 | 84.0; 84.2 |
+| Factor x (1 - q), all layers | 78.5 | 83.6 |
+| Factor x (1 - 2 q), all layers | 80.5 | 83.9 |
+| Factor x (1 - 2 q), first layer | 81.6 | 83.9 |
+| The same with 1 - 3 q; with 1.5 - 4 q | 81.2; 81.9 | 84.1; 84.1, but both lose 1 in round 1 |
+| 1 - 2 q, and the factor -0.5 in the second layer | 78.1 | |
+| **1 - 2 q, and the solver's offset x (1 - q), first layer** | 82.1 | |
+
+- I guessed that the growing norm was the cause, because it raises the effective rate. Restoring the activations' scale recovered only 2 of the 7 points.
+- On seeds 5 to 12, the chosen rule has 82.4 against 75.1, and gains on each of them.
+- **Disagreement is noise only if samples are scarce.** On `catalog-small`, q is 0.35 to 0.51 in the first layer, because members hold different
+  classes, and there the extrapolation gains. That task has 160 samples per weight and the example under 2. The limit of 16 lies between them and was not tuned.
+  Convolutions are exempt, so no image task changes.
+- On 42 random federations with a linear first layer, the factor 1 - 2 q changed rounds 1 to 4 by -0.2, -0.1, +0.1 and +0.3 on average.
+
 ## Local training
 
 | Change | Result | |

@@ -26,6 +26,36 @@ least 1/24 of the whole. The rule is local: a member needs its own changes and t
   members then lost 50 points. The update now declares its variance, and the merge shortens the step as before.
 - **The cost:** a member cannot know who else will take part, so an exact repetition by the same members now gets noise too.
 
+### Parts of a change
+
+A tensor's sketch hides a repetition of some rows behind new changes of the others. So the SDK also keeps 32 random projections of each row, and
+gives a row its own noise if its cosine with the earlier one is beyond chance: below 10⁻⁵ for any row of the tensor. In a tensor of 1,000 rows that
+needs a squared cosine of 0.71. Tensors below 256 elements get the same test, beside their joint one. Storing whole updates would also find a repeated
+column, but takes 16 times the model on every member's disk.
+
+### The cost of the noise
+
+With three to five inputs, the noise cost a version up to 60 points. I had taken that for the price of the bound. But with an exact discriminant, the
+noisy backbones were nearly as good as the clean ones: the members' feature maps describe their clean models, so the predicted class means missed the noise.
+The reference inputs can measure it, but their test failed, because it compared a noisy model's features with clean statistics.
+
+| Class means of a blinded merge | Seed 60018, rounds 1 to 3 | 60020, round 1 | 60044, round 1 |
+| --- | --- | --- | --- |
+| Without noise | 90, 80, 76 | 44 | 58 |
+| Predicted | 30, 28, 39 | 15 | 12 |
+| The usual regression, without its test | 57, 19, 39 | 45 | 20 |
+| **A regression on the base's features alone** | 93, 85, 79 | 45 | 44 |
+| The same, plus the members' residuals | 93, 85, 80 | 36 | 24 |
+
+Using it unconditionally lost up to 42 points where the reference had another scale than the data. So it must cover the members' class statistics.
+NOISE_RESULTS
+
+### After a recovery
+
+A recovery with complete logs skips no version number, and nobody blinds. Without them, a history in which the last round was published and
+downloaded leaves the same surviving state as one in which it was not, so a resent update must get its noise in both. An update whose base is the
+recovered version cannot have been in a lost merge, and no longer counts as an earlier change.
+
 `experiments/server-noise/` has the earlier fit. It ran against commit 0314fa8.
 
 ## Rare changes
