@@ -4,9 +4,15 @@ import numpy as np
 import pytest
 
 from fedmerge import merge_updates
-from fedmerge.client.blinding import blind_update, choose_noise_variances, compute_max_explained_share
+from fedmerge.client.blinding import (
+    blind_update,
+    choose_noise_variances,
+    compute_max_explained_share,
+    sketch_tensors,
+)
 from fedmerge.client.repeated_changes import list_replaced_manifests
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.rounds.records import Federation, VersionSummary
 from fedmerge.rounds.repeated_merges import list_replaced_merges
 from tests.merge.test_rare_changes import list_downloads
@@ -93,10 +99,12 @@ def test_frozen_tensor_or_one_with_independent_changes_gets_no_noise(size, is_fr
         assert names <= ({"small"} if size == 4 and not is_frozen else set())  # 4 elements align by chance.
 
 
-@pytest.mark.xfail(reason="A sketch covers a whole tensor.", raises=AssertionError, strict=True)
 def test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others():
     earlier = create_change(0)
-    assert choose_variance(np.vstack([earlier[:32], 4 * create_change(0, 1)[32:]]), [earlier]) > 1
+    change = np.vstack([earlier[:32], 4 * create_change(0, 1)[32:]])
+    change, earlier = (sketch_tensors(ModelArrays({WEIGHT: array})) for array in (change, earlier))
+    variances = choose_noise_variances(change, [earlier], MAX_SHARE_OF_FOUR)[WEIGHT]
+    assert min(variances[:32]) > 1 and max(variances[32:]) == 0
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ import torch
 from fedmerge import Update
 from fedmerge.client.blinding import blind_update, compute_max_explained_share
 from fedmerge.rounds.in_memory import merge_round
-from tests.properties.checks import check_seed
+from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, check_seed
 from tests.properties.federation import Federation
 from tests.properties.plan import ROUND_COUNT, MemberPlan, draw_plan
 
@@ -28,15 +28,24 @@ def test_members_with_different_optimizers_and_frozen_layers_match_the_plain_mea
     assert check_seed(1)[1]["accuracy"] == []
 
 
-@pytest.mark.xfail(reason="Some versions are more than 10 points below the plain mean.", strict=False)
 @pytest.mark.parametrize("seed", [1045, 1046])
 def test_members_with_a_single_class_match_the_plain_mean(seed):
     assert check_seed(seed)[1]["accuracy"] == []
 
 
-@pytest.mark.xfail(reason="Alignment does not undo every permutation of an input.", strict=False)
-def test_unit_order_has_no_effect_after_strong_weight_decay():
-    assert check_seed(5)[1]["permutation"] == []
+def test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching():
+    federation, aligned_count = Federation(draw_plan(5)), 0
+    for round_index in range(ROUND_COUNT):
+        updates = federation.train_members()
+        index, merged = list(updates)[(5 + round_index) % len(updates)], federation.merge_updates(updates)
+        permuted = federation.members[index].permute_update(updates[index])
+        first, second = merged.result, federation.merge_updates(updates | {index: permuted}).result
+        is_changed = federation.predict_labels(first.tensors) != federation.predict_labels(second.tensors)
+        is_invariant = is_changed.float().mean() <= MAX_CHANGED_PREDICTION_FRACTION
+        assert is_invariant or (not first.aligned and first.objective < second.objective)
+        aligned_count += first.aligned
+        federation.publish_round(merged)
+    assert aligned_count
 
 
 def test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected():
@@ -100,10 +109,7 @@ def test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_poi
     assert measure_noise_cost(draw_plan(24), 1) <= 0.1
 
 
-@pytest.mark.parametrize(
-    "base_version",
-    [0, pytest.param(1, marks=pytest.mark.xfail(reason="They differ by less than 2.5 times.", strict=False))],
-)
+@pytest.mark.parametrize("base_version", [0, 1])
 def test_a_repeated_merge_replaces_outdated_running_statistics(base_version):
     plan = replace(draw_plan(32041), normalization="batch", importance="kronecker")
     assert measure_noise_cost(plan, base_version) <= 0.1
