@@ -38,5 +38,4 @@ The last rule gains over 1 point in 10 honest rounds and loses as much in 6.
 | 60183 | Diagonal updates have no input moments, and the inputs' mean is 128, so the class means are predicted. | Open; the outlier stage's pooled input scale could supply them. |
 | 60073 | Three members with two classes each and their own cameras: nothing separates a class's mean from its member's offset. The refitted classifier is as bad. | Open; the pretrained rows would have to count for more. |
 
-**Tests.** `test_members_with_a_single_class_match_the_plain_mean` and `test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted`
-are expected to fail.
+**Tests.** `test_members_with_a_single_class_match_the_plain_mean` and `test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted`.

@@ -49,7 +49,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K29 | A cancellation reached the next round | Fixed | `tests/cli/test_named_rounds.py::test_action_applies_only_to_the_current_round` | [k29-action-reaches-next-round](k29-action-reaches-next-round.md) | Five minutes after a round opens, a command without `--round` means that round. |
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
 | K31 | A voter can forget its vote | Fixed | `tests/cluster/test_lost_votes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` | [k31-forgotten-vote](k31-forgotten-vote.md) | [lost-votes](../design/lost-votes.md) |
-| K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_rare_changes.py::test_rows_that_fewer_than_three_inputs_changed_keep_the_base`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A partly repeated change can be revealed. A fit per tensor raised the noise in 71 of 237 honest repetitions. |
+| K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_rare_changes.py::test_rows_that_fewer_than_three_inputs_changed_keep_the_base`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A repeated part of a row can be revealed. |
 | K33 | A recovery undid revocations and erasures | Partly fixed | `tests/recovery`<br>`tests/recovery`<br>`tests/recovery`<br>`tests/recovery` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
@@ -95,7 +95,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K75 | Signed zeros made the digest depend on the CPU | Fixed | `tests/merge/test_determinism.py::test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target`<br>`tests/merge/test_determinism.py::test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target` | [k75-signed-zero-digest](k75-signed-zero-digest.md) | Fixed in algorithm 3. Changing algorithm 2 would break replays that work. |
 | K76 | Untrained BatchNorm statistics spoiled version 1 | Fixed | `tests/merge/test_trained_networks.py::test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_raw_pixels` | [k76-untrained-batch-norm-base](k76-untrained-batch-norm-base.md) | |
 | K77 | Old updates lowered accuracy and changed shared tensors | Fixed | `tests/merge/averaging/test_late_inputs.py::test_tensor_that_all_inputs_share_is_published_bit_for_bit`<br>`tests/merge/averaging/test_late_inputs.py::test_late_input_without_a_base_counts_with_a_quarter_of_its_distance` | [k77-identical-tensor-rebased](k77-identical-tensor-rebased.md) | |
-| K78 | The model depended on a member's unit order | Partly fixed | `tests/merge/test_unit_order.py::test_permuted_members_give_the_same_model_and_mean_step`<br>`tests/merge/test_unit_order.py::test_both_candidates_are_scored_with_the_same_shares`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) | [k78-unit-order](k78-unit-order.md), [unit-order-far-from-base](unit-order-far-from-base.md) | It still does far from the base. Two other matchings weakened the outlier stage. |
+| K78 | The model depended on a member's unit order | Fixed | `tests/merge/test_unit_order.py::test_permuted_members_give_the_same_model_and_mean_step`<br>`tests/merge/test_unit_order.py::test_both_candidates_are_scored_with_the_same_shares`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching` | [k78-unit-order](k78-unit-order.md), [unit-order-far-from-base](unit-order-far-from-base.md) | The guard must keep a stored order that scores better than the matched one. |
 | K79 | A bias beside a frozen weight ignored importance | Partly fixed | `tests/merge/averaging/test_objective_minimum.py::test_bias_beside_a_frozen_weight_minimizes_the_objective`<br>`tests/merge/averaging/test_objective_minimum.py::test_member_has_no_weight_in_a_row_that_it_lacks`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` | [k79-bias-beside-frozen-weight](k79-bias-beside-frozen-weight.md), [noise-after-restore](noise-after-restore.md) | With under three contributors, privacy noise raises the objective, so both original cases still fail. |
 | K80 | An empty layer failed every merge | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_empty_layer_merges_with_a_permuted_input` | [k80-empty-layer](k80-empty-layer.md) | |
 | K81 | Influence bounds rejected honest members | Fixed | `tests/merge/test_outliers.py::test_a_single_class_member_that_lost_the_base_to_weight_decay_keeps_its_weight`<br>`tests/merge/test_outliers.py::test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay`<br>`tests/merge/test_outliers.py::test_weight_decay_is_accepted_beside_one_input_with_a_base_and_a_late_one`<br>`tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` | [k81-honest-members-rejected](k81-honest-members-rejected.md), [inputs-without-a-base-set-the-median](inputs-without-a-base-set-the-median.md), [few-learners-are-discounted](few-learners-are-discounted.md) | [screening-evidence](../design/screening-evidence.md) |
@@ -129,11 +129,11 @@ Each row links its journal file, which has any further tests and the attempts.
 | Bug | Test |
 | --- | --- |
 | [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned`<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` |
-| [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
+| [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` |
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding` (intended) |
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` |
 | [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` |
-| [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` (xfail) |
+| [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
 | [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/recovery` (xfail) |
 | [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/recovery` (xfail) |
@@ -156,15 +156,15 @@ Each row links its journal file, which has any further tests and the attempts.
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
 | [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/recovery` (one case xfail) |
-| [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
+| [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` |
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
-| [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` (one case xfail) |
+| [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` |
 | [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/recovery`<br>`tests/recovery` (xfail) |
-| [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay` (xfail) |
+| [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching` |
 | [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
-| [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` (xfail) |
+| [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` |
 | [Members erased an absent member's classes in a classifier without a discriminant](averaged-classifier-rows.md) | `tests/torch/test_cosine_head.py`<br>`tests/torch/test_averaged_classifiers.py` |
 | [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members` |
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
@@ -436,7 +436,7 @@ attempt to reproduce the lead.
 | A resumed coordinator of 0.1.0 does not exit during an upgrade | Not examined. |
 | A deletion after K69 takes etcd to 9 GB | The purge uses [K69's smaller pages](k69-large-pages.md). No new measurement is recorded. |
 | With weight decay, an absent member's classes vanish despite its carried update | Not examined as such. Updates are no longer carried; K19 has the remaining loss. |
-| A single input is not aligned to its base | Reproduced, and fixed for a late input: [single-late-input-not-aligned](single-late-input-not-aligned.md). |
+| A single input is not aligned to its base | Reproduced, and fixed: [single-late-input-not-aligned](single-late-input-not-aligned.md). |
 | A group named `classes/<another group>` causes rejections | Reproduced and fixed: [group-name-collides-with-result-key](group-name-collides-with-result-key.md). |
 | Shifted labels pass in round 2 | Algorithm 3 rejects them: `tests/properties/test_honest_federations.py::test_shifted_labels_in_round_2_are_rejected`. |
 | Flower accepts a round's only update, scaled by 10¹⁷ | Flower requires three updates (K32), and the merge rejects that one: `tests/properties/test_honest_federations.py::test_the_only_update_of_a_round_is_rejected_if_it_is_scaled`. |

@@ -13,6 +13,6 @@ them 0 to 11 points instead of 11 to 62. The rule was chosen on these rounds.
 
 **Failed attempt.** Applying the step to the weights but not to the statistics cost up to 58 points.
 
-**Open.** In three second rounds, the statistics differed less, and the step cost 18 to 49 points where the noise alone cost at most 4.
+**Open.** In three second rounds, the statistics differed less, and the step cost 18 to 49 points where the noise alone cost at most 4. Algorithm 4 [measures the class means](../design/privacy-without-server-noise.md#the-cost-of-the-noise), and passes the test on one of them.
 
-**Test.** `test_a_repeated_merge_replaces_outdated_running_statistics`, whose second round is expected to fail.
+**Test.** `test_a_repeated_merge_replaces_outdated_running_statistics`.

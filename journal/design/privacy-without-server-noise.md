@@ -48,7 +48,10 @@ The reference inputs can measure it, but their test failed, because it compared 
 | The same, plus the members' residuals | 93, 85, 80 | 36 | 24 |
 
 Using it unconditionally lost up to 42 points where the reference had another scale than the data. So it must cover the members' class statistics.
-NOISE_RESULTS
+
+On 307 rounds of three to five inputs from seeds 60000 to 60159, with an exact repetition, the mean cost fell from 3.0 to 0.3 points, and the rounds that lose over
+10 from 26 to 6. The later figure includes the other changes of algorithm 4, and the rule was chosen on these seeds. Five of the six are first rounds from an untrained base, and four have diagonal
+importance, whose reference has no pooled scale. In four, an exact discriminant would be within 4 points of the clean one.
 
 ### After a recovery
 

@@ -49,7 +49,7 @@ def find_ambiguous_inputs(keys: Mapping[str, str], min_fraction: float, context:
     masks = {group: context.get_result(key)["is_ambiguous"] for group, key in keys.items()}
     mask = np.concatenate(list(masks.values()), axis=1)
     is_ambiguous = mask.sum(axis=1) > min_fraction * mask.shape[1]
-    movable = {get_movable_key(group): item.any(axis=1) for group, item in masks.items() if item.any()}
+    movable = {get_movable_key(g): np.asarray(item.any(axis=1)) for g, item in masks.items() if item.any()}
     return {"is_ambiguous": is_ambiguous, **movable} if is_ambiguous.any() else {}
 
 
