@@ -208,10 +208,7 @@ def skip_versions(federation: Federation, next_number: int) -> Federation:
     """Give the next version at least ``next_number``, and declare the numbers before it lost."""
     start, ranges = _get_successor_number(federation), dict(federation.lost_version_ranges)
     ranges[start] = max(next_number, ranges.get(start, start + 1))
-    unused_starts = tuple(number for number in federation.unused_range_starts if number != start)
-    return federation.model_copy(
-        update={"lost_version_ranges": tuple(ranges.items()), "unused_range_starts": unused_starts}
-    )
+    return federation.model_copy(update={"lost_version_ranges": tuple(ranges.items())})
 
 
 def create_manifest(federation: Federation, model_digest: str, now: float, **fields: object) -> Manifest:

@@ -105,7 +105,7 @@ class Federation(StoredRecord):
     erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
     erasure_stop_generations: dict[str, int] = {}  # noqa: RUF012 (a restore renumbers rounds, but not holders)
     lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery/.
-    unused_range_starts: tuple[int, ...] = ()  # Commit logs have shown that no version had those numbers.
+    unused_version_ranges: tuple[tuple[int, int], ...] = ()  # The lost ranges that had no version.
     reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
     version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
     rollback_origins: dict[int, int] = {}  # noqa: RUF012

@@ -17,12 +17,13 @@ def list_replaced_merges(federation: Federation) -> list[int | None]:
     """
     depths, depth = {0: 0}, 0
     numbers_by_depth: dict[int, list[int | None]] = defaultdict(list)
+    lost_starts = dict(set(federation.lost_version_ranges).difference(federation.unused_version_ranges))
     for number in federation.list_version_numbers():
         origin = federation.get_origin(number)
         depth = depths[number] = depths.get(origin, depth + 1)
         if origin == number:
             numbers_by_depth[depth].append(number)
-        if federation.is_lost_version(number + 1) and number + 1 not in federation.unused_range_starts:
+        if number + 1 in lost_starts:
             numbers_by_depth[depth + 1].append(None)
     return numbers_by_depth[depth + 1]
 

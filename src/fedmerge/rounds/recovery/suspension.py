@@ -26,7 +26,7 @@ class Suspension(StoredRecord):
 
     Each of those commits is in at least ``required_log_count`` logs of the nodes ``missing_logs``. If that
     count is 0, no log can prove anything. Nor can a log of the recovery's ``epoch_number`` or a later one.
-    ``has_lost_version`` means that one of those logs has a version that the recovered state lacks.
+    ``unused_range`` has the skipped version numbers, until one of those logs shows that one was used.
     """
 
     position: Position
@@ -34,7 +34,7 @@ class Suspension(StoredRecord):
     missing_logs: frozenset[str]
     required_log_count: int
     counted_round_count: int = 1
-    has_lost_version: bool = False
+    unused_range: tuple[int, int] | None = None
 
 
 def _get_suspension_key(name: str) -> Key[Suspension]:
@@ -46,10 +46,11 @@ async def suspend_members(
 ) -> None:
     """Also count one lost publication. The caller ends the current round, which counts that round."""
     federation, key = await transaction.read_federation(name), _get_suspension_key(name)
-    if await transaction.read_record(key):
-        suspension = suspension.model_copy(
-            update={"required_log_count": 0}
-        )  # The earlier loss is unresolved.
+    suspension = suspension.model_copy(
+        update={"unused_range": max(federation.lost_version_ranges, default=None)}
+    )
+    if await transaction.read_record(key):  # The earlier loss is unresolved.
+        suspension = suspension.model_copy(update={"required_log_count": 0})
     changed = lifecycle.open_round_if_allowed(federation, transaction.now)  # As the lost commits may have.
     changed = lifecycle.count_lost_publication(changed, transaction.now)
     changed = _remove_approvals(transaction, changed, () if keeps_approvals else federation.version_statuses)
@@ -86,25 +87,26 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
         if log.snapshot.epoch.number >= suspension.epoch_number:
             return
         changed, missing_logs = federation, suspension.missing_logs
-        round_count, has_lost_version = suspension.counted_round_count, suspension.has_lost_version
+        round_count, unused_range = suspension.counted_round_count, suspension.unused_range
         if log.snapshot.position > suspension.position:
             changed, lost_count = await _repeat_revocations(transaction, federation, log.snapshot)
             changed = _count_rounds(changed, lost_count - round_count, transaction.now)
             missing_logs, round_count = missing_logs | added_names, max(round_count, lost_count)
-            has_lost_version |= _has_lost_version(federation, log.snapshot)
+            if unused_range and _may_have_version(log.snapshot, federation, unused_range[0]):
+                unused_range = None
         if log.is_original:
             missing_logs -= {node_name}
         if len(missing_logs) < suspension.required_log_count:
             transaction.add_audit_entry("members_confirmed", name, node=node_name)
-            if not has_lost_version:
-                unused_starts = (*changed.unused_range_starts, changed.lost_version_ranges[-1][0])
-                changed = changed.model_copy(update={"unused_range_starts": unused_starts})
+            if unused_range:
+                unused_ranges = (*changed.unused_version_ranges, unused_range)
+                changed = changed.model_copy(update={"unused_version_ranges": unused_ranges})
             await _end_suspension(transaction, federation, changed)
         else:
             changes = {
                 "missing_logs": missing_logs,
                 "counted_round_count": round_count,
-                "has_lost_version": has_lost_version,
+                "unused_range": unused_range,
             }
             transaction.put_record(key, suspension.model_copy(update=changes))
             transaction.put_federation(federation, changed)
@@ -113,13 +115,13 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
         await repository.run_transaction(partial(apply_log, name=name))
 
 
-def _has_lost_version(federation: Federation, later: Snapshot) -> bool:
-    """Whether ``later`` has, or with a deleted federation may have had, a number of the last lost range."""
+def _may_have_version(later: Snapshot, federation: Federation, min_number: int) -> bool:
+    """Whether ``later`` has used or skipped a number from ``min_number`` on, or no longer shows that."""
     logged = later.get_record(FederationKeys(federation.name).federation)
     if logged is None or logged.is_deleted or logged.id != federation.id:
         return True
     latest_number = logged.latest_version.number if logged.latest_version else 0
-    return max(latest_number, logged.get_epoch()) >= federation.lost_version_ranges[-1][0]
+    return max(latest_number, logged.get_epoch()) >= min_number
 
 
 async def _repeat_revocations(
