@@ -48,3 +48,4 @@ The time until a trial's four phases are reached, on one core of an overcommitte
 
 I had guessed that the polls take most of the CPU. Neither change gains enough, so neither was kept; `experiments/starved-trials/` has both. The time
 is spread over the nodes (45%), the task processes (30%) and etcd (20%). Ten minutes earlier, one core had needed about 100 s.
+The limit of 120 s stays, so a trial needs about two free cores.

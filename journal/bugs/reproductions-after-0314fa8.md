@@ -58,3 +58,7 @@ three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_na
 | About 60 tests of `revocations.json` | `tests/recovery` covers their triggers on the commit log. One is open: without any log, version numbers can recur after more than one version per second. |
 | The scenario restores from the logs instead of from a backup with old disks | Only `tests/recovery` still loses confirmed data, without random operator actions. |
 | The remaining changes | Renames, removed `xfail` marks, tighter limits, or the stated behaviour of algorithm 4. |
+
+The tests that were replaced between that commit and 047b9a3 were read too. Four `xfail` tests became limits in the manual, and three of them
+now assert the limit: SQLite's write lock, the rate of false withdrawals, and a bfloat16 correction's rounding. The test of input orders tries 12
+of 720 orders, which is weaker. The others are as strict as before.
