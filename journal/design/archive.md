@@ -33,6 +33,9 @@ Offloading follows the present policy in both directions, so it needs no guard a
 deletes an offloaded replica with the protocol of surplus replicas: it stops confirming the replica, reads the record again, and spares what was
 written meanwhile.
 
+A review found that a move to a copy lost what was offloaded between the copy and `configure`: the copy has the archive's id, and nothing
+compared its content. A new URL or endpoint now needs every offloaded chunk, and the periodic listing reports an absent offloaded object.
+
 ## A restored cluster does not write
 
 A trial restore has the real cluster's identity and a higher epoch, so its first snapshot would delete the real log, and its

@@ -1,6 +1,7 @@
 """With an archive, retention moves inputs and versions there, and they still download and replay."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -163,3 +164,39 @@ def test_backup_keeps_its_chunks_on_the_nodes_and_a_lost_archive_can_be_abandone
         lambda: "inputs_pruned" in [entry.action for entry in federation.operator.list_audit_entries()]
     )
     assert federation.run_round().number == 3
+
+
+def test_archive_moves_only_to_a_copy_with_every_offloaded_chunk(directory_url, start_cluster, tmp_path):
+    cluster, directory, copy = start_cluster(node_count=2), tmp_path / "off site", tmp_path / "copy"
+    federation = start_federation(cluster, tmp_path)
+    run_archive_command(cluster, "configure", directory_url)
+    receipts = [
+        client.upload(federation.create_update(seed))
+        for seed, client in enumerate(federation.clients.values())
+    ]
+    first = federation.clients["member-00"].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+    federation.run_round()
+    change_retention(federation, 1, "all")
+    wait_for_object_count(cluster, 4)
+    wait_until_archived(cluster)
+    shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("[0-9]*"))  # It has no chunk and no log.
+    for path in directory.glob("objects/*"):
+        (copy / "objects" / path.name).mkdir(exist_ok=True)
+    (copy / "objects" / ".DS_Store").touch()
+
+    arguments = create_arguments(cluster, "configure", copy.as_uri())
+    assert_command_fails("archive_in_use", "has 2 of", *arguments)
+    offloaded_paths = [Path("objects", receipt.upload_id) for receipt in receipts]
+    for path in offloaded_paths:
+        shutil.copytree(directory / path, copy / path, dirs_exist_ok=True)
+    run_json_command(*arguments)
+    directory.rename(tmp_path / "retired")
+    wait_until_archived(cluster)  # The nodes have sent the other objects again.
+    assert run_archive_command(cluster, "verify")["verified_object_count"] == 6
+    assert federation.operator.replay_on_cluster(first.number) == first.model_digest
+
+    (copy / offloaded_paths[0]).rename(tmp_path / "absent")
+    run_json_command(*arguments)  # It restarts the listing.
+    wait_until(lambda: list_alert_messages(cluster, "data_unavailable"), "the alert")
+    (tmp_path / "absent").rename(copy / offloaded_paths[0])
+    wait_until(lambda: not list_alert_messages(cluster, "data_unavailable"), "the repair")

@@ -26,6 +26,10 @@ class Backend(ABC):
         """Return the base names of its files and directories, or none if it is absent."""
 
     @abstractmethod
+    def list_tree(self, name: str) -> list[str]:
+        """Return the paths of the files in its subdirectories, relative to it."""
+
+    @abstractmethod
     def delete_file(self, name: str) -> None:
         """Delete the file if it exists."""
 
@@ -58,11 +62,17 @@ class DirectoryBackend(Backend):
         except FileNotFoundError:
             return []
 
+    def list_tree(self, name: str) -> list[str]:
+        parents = [item for item in self.list_directory(name) if (self._root / name / item).is_dir()]
+        return [
+            f"{parent}/{child}" for parent in parents for child in self.list_directory(f"{name}/{parent}")
+        ]
+
     def delete_file(self, name: str) -> None:
         (self._root / name).unlink(missing_ok=True)
         sync_directory((self._root / name).parent)
 
     def delete_directory(self, name: str) -> None:
-        if (self._root / name).exists():
+        if (self._root / name).is_dir():
             shutil.rmtree(self._root / name)
             sync_directory((self._root / name).parent)

@@ -9,7 +9,7 @@ import os
 from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import unquote
 
 from cryptography.exceptions import InvalidTag
@@ -41,6 +41,13 @@ class Identity(StoredRecord):
 
 def format_chunk_name(object_id: str, index: int) -> str:
     return f"{OBJECT_DIRECTORY}/{object_id}/{index}"
+
+
+class ChunkListing(NamedTuple):
+    paths: frozenset[str]
+
+    def has_object(self, object_id: str, chunk_count: int) -> bool:
+        return all(f"{object_id}/{index}" in self.paths for index in range(chunk_count))
 
 
 class Archive:
@@ -98,6 +105,11 @@ class Archive:
 
     async def list_directory(self, name: str) -> list[str]:
         return await self._run_call(lambda: self._backend.list_directory(name))
+
+    async def list_chunks(self) -> ChunkListing:
+        """It takes one request per 1,000 chunks."""
+        paths = await self._run_call(lambda: self._backend.list_tree(OBJECT_DIRECTORY))
+        return ChunkListing(frozenset(paths))
 
     async def delete_file(self, name: str) -> None:
         await self._run_call(lambda: self._backend.delete_file(name))

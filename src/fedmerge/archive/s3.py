@@ -46,10 +46,16 @@ class S3Backend(Backend):
             return bytes(self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"].read())
 
     def list_directory(self, name: str) -> list[str]:
+        return self._list_keys(name, Delimiter="/")
+
+    def list_tree(self, name: str) -> list[str]:
+        return self._list_keys(name)
+
+    def _list_keys(self, name: str, **options: str) -> list[str]:
         prefix, keys = f"{self._prefix}{name}/", list[str]()
         with _convert_errors():
             paginator = self._client.get_paginator("list_objects_v2")
-            for page in paginator.paginate(Bucket=self._bucket, Prefix=prefix, Delimiter="/"):
+            for page in paginator.paginate(Bucket=self._bucket, Prefix=prefix, **options):
                 keys += (item["Key"] for item in page.get("Contents", ()))
                 keys += (item["Prefix"] for item in page.get("CommonPrefixes", ()))
         return [key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix]

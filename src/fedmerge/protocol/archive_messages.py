@@ -25,6 +25,10 @@ class ArchiveSettings(StoredDocument):
     key: Digest = Field(repr=False)
     s3: S3Access | None = None
 
+    @property
+    def location(self) -> tuple[str, HttpUrl | None]:
+        return self.url, self.s3.endpoint_url if self.s3 else None
+
     @model_validator(mode="after")
     def _check_access(self) -> Self:
         if self.url.startswith("s3:") != (self.s3 is not None):

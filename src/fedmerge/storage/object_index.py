@@ -52,6 +52,7 @@ class CatalogEntry(NamedTuple):
 
 class OffloadedEntry(NamedTuple):
     archive_id: str | None
+    chunk_count: int
     revision: int
 
 
@@ -167,11 +168,12 @@ class CatalogMirror:
         self.offloaded: dict[str, OffloadedEntry] = {}
         self.tombstone_revisions: dict[str, int] = {}
 
-    def list_archived_ids(self, archive_id: str) -> list[str]:
-        return [
-            *(key for key, entry in self.entries.items() if entry.stored_object.archive_id == archive_id),
-            *(key for key, entry in self.offloaded.items() if entry.archive_id == archive_id),
-        ]
+    def count_archived_chunks(self, archive_id: str) -> dict[str, int]:
+        """Return the number of chunks of each object that is recorded as archived, by object id."""
+        records = (entry.stored_object for entry in self.entries.values())
+        return {item.object_id: len(item.chunks) for item in records if item.archive_id == archive_id} | {
+            key: entry.chunk_count for key, entry in self.offloaded.items() if entry.archive_id == archive_id
+        }
 
     def build_unchanged_guard(self) -> Guard:
         """Return a guard that fails once any object's record is later than the last refresh."""
@@ -195,6 +197,7 @@ class CatalogMirror:
                 self.tombstone_revisions[object_id] = entry.revision
             elif (parsed := _parse_entry(entry)).stored_object.is_offloaded:
                 self.entries.pop(object_id, None)
-                self.offloaded[object_id] = OffloadedEntry(parsed.stored_object.archive_id, entry.revision)
+                archive_id, chunk_count = parsed.stored_object.archive_id, len(parsed.stored_object.chunks)
+                self.offloaded[object_id] = OffloadedEntry(archive_id, chunk_count, entry.revision)
             else:
                 self.entries[object_id] = parsed

@@ -4,7 +4,7 @@ import hashlib
 from contextlib import closing
 
 from fedmerge.archive import records, segments
-from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity
+from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, ChunkListing, Identity
 from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveRecord
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.metadata.snapshots import EPOCH_KEY
@@ -23,13 +23,18 @@ from fedmerge.protocol.archive_messages import (
 from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.health import has_chunk_without_holder
 
+_NO_CHUNKS = ChunkListing(frozenset())
+
 
 async def configure_archive(call: Call) -> None:
     settings, node = await call.read_document(ArchiveSettings), call.node
     new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
     with closing(Archive(settings)) as archive:
         try:
-            identity = await _claim_archive(node, archive, new_id)
+            identity, copied = await _claim_archive(node, archive, new_id), _NO_CHUNKS
+            current = await node.repository.read_record(ARCHIVE_KEY)
+            if current and current.archive_id == identity.archive_id and _is_moved(current, settings):
+                copied = await archive.list_chunks()
         except (UnavailableError, IntegrityError) as error:
             if not error.code.startswith("archive_"):
                 raise
@@ -37,15 +42,20 @@ async def configure_archive(call: Call) -> None:
 
     async def write_record(transaction: Transaction) -> None:
         previous = await transaction.read_record(ARCHIVE_KEY)
-        if previous and previous.archive_id != identity.archive_id:
-            transaction.include_operations([await _require_unneeded(node, previous)], [])
-        if previous is None or previous.identity != identity:
+        if previous and (previous.archive_id != identity.archive_id or _is_moved(previous, settings)):
+            transaction.include_operations([await _require_unneeded(node, previous, copied)], [])
+        if previous is None or previous.identity != identity or _is_moved(previous, settings):
             transaction.delete_record(PROGRESS_KEY)
         record = ArchiveRecord(settings=settings, identity=identity, configured_at=transaction.now)
         transaction.put_record(ARCHIVE_KEY, record)
         transaction.add_audit_entry("archive_configured", None, url=settings.url)
 
     await call.run_command(write_record)
+
+
+def _is_moved(record: ArchiveRecord, settings: ArchiveSettings) -> bool:
+    """A copy of an archive has its identity, but can lack any of its files."""
+    return record.settings.location != settings.location
 
 
 async def _claim_archive(node: NodeContext, archive: Archive, new_id: str) -> Identity:
@@ -85,12 +95,15 @@ async def _find_identity(archive: Archive) -> Identity | None:
     return None
 
 
-async def _require_unneeded(node: NodeContext, record: ArchiveRecord) -> Guard:
-    """Raise if only this archive has some object. Return a guard that holds while that stays false."""
+async def _require_unneeded(
+    node: NodeContext, record: ArchiveRecord, copied: ChunkListing = _NO_CHUNKS
+) -> Guard:
+    """Raise if only this archive has an object, unless it is ``copied``. Return a guard for that result."""
     mirror, nodes = await node.storage.refresh_catalog(), node.membership.get_nodes_by_name()
     count = sum(
         object_id in mirror.offloaded or has_chunk_without_holder(mirror.entries[object_id][0], nodes)
-        for object_id in mirror.list_archived_ids(record.archive_id)
+        for object_id, chunk_count in mirror.count_archived_chunks(record.archive_id).items()
+        if not copied.has_object(object_id, chunk_count)
     )
     if count:
         raise ConflictError(

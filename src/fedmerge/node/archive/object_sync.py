@@ -16,7 +16,8 @@ from fedmerge.node.context import NodeContext
 from fedmerge.rounds.configuration_files import find_configuration_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
-from fedmerge.storage.object_index import CatalogMirror, change_object, read_entry
+from fedmerge.storage.health import has_chunk_without_holder
+from fedmerge.storage.object_index import CatalogMirror, change_object, read_entry, recall_object
 from fedmerge.storage.records import StoredObject
 
 _LISTING_INTERVAL_SECONDS = 600.0
@@ -90,7 +91,8 @@ class ObjectSynchronizer:
             for object_id, entry in self.mirror.entries.items()
             if self._is_pending(entry.stored_object)
         }
-        self._refresh_time = now
+        if self._listing_time > -math.inf:
+            self._refresh_time = now
 
     async def _copy_pending_objects(self) -> None:
         """Inputs precede versions, so that a restored version replays, except in the first copy."""
@@ -142,17 +144,26 @@ class ObjectSynchronizer:
             self.erased_revision = deletions.revision
 
     async def _list_present_objects(self) -> None:
-        """Find what a paused node wrote after a deletion, and which archived objects are absent."""
+        """Find what a paused node wrote after a deletion, and which archived objects are absent.
+
+        The first listing after a move or a restore checks each chunk, and later ones only each directory.
+        """
         await self.mirror.refresh()
-        archived_ids = {
-            object_id
-            for object_id, entry in self.mirror.entries.items()
-            if entry.stored_object.archive_id == self._archive_id
-        }
+        chunk_counts = self.mirror.count_archived_chunks(self._archive_id)
         listed_ids = set(await self._archive.list_directory(OBJECT_DIRECTORY))
+        absent_ids = chunk_counts.keys() - listed_ids
+        if not self._refresh_time:
+            listing = await self._archive.list_chunks()
+            absent_ids = {key for key, count in chunk_counts.items() if not listing.has_object(key, count)}
         await self._archive.check_identity(self._identity)
         self._present_ids |= listed_ids
-        for object_id in archived_ids - listed_ids:
+        for object_id in absent_ids:
             with suppress(NotFoundError):
-                await change_object(self._store, object_id, [self._guard], archive_id=None)
+                stored_object = (await read_entry(self._store, object_id)).stored_object
+                if has_chunk_without_holder(stored_object, self._node.membership.get_nodes_by_name()):
+                    await recall_object(
+                        self._store, object_id
+                    )  # Repair reports it, and keeps looking for it.
+                else:
+                    await change_object(self._store, object_id, [self._guard], archive_id=None)
         self._listing_time = time.monotonic()

@@ -25,7 +25,7 @@ async def verify_page(node: NodeContext, after: str) -> ArchiveVerification:
     await archive.read_identity()
     problems = [] if after else await _verify_metadata(node, archive, record)
     mirror = await node.storage.refresh_catalog()
-    object_ids = sorted(key for key in mirror.list_archived_ids(archive_id) if key > after)
+    object_ids = sorted(key for key in mirror.count_archived_chunks(archive_id) if key > after)
     sizes: list[int] = []
     started_ids: list[str] = []
     lost_ids: list[str] = []
