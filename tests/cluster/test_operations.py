@@ -17,6 +17,7 @@ from fedmerge.errors import AuthenticationError
 from tests.support.cluster import FaultCluster
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import start_federation
+from tests.support.restores import start_for_recovery
 from tests.support.waiting import wait_until
 
 HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
@@ -179,7 +180,7 @@ def test_whole_cluster_is_recovered_from_a_backup(cluster, tmp_path):
         shutil.copytree(node.config.data_directory, tmp_path / host, ignore=shutil.ignore_patterns("etcd*"))
         cluster.restore_disk(host, tmp_path / host)
         node.command.append("--metadata-only")
-        node.start()
+    start_for_recovery(*cluster.nodes.values())
     (tmp_path / "truncated").write_bytes((tmp_path / "backup").read_bytes()[:-20])
     assert_command_fails(
         "invalid_backup", "damaged", "cluster", "restore", tmp_path / "truncated", *node_config

@@ -17,6 +17,7 @@ from fedmerge.cluster.provisioning import NodeLocation
 from fedmerge.node.config import VoterList
 from tests.cluster.test_safe_return import KEYS, A, B, C, read_keys, write_keys
 from tests.support.etcd import connect_gateway, run_voters, wait_for_voters
+from tests.support.restores import start_for_recovery
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.anyio
@@ -230,7 +231,7 @@ async def test_added_voter_keeps_its_log_if_the_founders_have_another_history(cl
         (tmp_path / name).rename(cluster.nodes[name].config.data_directory)
     for name in (A, B, C):
         cluster.nodes[name].config_path.with_name("known-voters.json").unlink()
-    cluster.start(A, B, C)
+    start_for_recovery(*map(cluster.nodes.get, (A, B, C)))
     if disk == "empty":
         await create_cluster(cluster.nodes[A].config, ())
     await wait_for_voters(cluster, A, B, C)

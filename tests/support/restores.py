@@ -45,11 +45,17 @@ def is_listening(node):
         return connection.connect_ex((node.config.address, node.config.peer_port)) == 0
 
 
+def start_for_recovery(*nodes):
+    """Wait until they answer, because a recovery takes a node for absent after a few seconds."""
+    for node in nodes:
+        node.start()
+    wait_until(lambda: all(map(is_listening, nodes)), "the peer ports")
+
+
 def start_metadata_only(node):
     node.command.append("--metadata-only")
-    node.start()
+    start_for_recovery(node)
     node.command.pop()
-    wait_until(lambda: is_listening(node), "the peer port")
 
 
 def restore_backup(cluster, *arguments, names=()):
@@ -57,10 +63,8 @@ def restore_backup(cluster, *arguments, names=()):
     delete_metadata(cluster)
     nodes = [cluster.nodes[name] for name in names or cluster.nodes]
     uses_etcd = nodes[0].config.metadata.backend == "etcd"
-    for node in nodes if uses_etcd else ():
-        node.start()
-    for node in nodes if uses_etcd else ():
-        wait_until(lambda node=node: is_listening(node), "the peer port")
+    if uses_etcd:
+        start_for_recovery(*nodes)
     document = run_cluster_command(cluster, "restore", *arguments)
     for node in () if uses_etcd else nodes:
         node.start()
