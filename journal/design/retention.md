@@ -15,7 +15,26 @@ A year of 208 rounds stores 60 x 400 MB x 208 = 5 TB before replication. `prune`
 | `--keep-versions` alone | Keep all bases, so that it does nothing; prune the inputs too; or let old replays fail | Old replays fail. No input goes without its own option. |
 | A repeated merge whose predecessor's base is removed | Keep every undone merge; or assume the worst | It counts as a lost merge, and gets that noise. |
 
-A file stays whole while any tensor of it is shared. Tombstones and upload records still grow by a few hundred bytes per upload.
+A file stays whole while any tensor of it is shared.
+
+## What else grew
+
+`benchmarks/growth.py` sums the metadata by the kind of record. The goal was at most 10% after round 50, apart from manifests, receipts and the
+catalog. A node's memory meets it, and so do the chunks apart from the catalog. The metadata misses it: in 108 rounds of 8 members it grew by 7.6 kB a
+round of those three kinds, and by 3.7 kB of others. etcd's memory grew by 44%. It may still have been filling its log of 10,000 entries, which a
+real cluster's lease renewals fill within hours; that was not checked.
+
+| Record | Bytes | Decision |
+| --- | --- | --- |
+| Earlier specs | The whole spec per change | [Differences](spec-storage.md) |
+| Participations and merge requests | 380 per upload | Deleted after a prune. Nothing reads them once the inputs are gone. |
+| Merge attempts | 280 per round | Deleted by the publication. |
+| Request logs | Constant from 64 entries per member, and 512 for the operator | Unchanged |
+| Tombstones | 53 per upload | Kept. Without one, a disk that returns keeps an erased update, unless a missing record causes a deletion. That would empty the disks of a cluster that awaits its restore. |
+| Reports and reviews | 200 per upload, 360 per round | Kept. They were confirmed, and the dashboard's history shows them. |
+| The audit log | 1,240 per round, with two catalog changes | Kept. Recovery and the webhooks read it, and operators rely on it. |
+
+The benchmark compacts etcd's history after each round, as a day of lease renewals would. Without that, the database grew by 153% from round 30 to 60.
 
 ## Verification after a restart
 
