@@ -53,7 +53,9 @@ class RecipeMember:
 
     def __init__(self, run, index, samples, class_count):
         self.run, self.index, self.samples = run, index, samples
-        self.log_prior = compute_log_prior(samples.labels.bincount(minlength=class_count), run.prior_offset)
+        self.log_prior = compute_log_prior(
+            training.count_drawn_labels(run, samples, class_count), run.prior_offset
+        )
 
     def start_round(self, model, versions, base_number):
         """Load the starting point. Outside a federation, ``versions`` is empty."""

@@ -6,6 +6,7 @@ from torch.utils.data import DataLoader
 import fedmerge
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
+from benchmarks.quality.training import count_drawn_labels
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.rounds.in_memory import MergedRound, merge_round
 from fedmerge.torch.member.trainer import LARGE_DISCOUNT, NewerVersion, RoundTrainer, StartingPoint
@@ -55,7 +56,9 @@ class ProductMember(CrossEntropyMember):
         overrides = (item.split(":") for item in run.recipe.split(",") if item)
         recipe = Recipe(**{name: float(value) for name, value in overrides})
         self.spec = spec
-        self.trainer = RoundTrainer(model, self.loader, samples.labels.bincount().cpu().numpy, recipe=recipe)
+        self.trainer = RoundTrainer(
+            model, self.loader, count_drawn_labels(run, samples).cpu().numpy, recipe=recipe
+        )
         self.attach_optimizer, self.compute_loss = self.trainer.attach_optimizer, self.trainer.compute_loss
 
     def start_round(self, model, versions, base_number):

@@ -13,6 +13,7 @@ from benchmarks.quality.tasks import TASKS
 class Run:
     """``algorithm`` is a key of ``ALGORITHMS``. fedmerge ignores the baselines' loss and momentum fields.
 
+    A sample is drawn with a probability proportional to its class's count to the power -``balance_power``.
     ``has_mean_comparison`` also scores the plain mean of each round's inputs. ``recipe`` overrides fields
     of the product's ``Recipe``, as in ``margin:2,prior_offset:0.1``.
     """
@@ -24,6 +25,7 @@ class Run:
     seed: int = 0
     round_count: int = 12
     is_logit_adjusted: bool = True
+    balance_power: float = 0.0
     prior_offset: float = 1.0
     margin: float = 0.0
     label_smoothing: float = 0.02

@@ -41,6 +41,11 @@ SETTINGS = {
         use_adamw(0.004, **RICH_DATA_PEER),
         use_adamw(0.004),
     ),
+    "small-images-vit": (
+        use_adamw(0.002),
+        use_adamw(0.002, **(RICH_DATA_PEER | {"margin": 0.0})),
+        use_adamw(0.002),
+    ),
     "fine-grained-resnet": (
         use_adamw(0.002),
         use_sgd(0.1, round_momentum=0.8, **MARGIN_LOSS),
@@ -66,6 +71,7 @@ SETTINGS = {
 TASK_SOURCES = {
     "catalog-60": "catalog",
     "catalog-hard-absent": "catalog-hard",
+    "small-images-cnn": "product-images",
     "fine-grained-resnet-50": "fine-grained-resnet",
     "absent-members": "fine-grained-resnet",
     "late-members": "fine-grained-resnet",

@@ -6,7 +6,15 @@ from functools import partial
 
 import torch
 
-from benchmarks.quality import catalog, datasets, fine_grained, models, pretrained, product_images
+from benchmarks.quality import (
+    catalog,
+    datasets,
+    fine_grained,
+    models,
+    pretrained,
+    product_images,
+    small_images,
+)
 from fedmerge.torch.augmentation import jitter_colors
 
 
@@ -67,6 +75,20 @@ def create_catalog_task(step_count, has_batch_norm=False, frequency=0.11, **data
     )
 
 
+def create_small_image_task(model_type, pretraining_step_count):
+    return Task(
+        small_images.create_data,
+        partial(
+            small_images.create_model, model_type=model_type, pretraining_step_count=pretraining_step_count
+        ),
+        48,
+        step_count=300,
+        augment_inputs=jitter_colors,
+        use_bfloat16=False,
+        warm_up_share=0.03,
+    )
+
+
 SMALL_CATALOG = create_catalog_task(300, class_count=1000, member_count=8)
 HARD_CATALOG = create_catalog_task(
     500, has_batch_norm=True, frequency=0.16, class_count=1000, member_count=12
@@ -86,6 +108,8 @@ TASKS = {
         augment_inputs=jitter_colors,
         warm_up_share=0.03,
     ),
+    "small-images-cnn": create_small_image_task(small_images.SmallCnn, 1000),
+    "small-images-vit": create_small_image_task(small_images.SmallVit, 2000),
     "fine-grained-resnet": FINE_GRAINED_RESNET,
     "fine-grained-resnet-50": replace(  # The whole network, which needs a GPU.
         FINE_GRAINED_RESNET,

@@ -41,6 +41,22 @@ def draw_batches(samples, step_count, batch_size):
     return order[: step_count * batch_size].view(step_count, -1).to(samples.labels.device)
 
 
+def count_drawn_labels(run, samples, class_count=0):
+    """Return the expected number of draws of each class, in as many draws as there are ``samples``."""
+    counts = samples.labels.bincount(minlength=class_count)
+    if not run.balance_power:
+        return counts
+    weights = counts ** (1 - run.balance_power) * (counts > 0)
+    return weights * len(samples) / weights.sum()
+
+
+def draw_training_batches(run, samples, step_count, batch_size):
+    if not run.balance_power:
+        return draw_batches(samples, step_count, batch_size)
+    weights = samples.labels.bincount()[samples.labels] ** -run.balance_power
+    return torch.multinomial(weights, step_count * batch_size, replacement=True).view(step_count, -1)
+
+
 def create_optimizer(run, task, model):
     groups = [{"params": [], "lr": run.learning_rate * factor} for factor in (1, task.classifier_rate_factor)]
     for name, parameter in model.named_parameters():
@@ -58,7 +74,7 @@ def train_model(run, task, model, member, samples, step_count, seed):
     optimizer = create_optimizer(run, task, model)
     member.attach_optimizer(optimizer)
     initial_rates = [group["lr"] for group in optimizer.param_groups]
-    for step, indices in enumerate(draw_batches(samples, step_count, task.batch_size)):
+    for step, indices in enumerate(draw_training_batches(run, samples, step_count, task.batch_size)):
         rate_factor = min((step + 1) / max(task.warm_up_share * step_count, 1), 1 - step / step_count)
         for group, initial_rate in zip(optimizer.param_groups, initial_rates, strict=True):
             group["lr"] = initial_rate * rate_factor

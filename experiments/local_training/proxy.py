@@ -1,16 +1,12 @@
-"""20 x 20 photographs of 300 products, and two small pretrained backbones."""
+"""The data of ``small-images-cnn``, with switches that remove the label skew or the members' own cameras."""
 
 import numpy as np
 import torch
-from torch import nn
 
 from benchmarks.quality import fine_grained, training
 from benchmarks.quality.artifacts import load_or_compute
 from benchmarks.quality.datasets import FederatedData, Samples
-from benchmarks.quality.models import create_convolution_block
-from benchmarks.quality.pretrained import TransformerBlock
-
-CLASS_COUNT, MEMBER_COUNT, IMAGE_SIZE = 300, 10, 20
+from benchmarks.quality.small_images import CLASS_COUNT, IMAGE_SIZE, MEMBER_COUNT, SmallCnn, SmallVit
 
 
 def render_proxy(seed, sample_count, has_label_skew, has_camera_skew):
@@ -57,44 +53,13 @@ def create_data(seed, has_label_skew=True, has_camera_skew=True, sample_count=60
     return FederatedData(members, test, CLASS_COUNT)
 
 
-class ProxyCnn(nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.layers = nn.Sequential()
-        for shape in ((3, 16, 3, 2), (16, 32, 3, 2), (32, 48, 3, 2)):
-            self.layers.extend([create_convolution_block(*shape), nn.ReLU(inplace=True)])
-        self.layers.extend([nn.Flatten(), nn.Linear(432, 128, bias=False), nn.BatchNorm1d(128), nn.ReLU()])
-        self.layers.extend([nn.Linear(128, 64, bias=False), nn.BatchNorm1d(64)])
-        self.classifier = nn.Linear(64, CLASS_COUNT)
-
-    def forward(self, inputs):
-        return self.classifier(self.layers(inputs))
-
-
-class ProxyVit(nn.Module):
-    def __init__(self, width=48):
-        super().__init__()
-        self.projection = nn.Linear(75, width)
-        self.positions = nn.Parameter(0.2 * torch.randn(16, width))
-        self.layers = nn.Sequential(*(TransformerBlock(width, 2) for _ in range(2)))
-        for block in self.layers:
-            block.fc1, block.fc2 = nn.Linear(width, 2 * width), nn.Linear(2 * width, width)
-        self.norm, self.classifier = nn.LayerNorm(width), nn.Linear(width, CLASS_COUNT)
-
-    def forward(self, inputs):
-        patches = (
-            inputs.unfold(2, 5, 5).unfold(3, 5, 5).permute(0, 2, 3, 4, 5, 1).reshape(len(inputs), 16, 75)
-        )
-        return self.classifier(self.norm(self.layers(self.projection(patches) + self.positions).mean(dim=1)))
-
-
 def pretrain_proxy(model_type, step_count):
     samples = create_data(99, sample_count=30_000).pool_members()
-    return training.pretrain_backbone(model_type(), samples, step_count, batch_size=96)
+    return training.pretrain_backbone(model_type(CLASS_COUNT), samples, step_count, batch_size=96)
 
 
 def create_model(name):
-    model_type, step_count = {"cnn": (ProxyCnn, 1000), "vit": (ProxyVit, 2000)}[name]
-    model = model_type()
+    model_type, step_count = {"cnn": (SmallCnn, 1000), "vit": (SmallVit, 2000)}[name]
+    model = model_type(CLASS_COUNT)
     model.load_state_dict(load_or_compute(pretrain_proxy, model_type, step_count), strict=False)
     return model.to(memory_format=torch.channels_last)

@@ -18,7 +18,7 @@ from experiments.local_training import proxy, variants
 DEFAULTS = {
     "model": "cnn", "mode": "federated", "seed": 0, "label_skew": 1, "camera_skew": 1,
     "rate": 0.004, "rounds": 4, "momentum": 0.5, "drift": 1, "outer": 1.0, "exact_bn": 0, "share_power": 1.0,
-    "steps": 300, "batch": 48, "rate_growth": 1.0, "device": "cpu", **variants.DEFAULTS,
+    "steps": 300, "batch": 48, "rate_growth": 1.0, "device": "cpu", "calibrated": 0, **variants.DEFAULTS,
 }  # fmt: skip
 
 
@@ -85,7 +85,7 @@ def run_federation(options, model, data):
         model.load_state_dict(mean | {name: state[name] + options.outer * mean_step[name] for name in names})
         if options.exact_bn:
             measure_batch_norm(model, data)
-        logit_scale = fit_classifier(model, data)
+        logit_scale = fit_classifier(model, data) ** options.calibrated
         state = training.copy_state(model)
         yield metrics.compute_metrics(model, data)["accuracy"]
 

@@ -11,7 +11,7 @@ DEFAULTS = {
     "margin": None, "prior_power": 1.0, "frozen": "no", "temperature": 1.0, "local_fit": 0, "jitter": 1.0,
     "tone": 0.0, "sam": 0.0, "dropout": 0.0, "final_rate": 0.0, "decay": 0.01, "muon": 0.0, "balance": 0.0,
     "feature_noise": 0.0, "head_rate": 1.0, "late_rate": 1.0, "absent_prior": 0.1,
-    "anchor": 0.0, "shift": 0, "beta1": 0.9,
+    "anchor": 0.0, "gap": 0.0, "invariant": 1, "weight": 0.0, "shift": 0, "beta1": 0.9,
 }  # fmt: skip
 
 
@@ -60,7 +60,12 @@ def fit_local_classifier(model, samples, scale):
     whitening = discriminant.compute_whitening(statistics.scatter / (statistics.counts - 1).sum())
     center = statistics.means.mean(dim=0)
     means = (statistics.means - center) @ whitening * statistics.counts / (statistics.counts + 2)
-    rows = scale * means @ whitening.T
+    rows = means @ whitening.T
+    feature_norm = (
+        statistics.means.var(dim=0).sum() + statistics.scatter.trace() / statistics.counts.sum()
+    ) ** 0.5
+    scale = scale * feature_norm / rows.square().sum(dim=1).mean().sqrt()
+    rows = scale * rows
     model.classifier.weight.zero_()[statistics.classes] = rows
     model.classifier.bias.zero_()[statistics.classes] = -rows @ center - scale * means.square().sum(dim=1) / 2
 
@@ -94,6 +99,10 @@ def train_member(options, model, samples, context, corrections, step_count):
     else:
         batches = training.draw_batches(samples, step_count, options.batch)
         log_prior = metrics.compute_log_prior(counts, options.absent_prior)
+    class_weights = (counts + 1.0) ** -options.weight
+    if options.weight:
+        class_weights *= counts.sum() / (counts * class_weights).sum()
+        log_prior = metrics.compute_log_prior(counts * (counts + 1.0) ** -options.weight, 0.1)
     if is_fitted:
         log_prior = log_prior * options.prior_power
     rate = options.rate * options.rate_growth**context.round_index
@@ -139,10 +148,19 @@ def train_member(options, model, samples, context, corrections, step_count):
             penalty = options.anchor * ((errors[labels] @ metric) * features).sum(dim=1).mean()
         else:
             penalty = 0
-        logits = logits * (context.logit_scale / options.temperature) + log_prior
+        logits = logits * (context.logit_scale / options.temperature)
+        if options.gap:  # Limits the mean difference between the two largest logits.
+            first, second = logits.detach()[:, counts > 0].topk(2).values.T
+            factor = options.gap / (first - second).mean()
+            if factor < 1:
+                deviation = (logits - logits.mean(dim=1, keepdim=True)).square().mean().sqrt()
+                logits = logits * (factor * (deviation.detach() / deviation if options.invariant else 1))
+        logits = logits + log_prior
         if options.margin:
             logits = logits.scatter_add(1, labels[:, None], torch.full_like(logits[:, :1], -options.margin))
-        return functional.cross_entropy(logits, labels) + penalty
+        return (
+            functional.cross_entropy(logits, labels, reduction="none") * class_weights[labels]
+        ).mean() + penalty
 
     for factor, indices in zip(factors, batches, strict=True):
         for group, initial_rate in zip(optimizer.param_groups, initial_rates, strict=True):

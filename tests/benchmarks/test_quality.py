@@ -107,6 +107,16 @@ def test_absent_and_late_members_are_recorded(method):
     assert is_late_input_used
 
 
+@pytest.mark.parametrize(("balance_power", "expected_counts"), [(0, [900, 100, 0]), (0.5, [750, 250, 0])])
+def test_prior_follows_the_frequencies_with_which_classes_are_drawn(balance_power, expected_counts):
+    run = Run("small", "scaffold", "sgd", 0.1, balance_power=balance_power)
+    samples = datasets.Samples(torch.zeros(1000, 1), (torch.arange(1000) >= 900).long())
+    assert training.count_drawn_labels(run, samples, 3).tolist() == pytest.approx(expected_counts)
+    torch.manual_seed(0)
+    labels = samples.labels[training.draw_training_batches(run, samples, step_count=100, batch_size=1000)]
+    assert (labels.flatten().bincount(minlength=3) / 100).tolist() == pytest.approx(expected_counts, abs=10)
+
+
 def test_late_members_train_from_three_versions_before_the_latest():
     task = replace(SMALL_TASK, late_member_count=1)
     base_numbers = simulation.list_participants(task, task.create_data(0), 0, round_index=7)
