@@ -93,3 +93,13 @@ harm. It only discounts, because a hand-written spec may list another layer firs
 They cannot be mixed with the base's, which fit other weights. They are rounded to about their change, but to at most half a deviation, or half the variance.
 With Kronecker importance that was not enough: the published mean is predicted from the uploaded input means, which are exact. With fewer than three similar shares it is
 rounded too, and β compensates, so the function in eval mode is the same.
+
+## Honest rejections on new seeds
+
+Seeds 70000 to 70199 were meant for the report, and two had rejections.
+
+In round 2 of seed 70092, all three members fell from 80% to about 20% on their own samples, at a change of 0.63 base norms, and the round was refused as diverged.
+But only their classifiers were poor. Merged with the step ¼, the versions scored 84.0, 85.4 and 84.9 after 83.7. A refusal would have repeated for ever. So a majority
+is rejected only if it also replaced the base, at the 0.8 base norms that a single input needs. Below that, the step bounds it.
+
+In seed 70095, one member's training did diverge: it moved 2.2 base norms, and fell from about 76% to 0% on its own samples. That rejection stays.

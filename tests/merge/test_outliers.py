@@ -510,8 +510,8 @@ def test_small_changes_that_lose_accuracy_are_merged():
 
 
 def test_inputs_that_damage_their_base_are_rejected_without_an_honest_majority():
-    diverged = [train_member(seed, 3 * STEP, gain=-0.3) for seed in range(3)]
-    diverged.append(train_member(3, 2.46 * STEP, gain=-0.15))  # Just within the limit.
+    diverged = [train_member(seed, 6 * STEP, gain=-0.3) for seed in range(3)]
+    diverged.append(train_member(3, 4.92 * STEP, gain=-0.15))  # Just within the limit.
     assert_rejected(diverged, train_peers(1, gain=0.1), "outlier_distance")
     with pytest.raises(InvalidInputError, match="Training diverged") as error:
         merge_members(diverged)

@@ -62,6 +62,16 @@ def test_members_whose_backbones_improve_the_merge_are_not_rejected_as_diverged(
     assert check_seed(5116)[1]["rejection"] == []
 
 
+def test_members_whose_own_classifiers_collapse_are_merged_and_keep_the_accuracy():
+    federation = Federation(draw_plan(70092))
+    for _ in range(2):
+        merged = federation.merge_updates(federation.train_members())
+        assert all(report.weight_factor for report in merged.reports.values())
+        federation.publish_round(merged)
+    before, after = (federation.compute_accuracy(federation.models[version]) for version in (1, 2))
+    assert after > before - 0.05
+
+
 def test_a_base_with_nearly_constant_features_gives_a_finite_classifier():
     federation = Federation(draw_plan(31142))
     tensors = federation.merge_updates(federation.train_members()).result.tensors

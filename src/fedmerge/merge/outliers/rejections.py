@@ -34,6 +34,11 @@ def find_damaging_inputs(measured: Measurements, parameters: OutlierParameters) 
     return is_damaging & (parameters.fault_ratio * measured.relative_changes > 1)
 
 
+def find_replaced_bases(measured: Measurements, parameters: OutlierParameters) -> Array:
+    """Return the inputs whose new weights are about as large as their base."""
+    return np.asarray(parameters.max_change_ratio * measured.relative_changes > 1)
+
+
 def _find_collapsed_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
     """Return the inputs that lost most of their base's accuracy on their own samples."""
     accuracies = measured.base_accuracies + measured.accuracy_gains
@@ -45,9 +50,13 @@ def is_majority(is_selected: Array) -> bool:
 
 
 def find_diverged_inputs(measured: Measurements, parameters: OutlierParameters) -> Array:
-    """Return the damaging inputs that lost most of their base's accuracy, if they are the majority."""
+    """Return the inputs that replaced their base and lost most of its accuracy, if they are the majority.
+
+    After a smaller change, often only the member's own classifier is poor, and the merge fits a new one.
+    """
     gains = measured.accuracy_gains
     is_diverged = find_damaging_inputs(measured, parameters) & _find_collapsed_inputs(measured, parameters)
+    is_diverged &= find_replaced_bases(measured, parameters)
     if not is_majority(is_diverged):
         return np.zeros_like(is_diverged)
     # The same mistake can leave some inputs just within those limits.

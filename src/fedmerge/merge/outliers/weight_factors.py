@@ -21,6 +21,7 @@ from fedmerge.merge.outliers.rejections import (
     find_damaging_inputs,
     find_diverged_inputs,
     find_exploded_inputs,
+    find_replaced_bases,
     find_unrelated_inputs,
     is_majority,
 )
@@ -45,7 +46,7 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     is_unrelated = find_unrelated_inputs(measured, comparison, parameters)
 
     change_excesses = divide_or_default(measured.changes, comparison.limits * comparison.gain_factors, 0.0)
-    is_replaced = parameters.max_change_ratio * measured.relative_changes > 1
+    is_replaced = find_replaced_bases(measured, parameters)
     # A classifier's norm follows the scale of its inputs, so only hidden matrices can be replaced.
     is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
     is_valid &= ~(is_unrelated | (is_replaced & comparison.has_failed))
