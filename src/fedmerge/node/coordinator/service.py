@@ -82,7 +82,7 @@ async def _run_replay(
                 federation = await node.repository.read_federation(name)
                 request = await read_version_request(node.repository, federation, manifest.version)
                 result, _ = await merge_on_cluster(node, name, request, activities, replay_id)
-                result = copy_zero_signs(result, await _read_ambiguous_tensors(node, manifest))
+                result = copy_zero_signs(result, await _read_ambiguous_tensors(node, name, manifest))
                 digest = await asyncio.to_thread(result.verify_replay, manifest)
                 outcome = {"state": "finished", "model_digest": digest}
                 break
@@ -101,10 +101,11 @@ async def _run_replay(
         )
 
 
-async def _read_ambiguous_tensors(node: NodeContext, manifest: Manifest) -> dict[str, Array]:
-    spec, arrays = await node.get_spec(manifest.federation, manifest.spec_digest), {}
+async def _read_ambiguous_tensors(node: NodeContext, name: str, manifest: Manifest) -> dict[str, Array]:
+    """``name`` is the federation's internal name. The manifest has the public one."""
+    spec, arrays = await node.get_spec(name, manifest.spec_digest), {}
     if tensors := list_ambiguous_tensors(spec, manifest.algorithm_version):
-        model = await node.get_file_object(manifest.federation, manifest.version, "model")
+        model = await node.get_file_object(name, manifest.version, "model")
         offsets = await read_model_offsets(node.storage, model)
         for tensor in tensors:
             start, dtype = offsets[tensor.name], NUMPY_DTYPES[tensor.dtype]
