@@ -47,6 +47,5 @@ def measure_accuracy_loss(seed):
     )
 
 
-@pytest.mark.xfail(reason="No member measures the absent classes under the new backbone.", strict=False)
 def test_exclusive_classes_of_an_absent_member_with_few_samples_lose_at_most_five_points():
     assert measure_accuracy_loss(0) <= 0.05

@@ -46,6 +46,16 @@ def test_classes_without_samples_keep_their_accuracy_while_the_features_move(sha
         assert (federation.base["weight"][seasonal] != previous_rows).any(axis=1).all()
 
 
+def test_classes_outlast_a_long_absence_without_taking_their_neighbors_samples():
+    federation = GaussianFederation(60, 100)
+    seasonal, others = federation.classes[::5], np.flatnonzero(federation.classes % 5)
+    federation.run_round()
+    for _ in range(16):
+        federation.run_round(others, change=0.3)
+    assert federation.compute_accuracy_gap(federation.base, seasonal) < 0.1
+    assert federation.compute_accuracy_gap(federation.base, others) < 0.05
+
+
 def test_an_offset_that_depends_on_the_class_is_removed_from_exclusive_classes():
     federation = GaussianFederation(400)
     gains = federation.generator.normal(0, 0.2, (4, 1, federation.feature_count))

@@ -60,7 +60,7 @@ def estimate_classes(
         return group._replace(means=whitening.whiten_features(np.subtract(group.means, center, group.means)))
 
     pooled = whiten_means(pooled)
-    rows = whitening.whiten_weight(base_weight)
+    rows = _decode_rows(base_weight, whitening, parameters)
     for group in groups[1:]:
         late = whiten_means(average_means(group, base_weight.shape))
         if group[0].age and np.count_nonzero(pooled.counts * late.counts) < _MIN_SHARED_CLASS_COUNT:
@@ -69,6 +69,7 @@ def estimate_classes(
     errors = _shrink_means(pooled, parameters)
     fitted_counts = _exclude_new_classes(rows, pooled, parameters)
     if np.count_nonzero(fitted_counts) < 2:
+        rows = whitening.whiten_weight(base_weight)
         means = _rescale_rows(rows, base_bias + multiply_vector(base_weight, center), pooled, parameters)
     else:
         correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
@@ -76,6 +77,17 @@ def estimate_classes(
         means = transport_vectors(rows, pooled.means, fitted_counts, parameters)
         _correct_prior(means, pooled, fitted_counts, errors, is_trained, parameters)
     return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
+
+
+def _decode_rows(weight: Array, whitening: Whitening, parameters: ClassifierParameters) -> Array:
+    """Return whitened vectors (C, D) that are proportional to the means which a version's ``weight`` encodes.
+
+    That version's covariance was damped twice: in its base's features, and in its own. Ignoring the second
+    damping would shrink the directions of low variance in every round in which a class has no samples.
+    """
+    root = whitening.root
+    damping = np.float32(parameters.covariance_damping * dot_all(root, root) / len(root))
+    return multiply_matrices(weight, (root + damping * whitening.inverse_root).T)
 
 
 def _add_late_means(pooled: ClassMeans, late: ClassMeans, parameters: ClassifierParameters) -> None:

@@ -36,10 +36,10 @@ from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
-from fedmerge.merge.classifier.prediction import predict_classes
+from fedmerge.merge.classifier.prediction import measure_unexplained_variance, predict_classes
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
 from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_training_scale
-from fedmerge.merge.classifier.transport import inherit_errors
+from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.classifier.unit_rows import fit_unit_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 
@@ -168,11 +168,13 @@ def merge_classifier(
     if layer.bias is not None:
         base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
         base_bias *= base_bias_scale
-    classes = base_classes = estimate_classes(groups, base_weight, base_bias, parameters)
+    classes = estimate_classes(groups, base_weight, base_bias, parameters)
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
     )
-    inherit_errors(classes, neighborhoods, base_weight, base_bias, parameters)
+    inherited = infer_inherited_errors(classes, neighborhoods, base_weight, base_bias, parameters)
+    add_errors = partial(accumulate_errors, classes, neighborhoods.missing_classes, inherited)
+    classes = base_classes = add_errors(0.0, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     calibration = measure_calibration(inputs, pairs, base_weight, parameters)
 
@@ -180,6 +182,8 @@ def merge_classifier(
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
+        variance = measure_unexplained_variance(inputs, groups[0], classes.whitening)
+        classes = add_errors(parameters.absence_error_weight * variance, parameters)
         if measured := read_measured_inputs(inputs, groups[0]):
             classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
             calibration = partial(calibration, is_measured=True)

@@ -16,6 +16,10 @@ class ClassifierParameters:
     transport_ridge: float = 0.25
     neighbor_count: int = 4
     uncertainty_bias: float = 0.2
+    absence_error_weight: float = 2.0
+    """The error that a class without samples gains, per variance that the feature maps leave unexplained."""
+    max_absence_count: float = 3.0
+    """The errors of at most so many rounds without samples add up."""
 
     residual_weight: float = 0.5
     residual_variance_weight: float = 2.0

@@ -62,6 +62,18 @@ def predict_classes(
     )
 
 
+def measure_unexplained_variance(
+    inputs: AlignedInputs, members: Sequence[InputStatistics], whitening: Whitening
+) -> float:
+    """Return the variance that the median feature map leaves unexplained, in the base's whitened units.
+
+    It measures how far the backbone moves in ways that no map carries over to a class without samples.
+    """
+    key = FEATURE_MAP_KEYS.residual_diagonal
+    sums = [sum_floats(inputs.context.read_tensor(member.input_index, key)) for member in members]
+    return float(np.median(sums)) * len(whitening.root) / dot_all(whitening.root, whitening.root)
+
+
 def _compute_center_deviations(
     inputs: AlignedInputs, weight: TensorSpec, members: Sequence[InputStatistics], center: Array
 ) -> Array:

@@ -53,14 +53,14 @@ def transport_vectors(sources: Array, means: Array, counts: Array, parameters: C
     return predictions
 
 
-def inherit_errors(
+def infer_inherited_errors(
     classes: GaussianClasses,
     neighborhoods: Neighborhoods,
     base_weight: Array,
     base_bias: Array,
     parameters: ClassifierParameters,
-) -> None:
-    """Raise the ``errors`` of the classes without samples to those that the base's bias accounts for.
+) -> Array:
+    """Return the errors that the base's bias accounts for, for each of ``neighborhoods.missing_classes``.
 
     The transport's residuals measure only this round's error. The errors of earlier rounds without samples
     show in the base: its boundary between such a class and a neighbour lies beyond their midpoint.
@@ -76,4 +76,20 @@ def inherit_errors(
         biases = logits * np.maximum(slopes, 0) / (dot_rows(rows, rows) + _TINY)
         # The base's boundary lies beyond the neighbour itself if that is a new class.
         total += weights * np.minimum(biases, dot_rows(differences, differences) / 2)
-    classes.errors[missing] = np.maximum(classes.errors[missing], total / parameters.uncertainty_bias)
+    return np.maximum(total, 0) / parameters.uncertainty_bias
+
+
+def accumulate_errors(
+    classes: GaussianClasses,
+    missing: Array,
+    inherited: Array,
+    added_error: float,
+    parameters: ClassifierParameters,
+) -> GaussianClasses:
+    """Return ``classes`` with the ``inherited`` errors and ``added_error`` added to the classes ``missing``.
+
+    The sum is limited, or a class that is out of season would take its neighbours' samples in the end.
+    """
+    errors, own = classes.errors.copy(), classes.errors[missing] + added_error
+    errors[missing] = np.maximum(np.minimum(inherited + own, parameters.max_absence_count * own), inherited)
+    return classes._replace(errors=errors)
