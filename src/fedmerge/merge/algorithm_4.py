@@ -16,6 +16,7 @@ from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.builder import build_guarded_graph
 from fedmerge.merge.catalog import apply_catalog
 from fedmerge.merge.graph import MergePlan, TaskGraph
+from fedmerge.merge.mean_step import adapt_to_drift_correction
 from fedmerge.merge.omission import resolve_omissions
 from fedmerge.merge.relays import relay_class_vectors, relay_weight_prefixes
 from fedmerge.merge.retirement import restore_retired_rows, retire_output_rows
@@ -24,7 +25,9 @@ from fedmerge.merge.rules import MergeRules
 
 def build_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     """Each view reads through the later ones, so prefixes are relayed in the catalog's order."""
-    if not plan.has_base:
+    if plan.has_base:
+        rules = replace(rules, parameters=adapt_to_drift_correction(plan, rules.parameters))
+    else:
         rules = replace(rules, parameters=rules.parameters.adapt_to_missing_base())
     graph = restore_retired_rows(plan, relay_weight_prefixes(plan, build_guarded_graph(plan, rules)))
     # A fitted classifier also covers the classes that no input holds.

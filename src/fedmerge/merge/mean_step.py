@@ -4,6 +4,7 @@ The model and u are two equations in the inputs, so u needs one input more than 
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -19,12 +20,27 @@ from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
 from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
+from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, add_differences, create_permuted_matrix
 from fedmerge.merge.parallel import map_row_blocks
 from fedmerge.merge.shares import find_hiding_inputs
 
 MIN_AVERAGED_COUNT = 4
+_DRIFT_CORRECTED_DAMPING = 3.0
+
+
+def adapt_to_drift_correction(plan: MergePlan, parameters: AveragingParameters) -> AveragingParameters:
+    """Raise the damping of diagonal importance if most inputs correct their drift.
+
+    Their corrections cancel in the mean with the weights n_k, but not in one that follows the Fishers.
+    journal/design/classifier-heads.md has the measurements.
+    """
+    corrected_count = sum(DRIFT_CORRECTED_KEY in summary.keys for summary in plan.inputs)
+    if plan.settings.importance != "diagonal" or 2 * corrected_count <= len(plan.inputs):
+        return parameters
+    damping = _DRIFT_CORRECTED_DAMPING
+    return replace(parameters, diagonal_damping=damping, batch_norm_source_damping=damping)
 
 
 def list_mean_step_tensors(plan: MergePlan, component: Component) -> list[str]:

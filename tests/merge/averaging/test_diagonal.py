@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from fedmerge.formats.dtypes import NUMPY_DTYPES
+from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
 from fedmerge.merge.released.algorithms_1_2.algorithm_1 import SAMPLE_COUNT_CAP
 from tests.merge.averaging.support import (
     SHARES,
@@ -133,3 +134,15 @@ def test_batch_norm_without_a_source_pools_its_statistics(importance):
     variance = SHARES @ (stack_arrays(members, "weight/variance") + np.square(means - SHARES @ means))
     np.testing.assert_allclose(tensors["mean"], SHARES @ means, atol=1e-7)
     np.testing.assert_allclose(tensors["variance"], variance, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("corrected_count", "damping"), [(1, 0.01), (2, 3.0)])
+def test_inputs_that_correct_their_drift_are_averaged_with_a_larger_damping(corrected_count, damping):
+    spec, names = create_linear_spec(), ("weight", "bias")
+    members = create_members(spec, "diagonal")
+    base = {name: stack_arrays(members, f"weight/{name}").mean(axis=0).astype(np.float32) for name in names}
+    for member in members[:corrected_count]:
+        member[DRIFT_CORRECTED_KEY] = np.array(True)
+    result = merge_members(spec, members, [100] * 3, base, algorithm_version=4)
+    expected, _ = compute_reference(members, names, np.full(3, 1 / 3), damping)
+    np.testing.assert_allclose(flatten_tensors(result, names), expected, atol=1e-6)

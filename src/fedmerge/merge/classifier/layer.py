@@ -36,7 +36,7 @@ from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
-from fedmerge.merge.classifier.prediction import measure_unexplained_variance, predict_classes
+from fedmerge.merge.classifier.prediction import estimate_absence_error, predict_classes
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
 from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_training_scale
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
@@ -182,8 +182,7 @@ def merge_classifier(
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
-        variance = measure_unexplained_variance(inputs, groups[0], classes.whitening)
-        classes = add_errors(parameters.absence_error_weight * variance, parameters)
+        classes = add_errors(estimate_absence_error(inputs, groups[0], classes, parameters), parameters)
         if measured := read_measured_inputs(inputs, groups[0]):
             classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
             calibration = partial(calibration, is_measured=True)

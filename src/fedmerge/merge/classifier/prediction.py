@@ -62,16 +62,22 @@ def predict_classes(
     )
 
 
-def measure_unexplained_variance(
-    inputs: AlignedInputs, members: Sequence[InputStatistics], whitening: Whitening
+def estimate_absence_error(
+    inputs: AlignedInputs,
+    members: Sequence[InputStatistics],
+    base: GaussianClasses,
+    parameters: ClassifierParameters,
 ) -> float:
-    """Return the variance that the median feature map leaves unexplained, in the base's whitened units.
+    """Return the squared error that the backbone's change adds to the mean of a class without samples.
 
-    It measures how far the backbone moves in ways that no map carries over to a class without samples.
+    It follows the variance that the median feature map leaves unexplained. It vanishes with many more
+    measured classes than features, because those then keep every feature in use.
     """
-    key = FEATURE_MAP_KEYS.residual_diagonal
+    key, root = FEATURE_MAP_KEYS.residual_diagonal, base.whitening.root
     sums = [sum_floats(inputs.context.read_tensor(member.input_index, key)) for member in members]
-    return float(np.median(sums)) * len(whitening.root) / dot_all(whitening.root, whitening.root)
+    variance = float(np.median(sums)) * len(root) / dot_all(root, root)
+    ratio = min(len(root) / base.measured_classes.size, 1)
+    return parameters.absence_error_weight * ratio * ratio * variance
 
 
 def _compute_center_deviations(
