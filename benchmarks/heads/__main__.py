@@ -6,6 +6,7 @@ import json
 
 import torch
 
+from benchmarks.heads.cluster import run_cluster_rounds
 from benchmarks.heads.federation import CLASS_COUNT, MEMBER_COUNT, Federation
 from benchmarks.heads.models import HEADS
 
@@ -16,6 +17,11 @@ def run_exchanges(federation, is_trained=None):
     for number in range(1, ROUND_COUNT + 1):
         federation.run_round(is_trained=is_trained)
         yield {"version": number, **federation.measure_model(federation.load_model())}
+
+
+def run_cluster(federation):
+    for number, arrays in enumerate(run_cluster_rounds(federation, ROUND_COUNT), 1):
+        yield {"version": number, **federation.measure_model(federation.load_model(arrays))}
 
 
 def run_baselines(federation):
@@ -63,6 +69,7 @@ def run_new_products(federation):
 
 SCENARIOS = {
     "exchanges": run_exchanges,
+    "cluster": run_cluster,
     "baselines": run_baselines,
     "absence": run_absence,
     "new-products": run_new_products,

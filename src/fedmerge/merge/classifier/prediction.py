@@ -70,14 +70,14 @@ def estimate_absence_error(
 ) -> float:
     """Return the squared error that the backbone's change adds to the mean of a class without samples.
 
-    It follows the variance that the median feature map leaves unexplained. It vanishes with many more
-    measured classes than features, because those then keep every feature in use.
+    It follows the variance that the median feature map leaves unexplained. It vanishes with twice as many
+    measured classes as features, because those then keep every feature in use.
     """
     key, root = FEATURE_MAP_KEYS.residual_diagonal, base.whitening.root
     sums = [sum_floats(inputs.context.read_tensor(member.input_index, key)) for member in members]
     variance = float(np.median(sums)) * len(root) / dot_all(root, root)
-    ratio = min(len(root) / base.measured_classes.size, 1)
-    return parameters.absence_error_weight * ratio * ratio * variance
+    fraction = min(max(2 - base.measured_classes.size / len(root), 0), 1)
+    return parameters.absence_error_weight * fraction * variance
 
 
 def _compute_center_deviations(
