@@ -27,3 +27,13 @@ def project_rows(weight, moment):
         is_long = np.linalg.norm(rows, axis=1, keepdims=True) > 1
         lower, upper = np.where(is_long, damping, lower), np.where(is_long, upper, damping)
     return normalize_rows(rows @ eigenvectors.T)
+
+
+def equalize_cosines(rows, directions):
+    """Return unit ``rows`` that all have the mean cosine with their classes' unit ``directions``."""
+    rows = normalize_rows(rows)
+    cosines = (rows * directions).sum(axis=1, keepdims=True)
+    return (
+        normalize_rows(rows - cosines * directions, np.sqrt(1 - cosines.mean() ** 2))
+        + cosines.mean() * directions
+    )

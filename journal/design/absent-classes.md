@@ -29,7 +29,7 @@ That form was chosen between those two measurements, and has not been measured b
 A cosine head has no bias, and an absent member's products lost 15.0 points in three rounds (seed 0). They now get a larger
 cosine with their mean.
 
-## Seeds 100 to 102
+## Seeds 100 to 102, before the next section
 
 `python -m benchmarks.heads absence` and `new-products`. The cosine head had the [largest k = 4](classifier-heads.md).
 
@@ -39,8 +39,46 @@ cosine with their mean.
 | Three absences, cosine head | +5.2, +5.5, -1.0 | -1.5, +0.8, +0.4 |
 | A round of only 20 new products, linear head | -3.4, -3.0, -3.2 | 64.4, 54.1, 81.0 |
 
+## Several rounds without samples
+
+With few classes, three absences cost far more than one. The task of `tests/properties/test_absent_members.py` has 24 classes and 32
+features. Accuracy of the absent / the other classes before and after three absences, as the mean of seeds 0 to 3 (0 to 5 with †):
+
+| Option | 15 samples per class, absent from round 2 | From round 4 | 150 samples, from round 4 |
+| --- | --- | --- | --- |
+| Before the absence | 54 / 59 | 64 / 64 | 80 / 80 |
+| The largest of the inherited and the new error | 25 / 70 | 51 / 67 | 69 / 84 |
+| A discriminant of all members' samples on that backbone † | 57 / 66 | 64 / 66 | 78 / 84 |
+| Retaining the last version's predicted means † | 25 / 70 | | 73 / 83 |
+| Mapping absent classes by a regression on the reference inputs alone † | 23 / 70 | | 70 / 84 |
+| That, corrected by the 20 reference inputs nearest to the class † | 20 / 70 | | 71 / 84 |
+| No restoration of the norm | 29 / 69 | 53 / 66 | 69 / 84 |
+| Twice the uncertainty bias | 25 / 69 | 53 / 66 | 71 / 84 |
+| The sum of the inherited and the new error | 33 / 67 | 56 / 66 | 72 / 84 |
+| The inherited error plus twice the new one | 36 / 65 | 62 / 63 | 75 / 82 |
+CHOSEN
+So retained statistics, the first guess, gain at most 2 points over the † baseline of 26 and 71: the base's rows already hold the means. The error arises when a
+mean is carried into the next backbone, which separates the trained classes further and the absent ones not. Nothing is retained, so
+the manifest and `member erase` are unchanged.
+
+With 400 products and 128 features, the doubled error protects too much. Seeds 0 and 1 of `benchmarks.heads absence`:
+
+| Errors | Before | After three absences |
+| --- | --- | --- |
+| The larger | 76.9 / 75.5; 75.2 / 76.0 | 76.0 / 81.0; 72.7 / 81.5 |
+| **Their sum** | | 81.6 / 79.9; 74.9 / 80.4 |
+| With twice the new one | | 89.2 / 76.3; 78.3 / 77.4 |
+
+The sum costs 0.3 points of balanced accuracy there. The further error follows the variance that the feature maps leave unexplained,
+and only applies with fewer than twice as many measured classes as features. The sum stops at three rounds' worth: in a simulated variant
+whose retained errors grew without a limit, the other classes fell from 93 to 50 in 24 rounds.
+
+A second cause appeared in that simulation, with 60 classes, 100 features and exact feature maps. After 24 rounds, the absent classes had
+fallen from 92 to 34. A version's covariance is damped twice, and the next merge decoded its rows with one damping. With two, they keep 74.
+
 ## Open
 
-- With 15 samples per class, an absent member's classes still lose 7.6 points in their test.
-- The cosine head's protection is probably too strong: the trained classes gained 4.2 points without it (seed 0).
+- A member with 15 samples per class that is absent from round 2 on still loses many points in three rounds. Version 1 has
+  a squared error of 5 in each mean, and expects 0.8.
+- With fewer classes than features, a class still decays over tens of rounds.
 - The smaller step's cost over many rounds, as with a long off-season, has not been measured.
