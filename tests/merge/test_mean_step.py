@@ -41,11 +41,11 @@ def test_quantization_drops_rows_that_float32_cannot_scale():
 
 @pytest.mark.parametrize("importance", IMPORTANCE_KINDS)
 def test_mean_step_weights_the_changes_by_share_and_leaves_the_model_unchanged(importance):
-    def merge(is_corrected, thread_count):
+    def merge(corrected_count, thread_count):
         updates = [
             create_trained_update(
                 seed,
-                is_corrected,
+                seed < corrected_count,
                 template=create_random_update(seed=seed, importance=importance),
                 sample_count=count,
             )
@@ -53,14 +53,16 @@ def test_mean_step_weights_the_changes_by_share_and_leaves_the_model_unchanged(i
         ]
         return updates, merge_updates(SMALL_SPEC, updates, base_model=BASE, thread_count=thread_count)
 
-    updates, result = merge(True, 1)
+    updates, result = merge(4, 1)
     fitted_names = SMALL_SPEC.class_tensor_names if importance == "kronecker" else ()
     changes = [
         compute_changes(update) | {name: 0 * BASE[name] for name in fitted_names} for update in updates
     ]
     assert_mean_step(result.mean_step, changes, [1, 2, 2, 4])
-    assert result.mean_step.digest == merge(True, 3)[1].mean_step.digest
-    assert result.model_digest == merge(False, 1)[1].model_digest
+    assert result.mean_step.digest == merge(4, 3)[1].mean_step.digest
+    # The diagonal damping depends on whether most inputs correct their drift.
+    _, without_step = merge(3 if importance == "diagonal" else 0, 1)
+    assert (without_step.mean_step, without_step.model_digest) == (None, result.model_digest)
 
 
 @pytest.mark.parametrize(
