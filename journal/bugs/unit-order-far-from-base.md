@@ -15,7 +15,7 @@ because it creates the permuted update again, with other samples and without omi
 **Fix.** With a base, each input is first matched to its own base by Euclidean distance. That is final unless one input has many
 ambiguous matches, a count that no unit order changes. It leaves 11 of the 292 rounds, at the same mean accuracy.
 
-**Second fix.** In the other rounds the inputs were matched to each other, and five more decisions read the stored order.
+**Second fix.** In the other rounds the inputs were matched to each other, and six more decisions read the stored order.
 
 | Decision | Now based on |
 | --- | --- |
@@ -23,6 +23,7 @@ ambiguous matches, a count that no unit order changes. It leaves 11 of the 292 r
 | Which inputs the later stages may move | Their ambiguous units, not the separation test |
 | Which inputs the base replaces in a reference | The distance after the match to the own base |
 | Whether sweeps run | The number of ambiguous inputs, not of moved units |
+| Whether an input trained the first layer, so that its factors describe the data | The layer's values in any order |
 | Whether the reference inputs are used | A prediction of no change in the feature map's unit order |
 
 On seed 5, the aligned candidate's terms are now equal in both orders in all four rounds.

@@ -70,3 +70,31 @@ multiply-adds in blocks of 256, and vector lanes hold different elements, so the
 
 Not done: symmetric and triangular products in the inverses (about 6%), and a preconditioner that treats each member's
 own subspace, which is where most of the remaining time is.
+
+## Algorithm 4 on fine-tuned weights
+
+Eleven members fine-tuned three blocks of DINOv2 ViT-S (5.6 M parameters, 19 Kronecker layers) for 20 steps. One profiled merge on one thread, without reference
+inputs, on a heavily loaded machine whose core then reached 57 GFLOP/s in the float32 product and read 2.6 GB/s. The bounds are arithmetic from those two rates,
+with N = 5.5 M weights, R ≈ 350 factor rows on each side, and 248 MB of inputs.
+
+| Phase | CPU seconds | Unavoidable work | Bound |
+| --- | --- | --- | --- |
+| Solver: two inverses, and 1 to 4 steps | 1.55 | None, since the trust was 0 in all 19 layers | 0 |
+| Projecting the members and the centre, and the right side | 1.46 | 12 N R = 23 GFLOP, and one read | 0.5 |
+| Extrapolation | 0.66 | One inverse, and about 4 N R | 0.2 |
+| Plain mean | 0.48 | One read | 0.1 |
+| Distances of the separation test | 0.40 | One read | 0.1 |
+| Outlier measurements | 0.34 | One read | 0.1 |
+| Preparing the inputs | 0.32 | Three of the inputs, for the rare changes | 0.03 |
+| The guard's scores | 0.31 | 4 N R for the plain mean; the solution's is free at ρ = 0 | 0.14 |
+| Mean step | 0.26 | One read | 0.1 |
+| All tasks | 6.8 | | 1.3 |
+
+The solver's early exit has cut its share from the 75% of algorithm 3 to 23%. No phase dominates any more.
+
+**Skipping the solver by a proof failed.** Conjugate gradients that are preconditioned by the plain mean's weights need no inverse, and their iterates
+grow monotonically in that norm, so one beyond the limit would prove ρ = 0. But after four such steps they had reached 3% to 20% of the limit, where the
+Kronecker preconditioner had 100% to 980%: the long offset lies in the directions that they find last. A rule on the factors' concentration would skip
+it, but changes the model, and needs all accuracy tasks measured again.
+
+Not done: one pass for the five reads, scoring both unit orders from one term instead of a third pass, and blocks below 256 rows for a shorter critical path.

@@ -6,6 +6,7 @@ import pytest
 from fedmerge import merge_updates
 from fedmerge.client.blinding import blind_update
 from tests.merge.reference.support import WIDTH, score_model, train_member, train_round
+from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, measure_permutation
 from tests.properties.federation import Federation
 from tests.properties.plan import draw_plan
 
@@ -34,6 +35,11 @@ def test_adapter_beside_a_frozen_first_layer_gives_the_reference_its_scale():
     for _ in range(2):
         federation.publish_round(federation.merge_updates(federation.train_members()))
     assert federation.compute_accuracy(federation.models[2]) > 0.75
+
+
+def test_reordered_frozen_first_layer_does_not_count_as_trained():
+    federation = Federation(draw_plan(70010))
+    assert measure_permutation(federation, federation.train_members(), 3) <= MAX_CHANGED_PREDICTION_FRACTION
 
 
 def test_class_means_follow_the_blinding_noise():

@@ -34,13 +34,20 @@ def list_training_inputs(context: TaskContext, plan: MergePlan, layer: LayerSpec
     """A reduced update omits the factors of an unchanged layer, so those of a whole one must not count."""
 
     def has_changed_layer(index: int) -> bool:
-        return not plan.has_base or any(
-            context.read_tensor(index, key).tobytes() != context.read_tensor(BASE_INDEX, key).tobytes()
+        return not plan.has_base or not all(
+            _has_same_values(context.read_tensor(index, key), context.read_tensor(BASE_INDEX, key))
             for key in (WEIGHT_PREFIX + name for name in layer.tensor_names)
         )
 
     indices = {read.input_index for read in list_distribution_reads(plan, layer)} - {BASE_INDEX}
     return list(filter(has_changed_layer, sorted(indices)))
+
+
+def _has_same_values(first: Array, second: Array) -> bool:
+    """Return whether the arrays are equal in some order. Unequal maxima usually save the sort."""
+    if first.size and first.max() != second.max():
+        return False
+    return np.array_equal(*(np.sort(array.astype(np.float64), None) for array in (first, second)))
 
 
 def pool_distribution(
