@@ -29,6 +29,7 @@ ACCURACY_GAIN_KEY = "training/accuracy_gain"
 STEP_COUNT_KEY = "training/step_count"
 LEARNING_RATE_KEY = "training/mean_learning_rate"
 INPUT_SCALE_KEY = "training/input_scale"
+INPUT_MEAN_KEY = "training/input_mean"
 NOISE_VARIANCE_KEY = "training/noise_variance"
 """The squared norm of the noise that blinds a repeated change, over that of the change."""
 DRIFT_CORRECTED_KEY = "training/drift_corrected"
@@ -257,7 +258,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
             "wrong_importance",
             f"The update holds {actual_importance} importance; expected importance={importance!r}.",
         )
-    expected[INPUT_SCALE_KEY] = ExpectedTensor((), is_required=False)
+    expected[INPUT_SCALE_KEY] = expected[INPUT_MEAN_KEY] = ExpectedTensor((), is_required=False)
     expected[STEP_COUNT_KEY] = expected[LEARNING_RATE_KEY] = ExpectedTensor((), is_required=False)
     expected[NOISE_VARIANCE_KEY] = ExpectedTensor((), is_required=False)
     expected[SCALES_LOGITS_KEY] = ExpectedTensor((), ("BOOL",), is_required=False)

@@ -25,6 +25,7 @@ from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update import Update, encode_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
+    INPUT_MEAN_KEY,
     INPUT_SCALE_KEY,
     WEIGHT_PREFIX,
     require_class_names,
@@ -338,6 +339,8 @@ class _UpdateBuilder:
         importance_arrays = estimator.compute_arrays()
         if scale := input_scale.compute_scale():
             importance_arrays[INPUT_SCALE_KEY] = np.array(scale, np.float32)
+        if mean := input_scale.compute_mean():
+            importance_arrays[INPUT_MEAN_KEY] = np.array(mean, np.float32)
         if collector is not None:
             missing_counts = collector.finish_uniform_sample()
             if counts is not None:

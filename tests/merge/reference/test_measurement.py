@@ -37,6 +37,15 @@ def test_adapter_beside_a_frozen_first_layer_gives_the_reference_its_scale():
     assert federation.compute_accuracy(federation.models[2]) > 0.75
 
 
+def test_diagonal_updates_give_the_reference_the_mean_and_the_scale_of_their_inputs():
+    """Those are 128 and 50. With a standard normal reference, version 1 has 68%, and the plain mean 84%."""
+    federation = Federation(draw_plan(60183))
+    assert (
+        federation.compute_accuracy(federation.merge_updates(federation.train_members()).result.tensors)
+        > 0.85
+    )
+
+
 def test_reordered_frozen_first_layer_does_not_count_as_trained():
     federation = Federation(draw_plan(70010))
     assert measure_permutation(federation, federation.train_members(), 3) <= MAX_CHANGED_PREDICTION_FRACTION

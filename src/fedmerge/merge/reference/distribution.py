@@ -1,9 +1,11 @@
 """Gives synthetic inputs the pooled mean and covariance of the first layer's input.
 
 The Kronecker factors hold both. The inputs get the scale of the members' data, whatever its preprocessing.
+Without factors, as of a frozen layer, they get the mean and the deviation that members report of their data.
 """
 
 import math
+import statistics
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,13 +15,34 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import MAX_FEATURE_COUNT
 from fedmerge.formats.reference_samples import create_synthetic_batch
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.formats.update_schema import WEIGHT_PREFIX, get_kronecker_keys
+from fedmerge.formats.update_schema import INPUT_MEAN_KEY, INPUT_SCALE_KEY, WEIGHT_PREFIX, get_kronecker_keys
 from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext, TensorReference
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import sum_rows
 
 _COVARIANCE_DAMPING = 0.001
+_MAX_STANDARD_SCALE = 3.0
+
+
+def list_scale_reads(plan: MergePlan) -> list[TensorReference]:
+    keys, inputs = (INPUT_SCALE_KEY, INPUT_MEAN_KEY), enumerate(plan.inputs)
+    return [TensorReference(index, key) for index, item in inputs for key in keys if key in item.keys]
+
+
+def pool_scales(context: TaskContext, plan: MergePlan) -> Arrays:
+    """Return the median ``input_mean`` and ``input_scale`` of the data, unless those are about 0 and 1."""
+    values = {read: float(context.read_tensor(*read)) for read in list_scale_reads(plan)}
+    indices = [read.input_index for read in values if read.key == INPUT_SCALE_KEY]
+    if not indices:
+        return {}
+    mean, scale = (
+        statistics.median_low(values.get(TensorReference(index, key), 0.0) for index in indices)
+        for key in (INPUT_MEAN_KEY, INPUT_SCALE_KEY)
+    )
+    if not mean and 1 / _MAX_STANDARD_SCALE < scale < _MAX_STANDARD_SCALE:
+        return {}
+    return {"input_mean": np.array(mean, np.float32), "input_scale": np.array(scale, np.float32)}
 
 
 def list_distribution_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:
@@ -47,7 +70,7 @@ def _has_same_values(first: Array, second: Array) -> bool:
     """Return whether the arrays are equal in some order. Unequal maxima usually save the sort."""
     if first.size and first.max() != second.max():
         return False
-    return np.array_equal(*(np.sort(array.astype(np.float64), None) for array in (first, second)))
+    return np.array_equal(np.sort(first.astype(np.float64), None), np.sort(second.astype(np.float64), None))
 
 
 def pool_distribution(

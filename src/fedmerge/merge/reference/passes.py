@@ -12,6 +12,7 @@ from fedmerge.formats.backbone import Shape
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_backbone
 from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
+from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.graph import (
     REFERENCE_INDEX,
@@ -25,8 +26,10 @@ from fedmerge.merge.parallel import map_in_parallel
 from fedmerge.merge.reference.distribution import (
     create_layer_batch,
     list_distribution_reads,
+    list_scale_reads,
     list_training_inputs,
     pool_distribution,
+    pool_scales,
 )
 from fedmerge.merge.reference.interpreter import Interpreter
 
@@ -59,10 +62,11 @@ class ForwardPasses:
         self.task_keys: dict[str, list[str]] = {}
         # Members that compute their own features do not know the pooled distribution.
         is_fixed = plan.reference_inputs or (plan.has_base and has_large_backbone(plan.spec))
-        self._distribution_reads: list[TensorReference] = []
+        self._distribution_reads = [] if is_fixed else list_scale_reads(plan)
+        self._layers: list[LayerSpec] = []
         if (first_layer := self._backbone.first_layer) and not is_fixed:
             self._layers = [plan.spec.layers_by_name[n] for n in (first_layer.name, *first_layer.other_names)]
-            self._distribution_reads = [
+            self._distribution_reads += [
                 r for item in self._layers for r in list_distribution_reads(plan, item)
             ]
         self._source = first_layer.operand if first_layer and not is_fixed else 0
@@ -116,9 +120,9 @@ class ForwardPasses:
     def _pool_distribution(self, context: TaskContext) -> Arrays:
         """A frozen layer has no factors, so the layer that most inputs trained describes the operand."""
         trained = ((layer, list_training_inputs(context, self._plan, layer)) for layer in self._layers)
-        layer, indices = max(trained, key=lambda item: len(item[1]))
-        if not indices:
-            return {}
+        layer, indices = max(trained, key=lambda item: len(item[1]), default=(None, []))
+        if layer is None or not indices:
+            return pool_scales(context, self._plan)
         factors = context.get_result(self._outlier_key)["weight_factors"][indices]
         # One input with the wrong scale would dominate the variance, so only the least discounted ones count.
         indices = [
@@ -136,10 +140,12 @@ class ForwardPasses:
     ) -> Arrays:
         if condition_key and not context.get_result(condition_key):
             return {}
-        inputs = [self._create_batch(context, index) for index in batches]
+        distribution = context.get_result(_DISTRIBUTION_KEY) if self._distribution_reads else {}
+        source = 0 if "input_scale" in distribution else self._source
+        inputs = [self._create_batch(context, distribution, index) for index in batches]
         features = {}
         for name, sources in models.items():
-            interpreter = Interpreter(self._backbone, partial(_read_tensor, context, sources), self._source)
+            interpreter = Interpreter(self._backbone, partial(_read_tensor, context, sources), source)
             # The operations of a small backbone are too short to release the GIL for long.
             element_count = self._plan.spec.backbone_cost if has_large_backbone(self._plan.spec) else 0
             features[name] = np.concatenate(
@@ -147,11 +153,14 @@ class ForwardPasses:
             )
         return features
 
-    def _create_batch(self, context: TaskContext, index: int) -> Array:
+    def _create_batch(self, context: TaskContext, distribution: Arrays, index: int) -> Array:
         if file := self._plan.reference_inputs:
             read_samples = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY)
             return create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, index)
-        if self._distribution_reads and (distribution := context.get_result(_DISTRIBUTION_KEY)):
+        if "input_scale" in distribution:
+            batch = create_synthetic_batch(self._shapes[0], index)
+            return np.asarray(distribution["input_mean"] + distribution["input_scale"] * batch)
+        if distribution:
             return create_layer_batch(self._layers[0], self._shapes[self._source], distribution, index)
         return create_synthetic_batch(self._shapes[self._source], index)
 

@@ -19,6 +19,7 @@ class InputScale:
 
     def __init__(self) -> None:
         self._deviations: list[float] = []
+        self._means: list[float] = []
         self._has_images = False
 
     def add_batch(self, tensors: Sequence[Tensor]) -> None:
@@ -28,10 +29,17 @@ class InputScale:
         largest = [item for item in dense if item.numel() == size and item.is_floating_point()]
         if len(largest) == 1 and size and math.prod(largest[0].shape[1:]) >= _MIN_VALUE_COUNT:
             self._has_images = largest[0].ndim >= 4
-            self._deviations += filter(math.isfinite, largest[0].detach().flatten(1).float().std(1).tolist())
+            samples = largest[0].detach().flatten(1).float()
+            self._deviations += filter(math.isfinite, samples.std(1).tolist())
+            self._means += filter(math.isfinite, samples.mean(1).tolist())
 
     def compute_scale(self) -> float | None:
         return statistics.median(self._deviations or [0.0]) or None
+
+    def compute_mean(self) -> float | None:
+        """Return the median of the samples' means, or None if it is within the scale of 0."""
+        mean = statistics.median(self._means or [0.0])
+        return mean if abs(mean) > (self.compute_scale() or math.inf) else None
 
     def check_scale(self, expected_scale: float | None) -> None:
         """Refuse inputs that are far from ``expected_scale``, the ``input_scale`` of the base's manifest."""
