@@ -35,7 +35,8 @@ The last rule gains over 1 point in 10 honest rounds and loses as much in 6.
 | 60121 | The first layer was frozen beside an adapter, so the reference inputs lacked the data's scale. | Fixed: 91 instead of 33 |
 | 60088 | Two late inputs lowered the limit of the current ones' changes. | Fixed in the outlier stage |
 | 60177 | One of three members froze the backbone, so the others' changes are withheld. | Intended: the plain mean would reveal each to the other. |
-| 60183 | Diagonal updates have no input moments, and the inputs' mean is 128, so the class means are predicted. | Open; `training/input_scale` has no mean, so such updates would have to send the first layer's input moments. |
-| 60073 | Three members with two classes each and their own cameras: nothing separates a class's mean from its member's offset. The refitted classifier is as bad. | Open; the pretrained rows would have to count for more. |
+| 60183 | Diagonal updates have no input moments, and the inputs' mean is 128, so the class means are predicted. | Fixed: updates report their inputs' mean beside the scale. 95 instead of 68 |
+| 60073 | Three members stock 5 classes, and the pretrained base knows 13 others, which take a third of the test samples. The plain mean erases them. | Intended: on all 18, the version has 36 and the plain mean 22. I first blamed the members' cameras. Both forget much, since the base had 67. |
+| 70082, of later seeds | Two of three members trained the backbone, so it was withheld, but their feature maps still moved the class means. | Fixed by a step of nearly 0: 85 instead of 17. With BatchNorm that step cost up to 10 points, because the running statistics no longer adapted, so those models keep the maps. |
 
 **Tests.** `test_members_with_a_single_class_match_the_plain_mean` and `test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted`.

@@ -33,6 +33,10 @@ A version must score no worse than the unaligned merge of what was uploaded. A m
 have to score no worse than the unaligned merge of *each* order, which is the global optimum of the matching, and NP-hard. A canonical order
 before the guard would give up the promise on the uploaded bytes.
 
+**Open.** A frozen tensor pins its units only while it is identical in all inputs. On seed 70040, one member reordered a frozen layer beside
+adapters that had moved far. The matching then moved three units of another input, and the version had 26% instead of 55%. Matching on the
+frozen slices first, where they identify the units, would end that.
+
 **Failed attempts.** Matching the inputs to each other only if most of them moved many units left 4 rounds. But an unrelated model
 was then fitted to the base so well that the outlier stage missed it. Matching only the ambiguous inputs to the others left 10, and
 also weakened that stage.

@@ -46,6 +46,14 @@ def test_diagonal_updates_give_the_reference_the_mean_and_the_scale_of_their_inp
     )
 
 
+def test_class_means_stay_in_the_base_features_if_the_backbone_is_withheld():
+    """Two of three members train the backbone. With their feature maps, version 3 has 17%."""
+    federation = Federation(draw_plan(70082))
+    for _ in range(3):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    assert federation.compute_accuracy(federation.models[3]) > 0.75
+
+
 def test_reordered_frozen_first_layer_does_not_count_as_trained():
     federation = Federation(draw_plan(70010))
     assert measure_permutation(federation, federation.train_members(), 3) <= MAX_CHANGED_PREDICTION_FRACTION

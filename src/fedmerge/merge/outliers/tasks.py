@@ -17,7 +17,7 @@ from fedmerge.formats.update_schema import (
     WEIGHT_PREFIX,
 )
 from fedmerge.merge.alignment import Alignment
-from fedmerge.merge.averaging.class_statistics import list_classifier_reads
+from fedmerge.merge.averaging.class_statistics import has_fitted_classifier, list_classifier_reads
 from fedmerge.merge.averaging.components import list_components
 from fedmerge.merge.averaging.folding import divide_or_default
 from fedmerge.merge.averaging.inputs import AlignedInputs
@@ -51,11 +51,13 @@ from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.outliers.relation import measure_base_relation
 from fedmerge.merge.outliers.weight_factors import compute_step, compute_weight_factors
 from fedmerge.merge.permutation import get_tensor_groups
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
 
 _CLASSES_KEY = "outliers/classes"
 _SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
+_WITHHELD_STEP = 2.0**-10
 
 
 def build_outlier_tasks(
@@ -141,10 +143,23 @@ def _weigh_inputs(
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
     step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
+    if has_fitted_classifier(plan) and _is_backbone_withheld(plan, measured, factors):
+        step = min(step, _WITHHELD_STEP)
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
     classes = context.get_result(_CLASSES_KEY) if _CLASSES_KEY in keys else {}
     usable_rows = {name: mask for name, mask in classes.items() if name.startswith(USABLE_ROWS_PREFIX)}
     return pooled_scale | usable_rows | {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+
+
+def _is_backbone_withheld(plan: MergePlan, measured: Measurements, factors: Array) -> bool:
+    """The version then has the base's backbone, so the inputs' feature maps must not move the classes.
+
+    Running statistics are not withheld, and a step that kept the base's would cost up to 10 points.
+    """
+    if not plan.has_base or any(tensor.role == "running_mean" for tensor in plan.spec.tensors):
+        return False
+    is_trained = measured.squared_distances[:, factors > 0].any(axis=0)
+    return bool(0 < np.count_nonzero(is_trained) < MIN_CONTRIBUTOR_COUNT <= is_trained.size)
 
 
 def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
