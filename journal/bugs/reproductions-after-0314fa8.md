@@ -38,7 +38,8 @@ After a rollback the header stays necessary: only the member can add noise witho
 | `gloo_group_uses_loopback` | It lacks `sharding=`. | `test_ranks_on_several_machines_do_not_wait_on_loopback_addresses` |
 | `trainer_soft_labels_shrink_loss` | It reads a page of the manual that has moved. | `test_trainer_gets_the_mean_loss_with_gradient_accumulation` |
 
-`backup_hold_replaced_by_same_path` and `recreated_federation_after_restore` failed too. They belong to the restore, and are not judged here.
+`backup_hold_replaced_by_same_path` and `recreated_federation_after_restore` failed too. They assume that a restore ignores the
+commit logs. `tests/recovery/test_copied_disks.py` runs both triggers with and without the logs.
 
 Two scripts pass without reaching their trigger: `node_url_prevents_start` gets 428, and `lost_version_not_identified` destroys two of
 three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_named_and_taken_back_from_copies` cover them.
@@ -62,3 +63,22 @@ three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_na
 The tests that were replaced between that commit and 047b9a3 were read too. Four `xfail` tests became limits in the manual, and three of them
 now assert the limit: SQLite's write lock, the rate of false withdrawals, and a bfloat16 correction's rounding. The test of input orders tries 12
 of 720 orders, which is weaker. The others are as strict as before.
+
+## New attempts to break the code
+
+| Attempt | Result |
+| --- | --- |
+| Random kills, pauses, and old or empty disks, with a voter timeout of 2 s: six nodes in three zones for 7 minutes, and four nodes for 4.5 | 15 voters were replaced. All 431 confirmed writes survived. Each run had one etcd cluster id, one leader per term, and one vote per member and term. The last round of each was unpublished at the end; in the second run it waited for its backoff after three killed attempts. |
+| A recorded history of three nodes under ten faults: 138 receipts, 24 versions and 1,868 SDK calls | [One failed replay](replay-of-a-reused-name.md). Its checker also expects carried updates, and five reports per verdict, as in e9feae8. |
+| J of the published model, of the base, of an input and of three means, in 91 rounds of random federations | The manifest always had the published model's J, and no other model scored lower. |
+| Copying an archive, and then configuring the copy | Objects that were offloaded in between were lost. `configure` now refuses such a copy. |
+| Five of the new tests of slow links and voter replacement, on one core | They passed. A sixth, with five nodes, timed out while its cluster started. |
+
+Not fixed:
+
+- A coordinator doubles its lease's timeout for each lease that it lost in two minutes. One that had been paused several times was killed,
+  and no node coordinated for 23 s; the doubling is the probable cause.
+- By reading: a survivor that runs alone confirms commits with one log. If it is destroyed before a second node starts, a restore from the
+  other nodes' older logs reports `is_complete`.
+- By reading: a refusal does not wait for the commit logs, so it can reveal a commit that a recovery loses.
+- `examples/curl_member.sh` cannot blind, so it fails with `repeated_merge` in a round that replaces a merge with its input.
