@@ -20,6 +20,7 @@ from tests.archive.support import (
     wait_for_archive_error,
     wait_until_archived,
 )
+from tests.recovery.test_missing_logs import shift_clock
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
 from tests.support.restores import (
@@ -182,6 +183,23 @@ def test_large_spec_is_archived_before_the_metadata_that_names_it(directory_url,
     restore_backup(cluster, "--from-archive", directory_url)
     with OperatorClient(cluster.operator_config_path, state_directory=tmp_path / "new-state") as operator:
         assert list(operator.get_spec().class_names) == names
+
+
+def test_second_restore_skips_the_numbers_of_one_whose_clock_was_ahead(
+    directory_url, start_cluster, tmp_path
+):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    federation.run_round()
+    run_archive_command(cluster, "configure", directory_url)
+    wait_until_archived(cluster)
+    numbers = []
+    for offset_seconds in (1800, 0):
+        destroy_all_disks(cluster)
+        with shift_clock(offset_seconds):
+            restore_backup(cluster, "--from-archive", directory_url)
+        numbers.append(federation.operator.get_status().latest_version)
+    assert 1800 < numbers[0] < numbers[1]
 
 
 def test_surviving_commit_logs_complete_the_archive(directory_url, start_cluster, tmp_path):

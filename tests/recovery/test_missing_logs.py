@@ -174,7 +174,6 @@ def test_restore_without_a_log_refuses_a_clock_that_precedes_the_backup(start_cl
     assert federation.operator.get_status().latest_version > seen_number
 
 
-@pytest.mark.xfail(reason="Without a commit log, only the clock bounds the used numbers.", strict=True)
 def test_restore_without_a_log_skips_version_numbers_that_are_ahead_of_the_clock(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=4)

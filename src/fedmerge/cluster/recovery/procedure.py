@@ -1,6 +1,7 @@
 """Carries out a ``RecoveryPlan``. It changes no input, so an interrupted recovery is simply repeated."""
 
 import time
+from collections.abc import Mapping
 from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.loading import StoreLoader
 from fedmerge.cluster.recovery.lost_files import LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan
+from fedmerge.cluster.recovery.used_numbers import UsedNumberFile
 from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.membership.records import build_record_writes
 from fedmerge.metadata.etcd import HISTORY_KEY
@@ -20,7 +22,7 @@ from fedmerge.metadata.store import Delete, MetadataStore, Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery import continuation
-from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction
+from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, UsedNumber
 from fedmerge.rounds.recovery.resending import allow_resending
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.repository import Repository, Transaction
@@ -52,7 +54,12 @@ class RecoveryReport(NamedTuple):
 
 
 async def recover_metadata(
-    store: MetadataStore, config: NodeConfig, plan: RecoveryPlan, action: RecoveryAction, **details: JsonValue
+    store: MetadataStore,
+    config: NodeConfig,
+    plan: RecoveryPlan,
+    action: RecoveryAction,
+    number_file: UsedNumberFile | None = None,
+    **details: JsonValue,
 ) -> RecoveryReport:
     """Replace the content of ``store``. ``action`` and ``details`` describe the cause in the audit log."""
 
@@ -75,8 +82,15 @@ async def recover_metadata(
         log.is_original and log.position >= plan.snapshot.position for log in plan.logs.values()
     )
     names, epoch = await repository.list_federation_names(), _create_epoch(plan)
-    losses = [await _recover_federation(repository, plan, name, epoch, is_recent) for name in names]
+    used_numbers = await number_file.read_numbers() if number_file else {}
+    losses = [
+        await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
+    ]
     federations = [await repository.read_federation(name) for name in names]
+    if number_file and not plan.is_complete:
+        await number_file.add_numbers(
+            {item.id: UsedNumber(item.get_epoch(), time.time()) for item in federations}
+        )
     await loader.finish_loading(
         [
             Put(EPOCH_KEY.path, EPOCH_KEY.encode_record(epoch)),
@@ -110,7 +124,12 @@ def _create_epoch(plan: RecoveryPlan) -> Epoch:
 
 
 async def _recover_federation(
-    repository: Repository, plan: RecoveryPlan, name: str, epoch: Epoch, keeps_approvals: bool
+    repository: Repository,
+    plan: RecoveryPlan,
+    name: str,
+    epoch: Epoch,
+    keeps_approvals: bool,
+    used_numbers: Mapping[str, UsedNumber],
 ) -> FederationLoss:
     federation = await repository.read_federation(name)
     latest_number = _get_latest_number(federation)
@@ -131,7 +150,7 @@ async def _recover_federation(
             await continuation.check_clock(repository, federation)
         if plan.snapshot.time:
             observations.append(Observation(federation, plan.snapshot.time))
-        await continuation.skip_lost_versions(repository, name, observations)
+        await continuation.skip_lost_versions(repository, name, observations, used_numbers.get(federation.id))
     if not plan.is_complete and not plan.ignores_logs:
         suspension = Suspension(
             position=plan.snapshot.position,

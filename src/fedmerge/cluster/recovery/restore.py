@@ -15,6 +15,7 @@ from fedmerge.cluster.recovery.archived_objects import attach_archive
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
 from fedmerge.cluster.recovery.plan import RecoveryPlan, plan_recovery
 from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
+from fedmerge.cluster.recovery.used_numbers import ArchiveNumberFile, BackupNumberFile
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.metadata.backup_file import decode_backup
@@ -40,7 +41,8 @@ async def restore_metadata(
         raise InvalidInputError("invalid_arguments", "--undo-revocations needs a backup file.")
     plan = await _prepare_restore(config, backup, undo_revocations)
     async with config.create_store() as store:
-        return await recover_metadata(store, config, plan, "metadata_restored", **details)
+        number_file = BackupNumberFile(path) if path else None
+        return await recover_metadata(store, config, plan, "metadata_restored", number_file, **details)
 
 
 async def restore_archive(config: NodeConfig, settings: ArchiveSettings) -> tuple[RecoveryReport, str | None]:
@@ -51,8 +53,11 @@ async def restore_archive(config: NodeConfig, settings: ArchiveSettings) -> tupl
         assert record is not None, "only a cluster with this record writes a segment"
         plan = await _prepare_restore(config, snapshot)
         plan = replace(plan, snapshot=await attach_archive(plan.snapshot, archive, record))
-    async with config.create_store() as store:
-        return await recover_metadata(store, config, plan, "metadata_restored", archive=settings.url), problem
+        async with config.create_store() as store:
+            report = await recover_metadata(
+                store, config, plan, "metadata_restored", ArchiveNumberFile(archive), archive=settings.url
+            )
+    return report, problem
 
 
 async def _prepare_restore(

@@ -32,12 +32,21 @@ class Observation(NamedTuple):
     time: float
 
 
+class UsedNumber(NamedTuple):
+    """An earlier restore continued a federation from ``number``, when its clock showed ``time``."""
+
+    number: int
+    time: float
+
+
 async def has_lost_metadata(repository: Repository) -> bool:
     entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
     return any(entry.action in get_args(RecoveryAction) for entry in entries.values())
 
 
-async def skip_lost_versions(repository: Repository, name: str, observations: Sequence[Observation]) -> None:
+async def skip_lost_versions(
+    repository: Repository, name: str, observations: Sequence[Observation], earlier: UsedNumber | None
+) -> None:
     """Assume at most one version per second, since the federation's creation and since each observation."""
     federation, now = await repository.read_federation(name), repository.get_time()
     entries = (await repository.list_records(AUDIT_PREFIX, AuditEntry)).values()
@@ -48,6 +57,9 @@ async def skip_lost_versions(repository: Repository, name: str, observations: Se
     for observed, time in observations:
         latest_number = observed.latest_version.number if observed.latest_version else 0
         used_number = max(used_number, max(latest_number, observed.get_epoch()) + math.ceil(abs(now - time)))
+    if earlier is not None:  # Either clock can be wrong, so the difference can hide a week's versions.
+        margin = federation.max_rounds_per_week + math.ceil(abs(now - earlier.time))
+        used_number = max(used_number, earlier.number + margin)
 
     async def skip_versions(transaction: Transaction) -> None:
         current = await transaction.read_federation(name)
