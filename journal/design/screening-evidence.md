@@ -103,3 +103,8 @@ But only their classifiers were poor. Merged with the step ¼, the versions scor
 is rejected only if it also replaced the base, at the 0.8 base norms that a single input needs. Below that, the step bounds it.
 
 In seed 70095, one member's training did diverge: it moved 2.2 base norms, and fell from about 76% to 0% on its own samples. That rejection stays.
+
+Of the 3,380 updates of those seeds, 123 had a factor of ¼ or less, the five rejected ones included. That is 3.6%, against 2.7% on the tuning seeds. I did not run the earlier rules on them.
+
+In round 4 of `benchmarks.accidents` on seed 106, a reversed label order counted as unfamiliar images in three of four merges, far more often than on the small federations.
+It cost at most 0.9 points, because the shared classes are hidden either way. Classes that only that member holds, and that are new to the base, are then learned under the wrong names.
