@@ -55,6 +55,17 @@ existing recovery rolled back, which refused every update of that round with `ba
 
 A `Member` that had already seen the lost version did not resend in either case. It now checks that at the start of a round.
 
+## Measurements
+
+`python -m tests.history.archive_trial`, nine nodes in three zones 30 ms apart, on 32 cores that other jobs overloaded:
+
+| Federations | Load average | Result |
+| --- | --- | --- |
+| 2 | 170 | No result. Uploads took 7 s each, the coordinator changed six times, and the first publication missed the 120 s timeout. The lag reached 184 s: each new coordinator starts with a snapshot and a listing. |
+| 1 | 90 to 160 | No violation. The lag had a median of 7.1 s and a maximum of 40.6 s. The cluster answered 78 s after the empty nodes started, and had two replicas of everything after 106 s. |
+
+The models had a few kilobytes. The throughput of a burst of full-size updates, and its cost to a concurrent merge, were not measured.
+
 ## Not done
 
 - An offloaded input keeps its descriptor and its object record in the metadata, so etcd grows with the rounds.
