@@ -56,7 +56,9 @@ features. Accuracy of the absent / the other classes before and after three abse
 | Twice the uncertainty bias | 25 / 69 | 53 / 66 | 71 / 84 |
 | The sum of the inherited and the new error | 33 / 67 | 56 / 66 | 72 / 84 |
 | The inherited error plus twice the new one | 36 / 65 | 62 / 63 | 75 / 82 |
-CHOSEN
+| **The sum, plus 2 times the unexplained variance** | 31 / 68 | 57 / 66 | 74 / 83 |
+| Plus 4 times; not run against the accuracy tests | 33 / 67 | 60 / 64 | 76 / 82 |
+
 So retained statistics, the first guess, gain at most 2 points over the † baseline of 26 and 71: the base's rows already hold the means. The error arises when a
 mean is carried into the next backbone, which separates the trained classes further and the absent ones not. Nothing is retained, so
 the manifest and `member erase` are unchanged.
