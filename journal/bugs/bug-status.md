@@ -67,7 +67,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K47 | Empty first voters created a second cluster | Fixed | `tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum`<br>`tests/cluster/test_voter_changes.py::test_added_voter_keeps_its_log_if_the_founders_have_another_history`<br>`tests/cluster/test_admission_histories.py::test_founders_that_lost_every_file_wait_for_added_voters` | [k47-second-cluster](k47-second-cluster.md) | [explicit-cluster-creation](../design/explicit-cluster-creation.md) |
 | K48 | A flipped bit in etcd overwrote a version | Fixed | `tests/metadata/test_integrity.py::test_damaged_record_is_read_from_another_voter`<br>`tests/metadata/test_integrity.py::test_version_is_never_overwritten`<br>`tests/metadata/test_integrity.py::test_damaged_record_of_an_earlier_release_is_an_error` | [k48-damaged-record](k48-damaged-record.md) | Voters [compare their databases](../design/voter-consistency.md). |
 | K49 | A running node answered from lost metadata | Fixed | `tests/metadata/test_integrity.py::test_slot_with_an_older_outcome_confirms_no_commit`<br>`tests/cluster/test_running_node_recovery.py::test_non_voter_serves_only_the_recovered_metadata` | [k49-stale-node](k49-stale-node.md) | |
-| K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/recovery`<br>`tests/recovery` (xfail) | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a revocation record, only the clock bounds the numbers. A clock behind the backup is refused. |
+| K50 | A recovery reused a version number | Partly fixed | `tests/cluster/test_voter_changes.py::test_survivor_does_not_start_before_force_quorum_has_finished`<br>`tests/recovery` | [k50-version-number-reused](k50-version-number-reused.md), [restore-with-clock-behind](restore-with-clock-behind.md) | Without a commit log and the record beside the backup, only the clock bounds the numbers. |
 | K51 | `remove-node` destroyed the quorum | Fixed | `tests/cluster/test_node_retirement.py::test_removed_voter_votes_until_its_member_is_removed`<br>`tests/cluster/test_node_retirement.py::test_voter_without_a_vote_does_not_replace_another` | [k51-remove-node-loses-quorum](k51-remove-node-loses-quorum.md) | |
 | K52 | Healthy voters did not find each other | Fixed | `tests/cluster/test_voter_changes.py::test_four_voters_recover_from_an_outage_with_stored_lists_of_three`<br>`tests/cluster/test_voter_changes.py::test_empty_founders_wait_for_an_added_voter_and_join_its_forced_quorum` | [k52-voters-cannot-find-each-other](k52-voters-cannot-find-each-other.md) | |
 | K53 | A delayed request overrode a later one | Fixed | `tests/api/test_request_ids.py::test_delayed_attempt_changes_nothing_after_a_later_request` | [k53-late-requests](k53-late-requests.md) | Request ids fix it. Without one, the request gets 428. |

@@ -52,3 +52,13 @@ A ridge toward the predicted map or the identity was no better than one toward 0
 | The deviation grows by 0.8 times the separation's gain | 0.017 | 0.082 | |
 | By 0.85 times, only on rich data | | | 0.115 |
 | Also only as far as the base's Gaussian scale was right (chosen) | 0.023 | | 0.012 |
+
+## Coverage of the export
+
+Of over 50 configurations of torchvision, timm and transformers with random weights, only torchvision's Swin V2 had a head and no backbone: it zeroes a slice of
+its bias. The recorder now keeps one value per storage, and writes an assignment back through the view's slices and permutations. SqueezeNet and
+the distilled LeViT have no single linear head. DeiT of transformers was not tested, because the trial's script could not construct it.
+
+## A lost file
+
+The merge omits it after 30 s, like an old base, because the default inputs can replace it. A new federation adopts a staged file in the transaction that creates it.
