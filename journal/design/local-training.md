@@ -72,3 +72,28 @@ starts from a discriminant of the member's own features instead of random rows.
 | Losses weighted by count^-0.5; by count^-0.3 | 70.8, 76.4, 78.7, 80.6; 71.7, 76.7, 79.1, 80.4 | +0.5; +0.3 |
 | Local fit, with rows of 0.25 times the features' norm; 0.1 times | 72.4, 76.6, 79.1, 80.6; 72.8, 76.7, 79.2, 80.6 | +0.5; +0.5 |
 | Local fit, and shares by √(sample count) | 72.2, 76.2, 78.8, 80.7 | +0.6 |
+
+## In the product
+
+`small-images-cnn` with `RoundTrainer` and algorithm 4, on reporting seed 100. The temperature is in addition to the logit scale.
+
+| Change | Exchanges 1 to 4 | Calibration error |
+| --- | --- | --- |
+| None | 55.6, 69.9, 74.1, 76.6 | 0.028 |
+| Samples drawn by count^-0.5 (`--set balance_power=0.5`) | 54.3, 70.1, 74.8, 76.9 | 0.040 |
+| That, and temperature 2 | 54.3, 71.0, 75.1, 77.4 | 0.036 |
+| Both, and local fit | 59.8, 71.4, 75.1, 77.6 | 0.032 |
+| Losses weighted by count^-0.5, temperature 2, and local fit | 60.7, 70.2, 74.6, 76.8 | 0.056 |
+| Pooled training; with samples drawn by count^-0.5 | 83.8; 84.0 | |
+
+**Decision.** The recipe stays. The proxy's best combination gained 4.7 over its own baseline, but the nearest one in the product gained 1.0,
+on one seed, and no part of it more than 0.5. A temperature also asks the features to grow in every round, and I did not test that over many rounds.
+The target of 3 points below pooled training is missed.
+
+## Next
+
+- **Local fit gains 5.5 points in version 1**, and 0.2 in version 4. It should matter most for a pretrained network that takes few steps,
+  so measure it on `fine-grained-resnet` and `pretrained-vit`. It must leave out classes with fewer than 5 images, whose means get noise.
+- Not measured: sharpness-aware training (the proxy has the switch `sam`), tail averaging, ADMM or a quadratic model of the other members' losses,
+  tying features on the reference inputs, and replay of absent classes. Replay of features trains only the classifier, and freezing that gained nothing.
+- The gap of the ViT has not been decomposed.
