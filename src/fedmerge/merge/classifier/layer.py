@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
-from itertools import groupby
+from itertools import chain, groupby
 
 import numpy as np
 
@@ -182,7 +182,12 @@ def merge_classifier(
     if groups[0][0].has_feature_map:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
-        classes = add_errors(estimate_absence_error(inputs, groups[0], classes, parameters), parameters)
+        # A late input trains its classes, even where its means are unusable.
+        is_absent = np.ones(len(base_weight), bool)
+        for member in chain.from_iterable(groups):
+            is_absent[member.statistics.classes] = False
+        error = estimate_absence_error(inputs, groups[0], classes, parameters)
+        classes = add_errors(error * is_absent[neighborhoods.missing_classes], parameters)
         if measured := read_measured_inputs(inputs, groups[0]):
             classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
             calibration = partial(calibration, is_measured=True)

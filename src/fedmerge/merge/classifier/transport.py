@@ -83,7 +83,7 @@ def accumulate_errors(
     classes: GaussianClasses,
     missing: Array,
     inherited: Array,
-    added_error: float,
+    added_error: Array | float,
     parameters: ClassifierParameters,
 ) -> GaussianClasses:
     """Return ``classes`` with the ``inherited`` errors and ``added_error`` added to the classes ``missing``.
