@@ -15,7 +15,7 @@ export function formatPercent(fraction, decimalCount = 1) {
 }
 
 export function formatNumber(value, digitCount = 3) {
-  const isExtreme = value && (Math.abs(value) < 1e-3 || Math.abs(value) >= 1e15);
+  const isExtreme = value && (Math.abs(value) < 1e-4 || Math.abs(value) >= 1e15);
   const notation = isExtreme ? "scientific" : "compact";
   return value?.toLocaleString("en-US", { notation, maximumSignificantDigits: digitCount }) ?? ABSENT;
 }
