@@ -28,6 +28,7 @@ _LIMIT_FRACTION = 0.75  # Connections per file descriptor, and the connections o
 _SEND_TIMEOUT_MILLISECONDS = 60_000  # For sent bytes that the client does not read or acknowledge.
 _LISTEN_BACKLOG = 4096
 _ACCEPT_BATCH_COUNT = 64
+_TCP_ESTABLISHED = 1  # The state is the first byte of Linux's tcp_info.
 _ACCEPT_RETRY_SECONDS = 0.1
 _SWEEP_INTERVAL_SECONDS = 0.5
 _READ_BUFFER_BYTES = 2**18  # A connection whose request waits for memory buffers up to twice this much.
@@ -131,6 +132,11 @@ class _Listener:
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
 
     def _admit_connection(self, connection: socket.socket, peer: tuple[str, int]) -> None:
+        # After a pause, the backlog is full of these. Their handshakes would delay each later connection
+        # beyond its client's timeout, and so keep it full.
+        if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED:
+            connection.close()
+            return
         address = peer[0]
         address_count = self._address_counts[address]
         if len(self._addresses) >= self._max_count or address_count >= self._max_address_count:
