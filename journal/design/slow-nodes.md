@@ -56,6 +56,18 @@ Single runs at 1 Mbit/s, at a load between 150 and 250, in seconds. A dead node 
 | Also marks in heartbeats, and no probes of marked nodes | | 17.1 | 17.9, 23.2 |
 | Also two observers | | 12.0, 22.5 | 16.9, 19.7 |
 
+On an idle 32-core EPYC, three runs each, until a waiting member had the version:
+
+| Faulty node | Dead | 1 Mbit/s | 1 Mbit/s before these changes |
+| --- | --- | --- | --- |
+| A worker | 4.4, 4.7, 4.3 | 7.0, 7.1, 5.8 | |
+| etcd's leader | 4.7, 4.9, 4.6 | 7.4, 7.6, 10.1 | |
+| The coordinator | 3.5, 3.6, 3.2 | 11.4, 22.6, 9.4 | 48.7, 12.2, 7.1, with any leader |
+| Both | 4.3, 4.2, 4.4 | 22.3, 13.6, 12.9 | |
+
+**Open.** Two of the six runs with a slow coordinator exceed the dead one's time by more than 10 s. Their logs were not kept. An earlier such
+run published after 11 s, and its member had waited on the slow node: the SDK leaves a node only if it is silent.
+
 With three nodes pinned to one core, the detector marked the coordinator, whose busy event loop delayed its probes. A node whose timers
 are late by 50 ms on average now says so in its heartbeat, and is not marked.
 

@@ -8,9 +8,10 @@ import hashlib
 import math
 import zlib
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cache, lru_cache
 
 import numpy as np
+from threadpoolctl import ThreadpoolController
 
 from fedmerge.formats.dtypes import Array
 
@@ -20,6 +21,7 @@ MAX_BUCKET_COUNT = 4099
 _BLOCK_SIZE = 64 * MAX_BUCKET_COUNT
 _ROW_GROUP_COUNT = 251
 _ROW_SKETCH_SIZE = 32
+_find_thread_pools = cache(ThreadpoolController)
 
 
 @lru_cache(16)
@@ -50,8 +52,10 @@ def sketch_each_row(rows: Array) -> Array:
     signs = _draw_signs(column_count * _ROW_SKETCH_SIZE).reshape(column_count, -1)
     step = -(-_BLOCK_SIZE // column_count)
     sketch = np.empty((len(rows), _ROW_SKETCH_SIZE), np.float32)
-    for block in (slice(start, start + step) for start in range(0, len(rows), step)):
-        sketch[block] = rows[block].reshape(-1, column_count).astype(np.float32, copy=False) @ signs
+    # On a busy machine, BLAS threads wait for each other far longer than these small products take.
+    with _find_thread_pools().limit(limits=1, user_api="blas"):
+        for block in (slice(start, start + step) for start in range(0, len(rows), step)):
+            sketch[block] = rows[block].reshape(-1, column_count).astype(np.float32, copy=False) @ signs
     return sketch
 
 
