@@ -252,16 +252,24 @@ def test_unverified_bytes_never_reach_the_output_file(
     assert not (tmp_path / "output").exists()
 
 
-def test_upload_continues_on_its_connections_after_an_outage(create_federation, link):
+def test_upload_continues_on_its_connections_after_an_outage(create_federation, link, monkeypatch):
+    """The outage begins while every stream is inside a body, because a node closes an idle one after 30 s."""
+    monkeypatch.setattr("fedmerge.client.upload._MAX_STREAM_COUNT", stream_count := 2)
     federation = create_federation(spec=SPEC)
     update, outage_seconds = federation.create_update(0), [35]
+    has_started = threading.Event()
+    barrier = threading.Barrier(stream_count, action=has_started.set)
+
+    def wait_for_all_streams(byte_count):
+        if byte_count > MIB and not has_started.is_set():
+            barrier.wait(60)
 
     def stall_once(link, is_response):
-        if link.request_byte_count > 2 * MIB and outage_seconds:
+        if has_started.is_set() and outage_seconds:
             time.sleep(outage_seconds.pop())  # The link relays nothing meanwhile.
         return False
 
-    link.should_drop, amounts = stall_once, []
+    link.on_request_segment, link.should_drop, amounts = wait_for_all_streams, stall_once, []
     connect_through(link, federation).upload(update, on_progress=lambda amount, _: amounts.append(amount))
 
     assert not outage_seconds and amounts == sorted(set(amounts))

@@ -4,6 +4,7 @@ import math
 import socket
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from urllib.parse import urlsplit
 
@@ -17,6 +18,8 @@ class Link:
     segment is relayed; a true result discards the segment and closes every connection. A segment above
     ``max_segment_bytes`` stalls its direction of one connection, as a packet above the path's MTU does.
     ``bulk_bytes_per_second`` limits each segment above 8 KiB, so transfers are slow while heartbeats pass.
+    ``on_request_segment(byte_count)`` follows each request segment, and delays only that connection. It gets
+    the connection's request bytes since its last response segment.
     """
 
     def __init__(self, target_url):
@@ -25,6 +28,8 @@ class Link:
         self.max_segment_bytes = math.inf
         self.should_drop = lambda link, is_response: False
         self.request_byte_count = self.response_byte_count = self.drop_count = 0
+        self.on_request_segment = lambda byte_count: None
+        self._unanswered_byte_counts = Counter()
         self._target_address = (target.hostname, target.port)
         self._listener = socket.create_server((target.hostname, 0))
         self._connections = []
@@ -63,11 +68,15 @@ class Link:
                         break
                     if is_response:
                         self.response_byte_count += len(segment)
+                        del self._unanswered_byte_counts[destination]
                     else:
                         self.request_byte_count += len(segment)
+                        self._unanswered_byte_counts[source] += len(segment)
                     if self.bytes_per_second:
                         time.sleep(len(segment) / self.bytes_per_second)
                 self._send_segment(destination, segment)
+                if not is_response:
+                    self.on_request_segment(self._unanswered_byte_counts[source])
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
         source.close()
