@@ -46,3 +46,7 @@ counts with its last answer, and reports a failed disk itself. `cluster nodes` s
 ## Not measured
 
 What the third replica adds to a burst and to a publication at full size. By arithmetic it is half as many bytes again.
+
+A whole run of `python -m tests.history zones --nodes 9` with the absent zone and the confirmed changes. One attempt had about 2.5 cores for
+the nine nodes, and timeouts of 400 s. It published 100 rounds without the zone, replaced that zone's two voters, and then
+[found a stall](../bugs/stale-backlog-after-a-pause.md), before its histories were checked. A second one, with the fix, was too starved to reach its first fault.
