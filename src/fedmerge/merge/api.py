@@ -90,6 +90,16 @@ class MergeResult:
         """The content of each file that a cluster publishes."""
         return dict([("model", self.tensors), *self.side_outputs.items()])
 
+    @property
+    def manifest_fields(self) -> dict[str, object]:
+        """What a manifest records about the merge, besides the digests of ``files``."""
+        return {
+            "objective": self.objective,
+            "unaligned_objective": self.unaligned_objective,
+            "aligned": self.aligned,
+            "input_scale": self.input_scale,
+        }
+
     @cached_property
     def model_digest(self) -> str:
         """The SHA-256 of the model file that holds ``tensors``, computed on first use."""

@@ -5,6 +5,8 @@ from fedmerge.torch.data.class_mapping import ClassMapping, map_classes
 from fedmerge.torch.evaluation import ClassScores, Scores, score_models
 from fedmerge.torch.member.api import Member
 from fedmerge.torch.model.state import load_model, save_model
+from fedmerge.torch.simulation.api import simulate_federation
+from fedmerge.torch.simulation.results import SimulationResult
 from fedmerge.torch.spec.derivation import derive_spec
 from fedmerge.torch.updates import create_update
 
@@ -14,6 +16,7 @@ __all__ = [
     "Member",
     "ModelScores",
     "Scores",
+    "SimulationResult",
     "VersionComparison",
     "create_update",
     "derive_spec",
@@ -21,4 +24,5 @@ __all__ = [
     "map_classes",
     "save_model",
     "score_models",
+    "simulate_federation",
 ]

@@ -297,11 +297,6 @@ class RoundDriver:
                 store_files=store_files,
                 reports=result.input_reports,
                 unchanged_mask=encode_tensor_mask(result.omitted_names, result.tensors),
-                merge_fields={
-                    "objective": result.objective,
-                    "unaligned_objective": result.unaligned_objective,
-                    "aligned": result.aligned,
-                    "input_scale": result.input_scale,
-                },
+                merge_fields=result.manifest_fields,
             )
         )

@@ -42,7 +42,7 @@ from fedmerge.torch.member.scoring import prepare_baseline
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
 from fedmerge.torch.member.state import MemberState
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
-from fedmerge.torch.member.training import LocalTraining, RoundSettings
+from fedmerge.torch.member.training import CurrentRound, LocalTraining, RoundSettings
 from fedmerge.torch.member.training_data import NamedCounts
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
@@ -158,6 +158,15 @@ class Member:
         return _UnpickledMember, ()
 
     @property
+    def model(self) -> nn.Module:
+        return self._model
+
+    @property
+    def current_round(self) -> CurrentRound | None:
+        """The round between ``start_round`` and the creation of its update; otherwise None."""
+        return self._training.describe_round()
+
+    @property
     def row_names(self) -> RowNames | None:
         """The class of each of the model's logits, once a version with a catalog is loaded."""
         return self._training.get_row_names()
@@ -258,9 +267,12 @@ class Member:
         """
         return inputs if isinstance(inputs, Tensor) and inputs.ndim == 2 else jitter_colors(inputs)
 
-    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
-        """Return the recipe's loss of the model's output, for the member's own label indices."""
-        return self._training.compute_loss(logits, labels)
+    def compute_loss(self, logits: Any, labels: Tensor, *, label_smoothing: float | None = None) -> Tensor:
+        """Return the recipe's loss of the model's output, for the member's own label indices.
+
+        ``label_smoothing`` moves that share of each target to the member's class prior.
+        """
+        return self._training.compute_loss(logits, labels, label_smoothing)
 
     def finish_round(self, **update_options: Any) -> Receipt:
         """Create, save and upload the update; wait for an open round, but not for publication.

@@ -240,11 +240,17 @@ class RoundTrainer:
         if self._round is not None:
             self._round.log_prior = None
 
-    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+    def compute_loss(self, logits: Any, labels: Tensor, label_smoothing: float | None = None) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own labels."""
         if self.loss_function is not None:
             raise InvalidInputError(
                 "invalid_argument", "compute_loss is a classifier's loss; call loss_function(model, batch)."
+            )
+        if label_smoothing is None:
+            label_smoothing = self.recipe.label_smoothing
+        elif not 0 <= label_smoothing <= 1:
+            raise InvalidInputError(
+                "invalid_argument", f"label_smoothing is {label_smoothing}; expected a value from 0 to 1."
             )
         current = self._get_round("compute_loss")
         logits, mapping = expand_logits(extract_logits(logits), len(labels)), current.mapping
@@ -274,7 +280,7 @@ class RoundTrainer:
             logits,
             targets,
             log_prior,
-            label_smoothing=self.recipe.label_smoothing,
+            label_smoothing=label_smoothing,
             margin=select_margin(current.start.spec, self.recipe.margin) - current.cancelled_margin,
         )
 

@@ -60,6 +60,21 @@ class RoundSettings:
     on_input_mismatch: Callable[[], None] | None = None
 
 
+@dataclass(frozen=True)
+class CurrentRound:
+    """What a library around ``Member`` needs to know about the round in progress.
+
+    ``base_name`` identifies the starting point. Only a round that ``is_continued`` from an earlier process
+    can have a checkpoint at its start. ``mapping`` is None without a catalog.
+    """
+
+    spec: ModelSpec
+    mapping: ClassMapping | None
+    base_name: str
+    is_continued: bool
+    count_labels: Callable[[], Array]
+
+
 @dataclass
 class _Round:
     start: StartingPoint
@@ -126,6 +141,17 @@ class LocalTraining:
     @property
     def is_in_round(self) -> bool:
         return self._round is not None
+
+    def describe_round(self) -> CurrentRound | None:
+        if (current := self._round) is None:
+            return None
+        return CurrentRound(
+            current.start.spec,
+            self.trainer.map_classes(current.start.spec),
+            current.progress.base_name,
+            current.settings.is_continued,
+            self._count_labels,
+        )
 
     def get_row_names(self) -> RowNames | None:
         self._has_read_rows = True
@@ -220,11 +246,11 @@ class LocalTraining:
         attach_progress(optimizers, self._get_progress, self._restore_progress)
         self._has_optimizer = True
 
-    def compute_loss(self, logits: Any, labels: Tensor) -> Tensor:
+    def compute_loss(self, logits: Any, labels: Tensor, label_smoothing: float | None = None) -> Tensor:
         if self._round is not None and self.source.has_labels and extract_logits(logits).requires_grad:
             self._round.has_computed_loss = True
             torch.compiler.disable(self._count_batch)(extract_logits(logits), labels)
-        return self.trainer.compute_loss(logits, labels)
+        return self.trainer.compute_loss(logits, labels, label_smoothing)
 
     def _count_batch(self, logits: Tensor, labels: Tensor) -> None:
         """In eval mode, only the backward pass distinguishes training from validation without ``no_grad``."""
