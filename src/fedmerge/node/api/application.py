@@ -10,7 +10,7 @@ from functools import partial
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fedmerge.errors import AuthenticationError, FedmergeError, UnavailableError
+from fedmerge.errors import REFUSAL_TYPES, AuthenticationError, FedmergeError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.node.api import (
@@ -98,10 +98,26 @@ class Api:
         if route.name != "get_health":
             self._node.watcher.check_running()
         call = request[_CALL_KEY] = Call(self._node, route, request)
+        try:
+            result = await self._execute_call(call, route, handler)
+        except FedmergeError as error:
+            # A refusal reveals state too, such as a revocation or a duplicate of an accepted upload.
+            if error.http_status in REFUSAL_TYPES and _reveals_state(route):
+                await self._node.commit_log.wait_until_logged()
+            raise
+        if _confirms_state(route):
+            await self._node.commit_log.wait_until_logged()
+        if isinstance(result, Schema):
+            return web.json_response(text=result.model_dump_json())
+        return web.Response(status=204) if result is None else result
+
+    async def _execute_call(
+        self, call: Call, route: Route, handler: RouteHandler
+    ) -> Schema | web.StreamResponse | None:
         is_exempt = route.access in ("public", "metrics") or call.is_operator
         async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
             if route.access != "public":
-                async with self._authentication_throttle.admit_attempt(request.remote, call.token_hash):
+                async with self._authentication_throttle.admit_attempt(call.request.remote, call.token_hash):
                     await call.authenticate_caller()
             if route.access not in ("public", "metrics"):
                 await confirm_clock(self._node)
@@ -109,12 +125,7 @@ class Api:
                 await self._node.commit_log.wait_until_logged()
             if route.subjects:
                 await call.assign_request_id()
-            result = await handler(call)
-        if _confirms_state(route):
-            await self._node.commit_log.wait_until_logged()
-        if isinstance(result, Schema):
-            return web.json_response(text=result.model_dump_json())
-        return web.Response(status=204) if result is None else result
+            return await handler(call)
 
     @web.middleware
     async def _encode_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -147,11 +158,14 @@ class Api:
                 self._is_idle.set()
 
 
-def _confirms_state(route: Route) -> bool:
-    """Whether a caller can rely on the response. Monitoring must also work while commit logs fail."""
-    if route.response is bytes or route.name == "put_chunk":
-        return False
+def _reveals_state(route: Route) -> bool:
+    """Whether a caller can rely on a refusal. Monitoring must also work while commit logs fail."""
     return route.method != "GET" or "{federation}" in route.path
+
+
+def _confirms_state(route: Route) -> bool:
+    """Whether a caller can rely on a successful response that the handler has not sent yet."""
+    return _reveals_state(route) and route.response is not bytes and route.name != "put_chunk"
 
 
 def encode_error(error: FedmergeError) -> web.Response:
