@@ -54,5 +54,10 @@ not measured separately.
   missing ones. Only a log from before the suspending recovery's epoch counts now.
 - With data directories from a backup, the log brought back versions without chunks, and `cluster nodes --wait` failed for good.
   The recovery now rolls back past them and deletes their object records. Tombstones would also delete chunks that are copied back later.
+- After a forced quorum, the survivor confirms commits with its own log. When that log was lost too, the other nodes' logs of the earlier
+  epoch lacked only one, so the next restore reported `is_complete` and revived a revoked token. Requiring two logs always would stop a
+  survivor whose peers are gone for good. Instead a recovery marks each log that it has read, and a marked log needs all others. A node that
+  the recovery could not reach has no mark, and nothing on its disk can show that history.
+- Only successful answers waited for the logs. So a retry could get `round_not_current` for a cancellation that was in one log.
 - A forced quorum that did not ask the other nodes cannot prove the log's end. Instead of always requiring
   `member confirm`, the suspension also ends when those nodes start with their logs.

@@ -40,7 +40,7 @@ def test_log_equals_a_dictionary_after_random_changes(directory):
         }
         with closing(LogWriter(directory)) as writer:
             writer.append_changes(changes, revision, replaces_all)
-        snapshot, is_original = read_log(directory)
+        snapshot, is_original, _ = read_log(directory)
         assert (snapshot.entries, snapshot.revision, is_original) == (expected, revision, True)
 
 
@@ -78,7 +78,7 @@ def test_torn_tail_leaves_the_previous_state_and_is_a_loss_only_if_the_append_re
         path.write_bytes(content[:-100] if path.name.endswith("-wal") else content)
     if not has_returned:
         (directory / "end").write_bytes(earlier_end)
-    snapshot, is_original = read_log(directory)
+    snapshot, is_original, _ = read_log(directory)
     assert (list(snapshot.entries), snapshot.revision, is_original) == (["first"], 1, not has_returned)
 
 

@@ -21,6 +21,7 @@ from tests.support.restores import (
     restore_backup,
     revert_to_backup,
     run_cluster_command,
+    start_metadata_only,
     wait_until_logged,
 )
 
@@ -124,6 +125,41 @@ def test_log_that_arrives_after_a_forced_quorum_revokes_and_ends_the_suspension(
     latest = federation.clients["member-01"].get_latest_version()
     assert (latest.number > lost.number, latest.model_digest) == (True, kept.model_digest)
     assert (latest.status, operator.get_status().state) == ("unreviewed", "scheduled")
+
+
+def lose_lone_survivor(cluster, directory):
+    """Let node-1 revoke the token of member-00 alone after a forced quorum, and delete its log."""
+    federation = start_federation(cluster, directory, 3)
+    wait_until_logged(cluster, federation.name)
+    cluster.kill(*cluster.nodes)
+    delete_etcd_data(cluster, "node-2", "node-3")
+    start_metadata_only(cluster.nodes["node-2"])
+    assert run_cluster_command(cluster, "force-quorum")["is_complete"]
+    cluster.kill("node-2")
+    cluster.start("node-1")
+    federation.operator.rotate_token("member-00", directory / "new")
+    delete_commit_logs(cluster, "node-1")
+    return federation
+
+
+def test_loss_of_the_log_of_a_lone_survivor_suspends_the_tokens(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = lose_lone_survivor(cluster, tmp_path)
+    cluster.nodes["node-1"] = cluster.nodes.pop("node-1")  # The command runs on the first node.
+    report = restore_backup(cluster)
+    assert (report["is_complete"], report["missing_logs"]) == (False, ["node-1"])
+    assert_refused(*federation.clients.values(), code="token_suspended")
+
+
+def test_late_log_does_not_replace_the_log_of_a_lone_survivor(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = lose_lone_survivor(cluster, tmp_path)
+    for name in ("node-1", "node-2"):
+        cluster.nodes[name] = cluster.nodes.pop(name)
+    assert restore_backup(cluster, names=("node-3", "node-1"))["missing_logs"] == ["node-1", "node-2"]
+    cluster.restart("node-2")
+    wait_until_logged(cluster, "tokens_suspended")
+    assert_refused(*federation.clients.values(), code="token_suspended")
 
 
 @pytest.mark.parametrize("has_lost_merge", [False, True])

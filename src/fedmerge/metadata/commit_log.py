@@ -7,12 +7,14 @@ that of the metadata, and it needs no snapshot. Its directory holds:
 * ``end``, the revision of the last append. SQLite silently drops the commits after damage in its write-ahead
   log, as it must for a torn tail. Only this file tells the two apart.
 * ``origin``, whose ctime is in the header. A copy of the directory has another ctime, and may be outdated.
+* ``superseded``, the epoch number of the last recovery that has read the log.
 """
 
 import hashlib
 import os
 import shutil
 import sqlite3
+import sys
 from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -26,6 +28,7 @@ from fedmerge.metadata.store import Entry
 DATABASE_NAME = "entries.db"
 _END_NAME = "end"
 _ORIGIN_NAME = "origin"
+_SUPERSEDED_NAME = "superseded"
 _MAX_WAL_BYTES = 8 * 2**20
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 _SCHEMA = f"""
@@ -42,10 +45,14 @@ COMMIT;
 
 
 class LogContent(NamedTuple):
-    """``is_original`` means that ``snapshot`` includes every append that has ever returned."""
+    """``is_original`` means that ``snapshot`` includes every append that has ever returned.
+
+    ``superseding_epoch`` is the number from ``mark_superseded``, or 0.
+    """
 
     snapshot: Snapshot
     is_original: bool
+    superseding_epoch: int
 
 
 def read_log(directory: Path, prefixes: tuple[str, ...] = ("",)) -> LogContent | None:
@@ -78,7 +85,23 @@ def read_log(directory: Path, prefixes: tuple[str, ...] = ("",)) -> LogContent |
         if checksum != revision:
             raise ValueError("its entries do not match their checksum")
     is_original = origin_ctime == actual_ctime and end_revision is not None and end_revision <= revision
-    return LogContent(Snapshot(entries, revision, time), is_original)
+    return LogContent(Snapshot(entries, revision, time), is_original, _read_superseding_epoch(directory))
+
+
+def mark_superseded(directory: Path, epoch_number: int) -> None:
+    """Record that a recovery has started ``epoch_number``, whose first commits can be in a single log."""
+    with _convert_errors(directory):
+        write_file_durably(directory / _SUPERSEDED_NAME, b"%d" % epoch_number)
+
+
+def _read_superseding_epoch(directory: Path) -> int:
+    """An unreadable file supersedes every epoch."""
+    try:
+        return int((directory / _SUPERSEDED_NAME).read_bytes())
+    except FileNotFoundError:
+        return 0
+    except (OSError, ValueError):
+        return sys.maxsize
 
 
 def delete_log(directory: Path) -> None:

@@ -1,4 +1,4 @@
-"""Reads the nodes' commit logs, while no metadata store works."""
+"""Reads and marks the nodes' commit logs, while no metadata store works."""
 
 import asyncio
 from collections.abc import Iterable
@@ -11,6 +11,7 @@ from fedmerge.errors import FedmergeError, NotFoundError
 from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.membership.records import NodeRecord
 from fedmerge.metadata.backup_file import decode_backup
+from fedmerge.metadata.commit_log import mark_superseded
 from fedmerge.metadata.snapshots import Snapshot
 from fedmerge.node.commit_log import peers
 from fedmerge.node.commit_log.peers import DiskReport
@@ -66,6 +67,22 @@ class LogCollector:
         if log := await asyncio.to_thread(peers.read_intact_log, self._local_configs[name]):
             return log.snapshot
         raise NotFoundError("no_commit_log", f"Node {name} has no intact commit log.")
+
+    async def mark_log_superseded(self, node: NodeRecord, epoch_number: int) -> bool:
+        """Return whether the mark is durable."""
+        with suppress(FedmergeError, OSError):
+            if config := self._local_configs.get(node.name):
+                await asyncio.to_thread(mark_superseded, peers.get_log_directory(config), epoch_number)
+            else:
+                await self._peers.request_bytes(
+                    node,
+                    "POST",
+                    peers.SUPERSEDE_PATH,
+                    params={"epoch": epoch_number},
+                    read_timeout_seconds=_READ_TIMEOUT_SECONDS,
+                )
+            return True
+        return False
 
     async def _fetch_report(self, node: NodeRecord) -> None:
         with suppress(FedmergeError, OSError):

@@ -3,6 +3,9 @@
 A node confirms a commit only when ``get_required_log_count`` logs have it. So if fewer logs than that are
 missing, one of the others has it, and so has the latest of them. That log also names every node that can have
 confirmed anything, because the addition of a node is a confirmed commit too.
+
+After a recovery, one node can confirm commits alone. The other logs do not show that, so the recovery marks
+them as superseded. A later recovery that has no log of the marked epoch then needs every log.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ from dataclasses import dataclass
 
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.collection import LogCollector
-from fedmerge.errors import ConflictError, NotFoundError
+from fedmerge.errors import ConflictError, NotFoundError, UnavailableError
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.snapshots import Snapshot
@@ -83,7 +86,9 @@ async def plan_recovery(
             nodes = logs[latest].nodes if latest else base_nodes
             original_names = {name for name, log in logs.items() if log.is_original}
             missing_logs = frozenset(node.name for node in nodes if node.is_member) - original_names
-            required_count = get_required_log_count(config, nodes)
+            epoch_number = logs[latest].position[0] if latest else base.epoch.number if base else 0
+            is_superseded = any(log.superseding_epoch > epoch_number for log in logs.values())
+            required_count = 1 if is_superseded else get_required_log_count(config, nodes)
             is_final = len(missing_logs) < required_count or missing_logs <= collector.reports.keys()
             if is_final or time.monotonic() > deadline:
                 break
@@ -94,6 +99,22 @@ async def plan_recovery(
                 f"Node {config.name} has no intact commit log. Use another node, or pass a backup file.",
             )
     return RecoveryPlan(snapshot, collector.reports, logs, missing_logs, required_count, ignores_logs)
+
+
+async def supersede_logs(config: NodeConfig, plan: RecoveryPlan, epoch_number: int) -> None:
+    """Mark the logs that ``plan`` has read. Call it before any node can serve in ``epoch_number``.
+
+    Two marks suffice: a recovery that reads neither of them lacks two logs.
+    """
+    nodes = [node for node in plan.list_nodes() if node.is_member and node.name in plan.logs]
+    async with aclosing(LogCollector(config)) as collector:
+        results = await asyncio.gather(*(collector.mark_log_superseded(node, epoch_number) for node in nodes))
+    if sum(results) < min(len(nodes), 2):
+        names = ", ".join(node.name for node, is_marked in zip(nodes, results, strict=True) if not is_marked)
+        raise UnavailableError(
+            "commit_log_unavailable",
+            f"The recovery could not write to the commit logs of {names}. Run the command again.",
+        )
 
 
 def _find_latest_log(logs: Mapping[str, LogSummary]) -> str | None:

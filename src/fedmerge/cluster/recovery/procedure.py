@@ -12,7 +12,7 @@ from pydantic import JsonValue
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.loading import StoreLoader
 from fedmerge.cluster.recovery.lost_files import LostFileFinder
-from fedmerge.cluster.recovery.plan import RecoveryPlan
+from fedmerge.cluster.recovery.plan import RecoveryPlan, supersede_logs
 from fedmerge.cluster.recovery.used_numbers import UsedNumberFile
 from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.membership.records import build_record_writes
@@ -91,6 +91,7 @@ async def recover_metadata(
         await number_file.add_numbers(
             {item.id: UsedNumber(item.get_epoch(), time.time()) for item in federations}
         )
+    await supersede_logs(config, plan, epoch.number)
     await loader.finish_loading(
         [
             Put(EPOCH_KEY.path, EPOCH_KEY.encode_record(epoch)),

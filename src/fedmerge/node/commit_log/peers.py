@@ -11,7 +11,7 @@ from fedmerge.formats.schema import Schema
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord, NodeRetiredError
 from fedmerge.membership.tls import get_peer_identity
 from fedmerge.metadata.backup_file import encode_backup
-from fedmerge.metadata.commit_log import LogContent, read_log
+from fedmerge.metadata.commit_log import LogContent, mark_superseded, read_log
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.snapshots import Position
 from fedmerge.node.config import NodeConfig
@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 LOG_PATH = "/internal/commit-log"
 REPORT_PATH = LOG_PATH + "/report"
+SUPERSEDE_PATH = LOG_PATH + "/supersede"
 
 
 class LogSummary(Schema):
@@ -31,6 +32,7 @@ class LogSummary(Schema):
     position: Position
     time: float
     is_original: bool
+    superseding_epoch: int
     nodes: list[NodeRecord]
     federations: list[Federation]
     audit_keys: frozenset[str]
@@ -71,6 +73,7 @@ def create_disk_report(config: NodeConfig) -> DiskReport:
             position=snapshot.position,
             time=snapshot.time,
             is_original=content.is_original,
+            superseding_epoch=content.superseding_epoch,
             nodes=snapshot.list_records(NODE_PREFIX, NodeRecord),
             federations=[f for f in snapshot.list_records(FEDERATION_PREFIX, Federation) if not f.is_deleted],
             audit_keys=frozenset(key for key in snapshot.entries if key.startswith(AUDIT_PREFIX)),
@@ -96,5 +99,11 @@ def add_recovery_routes(application: web.Application, config: NodeConfig) -> Non
         check_caller(request, content.snapshot.list_records(NODE_PREFIX, NodeRecord))
         return web.Response(body=await asyncio.to_thread(encode_backup, content.snapshot))
 
+    async def handle_supersede(request: web.Request) -> web.Response:
+        check_caller(request, await asyncio.to_thread(read_logged_nodes, config))
+        await asyncio.to_thread(mark_superseded, get_log_directory(config), int(request.query["epoch"]))
+        return web.Response(status=204)
+
+    application.router.add_post(SUPERSEDE_PATH, handle_supersede)
     application.router.add_get(REPORT_PATH, handle_report)
     application.router.add_get(LOG_PATH, handle_download)

@@ -96,7 +96,10 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
                 unused_range = None
         if log.is_original:
             missing_logs -= {node_name}
-        if len(missing_logs) < suspension.required_log_count:
+        required_count = suspension.required_log_count
+        if suspension.position[0] < log.superseding_epoch != suspension.epoch_number:
+            required_count = min(required_count, 1)  # A node may have served alone after that recovery.
+        if len(missing_logs) < required_count:
             transaction.add_audit_entry("members_confirmed", name, node=node_name)
             if unused_range:
                 unused_ranges = (*changed.unused_version_ranges, unused_range)
@@ -105,6 +108,7 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
         else:
             changes = {
                 "missing_logs": missing_logs,
+                "required_log_count": required_count,
                 "counted_round_count": round_count,
                 "unused_range": unused_range,
             }
