@@ -76,7 +76,8 @@ class Federation:
             headers or {}
         ):
             id_owner = caller if route.access == "member" else None
-            response = self.send(f"get_{route.access}_request_id", id_owner, node=node)
+            id_kind = "member" if route.access == "member" else "operator"
+            response = self.send(f"get_{id_kind}_request_id", id_owner, node=node)
             if response.status != 200:
                 return response
             headers = {REQUEST_ID_HEADER: response.json()["request_id"], **(headers or {})}

@@ -121,6 +121,7 @@ def test_every_route_refuses_malformed_bodies_parameters_and_queries(create_fede
             "round": 2,
             "member": "z",
             "node": "z",
+            "operator": "z",
             "webhook": "z",
         }
         for body in bodies if route.request else []:

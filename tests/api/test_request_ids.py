@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 
 import numpy as np
@@ -14,15 +15,17 @@ from fedmerge import Client, create_mlp_spec
 from fedmerge.client.archive import ArchiveClient
 from fedmerge.client.connection import ConnectionFailedError, Endpoint
 from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.client.operator_access import AccessClient
 from fedmerge.client.transport import RetryTimeoutError
 from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.metadata.request_log import MAX_MEMBER_ENTRY_COUNT
+from fedmerge.node.operators.recovery import suspend_operators
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.protocol.node_messages import CertificateSerials, ChangeNodeState, NewNode, Topology
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import ROUTES
 from fedmerge.rounds.keys import get_staged_model_key
-from fedmerge.rounds.recovery import suspension
+from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.repository import Repository
 from tests.api.federation import Federation, create_tensors, create_update, get_error
 from tests.formats.test_backbone import parse_spec
@@ -194,6 +197,19 @@ def disable_archive(federation):
     ArchiveClient(federation.operator).disable_archive()
 
 
+def add_admin(federation):
+    AccessClient(federation.operator).add_operator("ana", "admin", federation.directory / uuid.uuid4().hex)
+
+
+def remove_admin(federation):
+    with suppress(NotFoundError):
+        AccessClient(federation.operator).remove_operator("ana")
+
+
+def require_second_admin(federation, is_required=True):
+    AccessClient(federation.operator).change_policy(requires_second_admin=is_required)
+
+
 FILE_ROUTES = ("stage_model", "repair_from_file", "verify_archive")  # They override no decision.
 # By route: the setup, the delayed call, and a later call that the delayed one would override.
 SCENARIOS = {
@@ -206,6 +222,14 @@ SCENARIOS = {
     ),
     "add_webhook": (None, add_webhook, remove_webhook),
     "remove_webhook": (add_webhook, remove_webhook, lambda f: (remove_webhook(f), add_webhook(f))),
+    "add_operator": (None, add_admin, lambda f: (remove_admin(f), add_admin(f), remove_admin(f))),
+    "remove_operator": (add_admin, remove_admin, lambda f: (remove_admin(f), add_admin(f))),
+    "confirm_operators": (None, lambda f: AccessClient(f.operator).confirm_operators(), remove_admin),
+    "change_access_policy": (
+        add_admin,
+        lambda f: require_second_admin(f, False),
+        require_second_admin,
+    ),
     "configure_archive": (None, configure_archive, lambda f: (configure_archive(f), disable_archive(f))),
     "disable_archive": (configure_archive, disable_archive, configure_archive),
     "add_node": (
@@ -313,13 +337,13 @@ def read_state(cluster, federation):
     return audit_entries, None if is_purging else asyncio.run(list_entries())
 
 
-async def suspend_members(cluster, name):
-    """Write what a recovery without commit logs does."""
-    record = suspension.Suspension(position=(0, 0), epoch_number=0, missing_logs=(), required_log_count=0)
+# That of a recovery without commit logs.
+SUSPENSION = Suspension(position=(0, 0), epoch_number=0, missing_logs=(), required_log_count=0)
+
+
+async def run_transaction(cluster, prepare):
     async with cluster.nodes["node-1"].config.create_store() as store:
-        await Repository(store, time.time).run_transaction(
-            partial(suspension.suspend_members, name=name, suspension=record, keeps_approvals=True)
-        )
+        await Repository(store, time.time).run_transaction(prepare)
 
 
 def is_staged(cluster, model_id):
@@ -341,7 +365,9 @@ def test_every_writing_route_takes_a_request_id_or_names_an_upload():
 @pytest.mark.parametrize("is_delivered", [True, False], ids=["completed_elsewhere", "caller_gave_up"])
 @pytest.mark.parametrize("route_name", SCENARIOS)
 def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path, route_name, is_delivered):
-    needs_own_cluster = any(word in route_name for word in ("node", "webhook", "topology", "archive"))
+    needs_own_cluster = any(
+        word in route_name for word in ("node", "webhook", "topology", "archive", "operator", "policy")
+    )
     cluster = (
         request.getfixturevalue("start_cluster")()
         if needs_own_cluster
@@ -355,7 +381,11 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
     )
     set_up, send_first, send_later = SCENARIOS[route_name]
     if route_name == "confirm_members":
-        asyncio.run(suspend_members(cluster, federation.name))
+        prepare = partial(suspend_members, name=federation.name, suspension=SUSPENSION, keeps_approvals=True)
+        asyncio.run(run_transaction(cluster, prepare))
+    if route_name == "confirm_operators":
+        add_admin(federation)
+        asyncio.run(run_transaction(cluster, partial(suspend_operators, suspension=SUSPENSION)))
     if set_up:
         set_up(federation)
     with recorder.record_attempt():

@@ -16,7 +16,8 @@ COMMANDS = """
     round reject, status, upload, download, manifest, evaluation report, evaluation list, replay,
     export, verify, audit, rollback, prune, merge, inspect, spec show, alerts, prometheus-config,
     webhook add, webhook list, webhook remove, evidence export, evidence verify, federation delete,
-    federation deletions, member erase
+    federation deletions, member erase, operator add, operator list, operator remove, operator confirm,
+    operator second-admin
 """
 
 

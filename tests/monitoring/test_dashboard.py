@@ -8,11 +8,13 @@ from selenium.common.exceptions import JavascriptException
 from fedmerge import Client
 from fedmerge.client import OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.client.operator_access import AccessClient
 from tests.api.federation import Federation
 from tests.history.holds import Hold
 from tests.history.local_cluster import InstrumentedCluster
 from tests.support.browser import open_browser
 from tests.support.federations import SMALL_SPEC, create_random_update
+from tests.support.operators import add_operator
 from tests.support.waiting import wait_until
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=1</script>&amp;'
@@ -32,7 +34,7 @@ def browser(cluster):
 def test_only_the_operator_token_shows_data_until_sign_out(cluster, browser, tmp_path):
     federation = Federation(cluster, tmp_path)
     browser.submit_token(federation.members["a"].credentials.token)
-    browser.wait_for_text("#error", "not the operator's")
+    browser.wait_for_text("#error", "not an operator's")
     assert federation.name not in browser.driver.page_source
 
     token = federation.operator.credentials.token
@@ -47,6 +49,17 @@ def test_only_the_operator_token_shows_data_until_sign_out(cluster, browser, tmp
     browser.wait_for_text("#sign-in", "Sign in")
     assert federation.name not in browser.driver.page_source
     assert browser.driver.execute_script("return sessionStorage.length + localStorage.length") == 0
+
+
+def test_page_names_the_viewer_and_signs_out_when_an_admin_removes_it(cluster, browser, tmp_path):
+    federation = Federation(cluster, tmp_path)
+    browser.sign_in(add_operator(federation.operator, "ana", "viewer", tmp_path).credentials.token)
+    browser.wait_for_text("#caller", "ana (viewer until 2")
+    browser.wait_for_text("#round", "The quorum needs 2 more uploads.")
+
+    AccessClient(federation.operator).remove_operator("ana")
+    browser.wait_for_text("#sign-in", "Sign in")
+    assert federation.name not in browser.driver.page_source
 
 
 def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, browser, tmp_path):

@@ -115,7 +115,7 @@ def test_member_list_keeps_its_focus_and_offset_during_an_upload(shared_cluster,
 def test_token_is_accepted_as_it_is_copied_from_the_file(shared_cluster, browser, tmp_path):
     token = Federation(shared_cluster, tmp_path).operator.credentials.token
     browser.submit_token("two wörds")
-    browser.wait_for_text("#error", "not the operator's")
+    browser.wait_for_text("#error", "not an operator's")
     for text in (f'"{token}"', f" '{token}' ", f'token = "{token}"'):
         browser.sign_in(text)
         browser.find_element("#sign-out").click()

@@ -26,6 +26,7 @@ _COMMANDS_BY_MODULE: dict[str, tuple[str, ...]] = {
     "exchange": ("status", "upload", "download", "manifest", "evaluation"),
     "offline": ("merge", "inspect", "spec"),
     "federation": ("federation", "member", "round", "rollback", "prune"),
+    "operators": ("operator",),
     "versions": ("versions", "approve", "withdraw"),
     "catalog": ("catalog",),
     "audit": ("replay", "export", "verify", "audit"),

@@ -167,6 +167,13 @@ def _print_recovery(document: dict[str, object], report: "RecoveryReport", as_js
             "rotation, deletion, approval and catalog change, and then run `fedmerge member confirm`.",
             err=True,
         )
+    if names := report.suspended_operators:
+        typer.echo(
+            f"The operators {', '.join(names)} are suspended until the nodes have started with their commit "
+            "logs. If those are gone, repeat each later `fedmerge operator remove` with operator.toml, and "
+            "then run `fedmerge operator confirm`.",
+            err=True,
+        )
 
 
 def _run_on_store(

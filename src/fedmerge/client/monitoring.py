@@ -2,10 +2,12 @@
 
 import re
 from collections.abc import Sequence
+from functools import cached_property
 from typing import get_args
 
 from fedmerge.client.operator import OperatorClient
 from fedmerge.errors import InvalidInputError, NotFoundError
+from fedmerge.protocol.access_messages import MetricsToken
 from fedmerge.protocol.monitoring_messages import (
     MonitoringReport,
     Webhook,
@@ -14,13 +16,16 @@ from fedmerge.protocol.monitoring_messages import (
     WebhookStatus,
 )
 from fedmerge.protocol.routes import PARAMETER_PATTERNS
-from fedmerge.protocol.tokens import derive_metrics_token, generate_token, hash_token
+from fedmerge.protocol.tokens import generate_token
 
 
 class MonitoringClient:
     def __init__(self, client: OperatorClient) -> None:
         self._transport = client.transport
-        self.metrics_token = derive_metrics_token(hash_token(client.credentials.token))
+
+    @cached_property
+    def metrics_token(self) -> str:
+        return self._transport.fetch_document("get_metrics_token", MetricsToken).token
 
     def get_report(self) -> MonitoringReport:
         return self._transport.fetch_document("get_overview", MonitoringReport)

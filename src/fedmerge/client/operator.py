@@ -62,7 +62,7 @@ class OperatorClient(BaseClient):
     def get_cluster_status(self) -> messages.ClusterStatus:
         return self.transport.fetch_document("get_cluster_status", messages.ClusterStatus)
 
-    def _fetch_credentials_template(self) -> Credentials:
+    def fetch_credentials_template(self) -> Credentials:
         """Return the operator's credentials without the retired nodes' endpoints, unless none remains."""
         nodes, endpoints = self.get_cluster_status().nodes, self.credentials.endpoints
         member_urls = {node.url for node in nodes if node.state not in ("lost", "removed")}
@@ -101,9 +101,7 @@ class OperatorClient(BaseClient):
         spec = spec.normalize_class_names()
         if reference_inputs is not None:
             _check_reference_inputs(spec, reference_inputs)
-        credentials = NewCredentials(
-            self._fetch_credentials_template(), name, members, Path(output_directory)
-        )
+        credentials = NewCredentials(self.fetch_credentials_template(), name, members, Path(output_directory))
         settings: dict[str, Any] = {"importance": importance}
         if realignment_count is not None:
             settings["realignment_count"] = realignment_count
@@ -234,7 +232,7 @@ class OperatorClient(BaseClient):
     def add_member(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Add a member from the next round on, and return its credentials file."""
         credentials = NewCredentials(
-            self._fetch_credentials_template(),
+            self.fetch_credentials_template(),
             self.federation,
             [member],
             Path(output_directory),
@@ -258,7 +256,7 @@ class OperatorClient(BaseClient):
         """Revoke a member's token now, and return a credentials file with a new one."""
         info = self.get_federation()  # The file needs its id, and no request may follow the registration.
         credentials = NewCredentials(
-            self._fetch_credentials_template(),
+            self.fetch_credentials_template(),
             self.federation,
             [member],
             Path(output_directory),

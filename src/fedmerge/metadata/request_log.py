@@ -101,11 +101,15 @@ class Command:
     request: LoggedRequest
 
     async def prepare_once(
-        self, transaction: StoreTransaction, prepare: Callable[[], Awaitable[JsonValue]]
+        self,
+        transaction: StoreTransaction,
+        prepare: Callable[[], Awaitable[JsonValue]],
+        review_writes: Callable[[], Awaitable[Refusal | None]] | None = None,
     ) -> LoggedRequest:
         """Return the request with its outcome. Keep the writes of ``prepare`` only if they may still apply.
 
         A refusal and a request without an effect are logged too, so that no delayed attempt overrides them.
+        ``review_writes`` runs only if the writes would apply. It can replace them, and refuse the request.
         """
         outcome = await self._prepare_outcome(transaction, prepare)
         # Read last, so that unrelated requests during a slow ``prepare`` do not fail the guard.
@@ -125,6 +129,8 @@ class Command:
                     f"The request changed nothing, because another one on the same subject ({other.route}) "
                     "completed after it began. Check the present state before you send a new request.",
                 )
+        if transaction.writes and review_writes and (refusal := await review_writes()):
+            outcome = self.request.model_copy(update={"refusal": refusal})
         transaction.put_record(self.log_key, log.append_entry(outcome, self.max_entry_count))
         return outcome
 

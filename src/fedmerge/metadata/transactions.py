@@ -7,7 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from functools import lru_cache, partial
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from pydantic import JsonValue
 
@@ -37,6 +37,16 @@ _MAX_CONCURRENT_COMMIT_COUNT = 16
 _CACHED_PREFIX_COUNT = 64
 
 
+class Actor(NamedTuple):
+    """Who causes a transaction, and from which host. ``AuditEntry`` lists the forms of ``name``."""
+
+    name: str
+    address: str | None
+
+
+_LOCAL_ACTOR = Actor("local", None)
+
+
 class StoreReader(ABC):
     """Linearizable reads. Two reads are not one snapshot: the later one can see a later revision."""
 
@@ -59,6 +69,7 @@ class StoreTransaction(StoreReader):
 
     def __init__(self, reader: StoreReader, now: float, attempt_index: int) -> None:
         self.now = now
+        self.actor = _LOCAL_ACTOR
         self.attempt_index = attempt_index
         self.guards: list[Guard] = []
         self.writes: dict[str, Write] = {}
@@ -102,7 +113,10 @@ class StoreTransaction(StoreReader):
         self, entry_id: str, action: str, federation: str | None, details: dict[str, JsonValue]
     ) -> None:
         time = datetime.fromtimestamp(self.now, UTC)
-        entry = AuditEntry(time=time, action=action, federation=federation, details=details)
+        actor, address = self.actor
+        entry = AuditEntry(
+            time=time, actor=actor, address=address, action=action, federation=federation, details=details
+        )
         self.put_record(get_audit_key(entry_id), entry)
         self.add_event(action, federation, **details)
 
@@ -119,6 +133,7 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
     ) -> None:
         self._create_transaction = create_transaction
         self.store = store
+        self.actor = _LOCAL_ACTOR  # That of each transaction for which no caller is named.
         self.events = EventBus()
         self.on_commit: Callable[[], None] = lambda: None  # Also called if the outcome is unknown.
         self.get_time = get_time
@@ -135,7 +150,11 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         return await view.batcher.submit_request(None)
 
     async def run_transaction(
-        self, prepare: Callable[[TransactionType], Awaitable[Result]], *, is_groupable: bool = False
+        self,
+        prepare: Callable[[TransactionType], Awaitable[Result]],
+        *,
+        is_groupable: bool = False,
+        actor: Actor | None = None,
     ) -> Result:
         """Call ``prepare`` until its writes commit, and return its last result.
 
@@ -144,6 +163,7 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         """
         for attempt_index in range(_MAX_ATTEMPT_COUNT):
             transaction = self._create_transaction(self, self.get_time(), attempt_index)
+            transaction.actor = actor or self.actor
             result = await prepare(transaction)
             if not (writes := list(transaction.writes.values())):
                 return result

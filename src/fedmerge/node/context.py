@@ -15,6 +15,7 @@ from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.metadata.batching import BatchingStore
+from fedmerge.metadata.transactions import Actor
 from fedmerge.node.activity import ClusterActivity
 from fedmerge.node.archive.chunk_transfers import ChunkTransfers
 from fedmerge.node.availability import VersionAvailability
@@ -67,6 +68,7 @@ class NodeContext:
         )
         self.boot_record = BootRecord(config.data_directory)
         self.repository = Repository(store, self.clock.get_time, lambda: self.clock.is_confirmed)
+        self.repository.actor = Actor(f"node:{config.name}", config.address)
         self.activity = ClusterActivity(self.membership, peers)
         self.repository.on_commit = self.activity.report_commit
         self.commit_log = CommitLogService(config, store, self.repository, self.membership, peers)

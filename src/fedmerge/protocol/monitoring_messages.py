@@ -6,6 +6,7 @@ from pydantic import AfterValidator, AwareDatetime, Field, HttpUrl, JsonValue
 
 from fedmerge.formats.credentials import Token
 from fedmerge.formats.schema import Identifier, Schema, StoredDocument
+from fedmerge.protocol.access_messages import OperatorInfo
 from fedmerge.protocol.archive_messages import ArchiveStatus
 from fedmerge.protocol.operator_messages import Overview
 
@@ -105,3 +106,4 @@ class MonitoringReport(Overview):
     metadata_usage: MetadataUsage | None = None
     archive: ArchiveStatus | None = Field(default=None, exclude_if=lambda value: not value)
     alerts: tuple[Alert, ...] = ()
+    caller: OperatorInfo | None = None

@@ -13,13 +13,6 @@ from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
 from fedmerge.protocol.routes import INTEGER_PARAMETERS, PARAMETER_PATTERNS, ROUTES, Route
 
 _REFERENCE_TEMPLATE = "#/components/schemas/{model}"
-_SECURITY_SCHEMES = {
-    "public": [],
-    "member": ["member_token"],
-    "operator": ["operator_token"],
-    "metrics": ["metrics_token"],
-    "member_or_operator": ["member_token", "operator_token"],
-}
 
 
 @cache
@@ -42,9 +35,9 @@ def render_openapi_document() -> str:
         "components": {
             "schemas": definitions["$defs"],
             "securitySchemes": {
-                name: {"type": "http", "scheme": "bearer"}
-                for names in _SECURITY_SCHEMES.values()
-                for name in names
+                f"{role}_token": {"type": "http", "scheme": "bearer"}
+                for route in ROUTES.values()
+                for role in route.roles
             },
         },
     }
@@ -78,7 +71,7 @@ def _describe_operation(route: Route) -> dict[str, Any]:
     operation = {
         "operationId": route.name,
         "summary": route.summary,
-        "security": [{name: []} for name in _SECURITY_SCHEMES[route.access]],
+        "security": [{f"{role}_token": []} for role in route.roles],
         "parameters": parameters,
         "responses": responses,
     }

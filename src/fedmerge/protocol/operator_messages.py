@@ -156,10 +156,16 @@ class ReplayStatus(StoredRecord):
 
 
 class AuditEntry(Schema):
-    """``sequence`` increases with commit order; it is not contiguous."""
+    """``sequence`` increases with commit order; it is not contiguous.
+
+    ``actor`` is an operator's name, ``member:NAME``, ``node:NAME`` or ``recovery:NODE``, and ``address`` is
+    its host. Both are null in the entries of releases before 0.4.0.
+    """
 
     sequence: int = 0
     time: AwareDatetime
+    actor: str | None = None
+    address: str | None = None
     action: str
     federation: Identifier | None = None
     details: dict[str, JsonValue] = Field(default_factory=dict)

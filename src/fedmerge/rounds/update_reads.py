@@ -9,11 +9,10 @@ from fedmerge.rounds.repository import Transaction
 _ENTRY_INTERVAL_SECONDS = 3600
 
 
-async def record_read(
-    transaction: Transaction, federation_name: str, upload: Upload, reader: str, address: str | None
-) -> None:
-    """The requests of one ``reader`` in one hour share an entry, so that ranges cannot fill the log."""
-    identity = f"{upload.upload_id}/{reader}/{transaction.now // _ENTRY_INTERVAL_SECONDS}"
+async def record_read(transaction: Transaction, federation_name: str, upload: Upload, reader: str) -> None:
+    """The requests of one actor in one hour share an entry, so that ranges cannot fill the log."""
+    actor, address = transaction.actor
+    identity = f"{upload.upload_id}/{actor}/{transaction.now // _ENTRY_INTERVAL_SECONDS}"
     if reader == "operator":  # A second address can show that the token has leaked.
         identity += f"/{address}"
     entry_id = hashlib.sha256(identity.encode()).hexdigest()[:32]

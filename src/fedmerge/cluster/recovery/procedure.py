@@ -19,7 +19,9 @@ from fedmerge.membership.records import build_record_writes
 from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Delete, MetadataStore, Put
+from fedmerge.metadata.transactions import Actor
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.operators.recovery import suspend_operators
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, UsedNumber
@@ -49,6 +51,7 @@ class RecoveryReport(NamedTuple):
     missing_logs: list[str]
     revocations_known_until: datetime | None
     federations_without_tokens: list[str]
+    suspended_operators: list[str]
     lost_federations: list[str]
     federations: list[FederationLoss]
 
@@ -71,6 +74,7 @@ async def recover_metadata(
             transaction.put_record(ARCHIVE_KEY, record.mark_paused(transaction.now))
 
     loader, repository = StoreLoader(store), Repository(store, time.time)
+    repository.actor = Actor(f"recovery:{config.name}", config.address)
     await loader.load_snapshot(plan.snapshot)
     await ensure_formats(store, config)
     await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
@@ -82,6 +86,7 @@ async def recover_metadata(
         log.is_original and log.position >= plan.snapshot.position for log in plan.logs.values()
     )
     names, epoch = await repository.list_federation_names(), _create_epoch(plan)
+    suspended_operators = [] if plan.is_complete else await _suspend_operators(repository, plan, epoch)
     used_numbers = await number_file.read_numbers() if number_file else {}
     losses = [
         await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
@@ -109,6 +114,7 @@ async def recover_metadata(
         if plan.snapshot.time
         else None,
         federations_without_tokens=[item.public_name for item in federations if item.suspended_members],
+        suspended_operators=suspended_operators,
         lost_federations=sorted({logged[federation_id] for federation_id in lost_ids}),
         federations=losses,
     )
@@ -122,6 +128,18 @@ def _create_epoch(plan: RecoveryPlan) -> Epoch:
         cluster_id=plan.snapshot.epoch.cluster_id or next(logged_ids, uuid4().hex),
         number=max(int(time.time() * 1000), plan.snapshot.epoch.number, *numbers) + 1,
     )
+
+
+async def _suspend_operators(repository: Repository, plan: RecoveryPlan, epoch: Epoch) -> list[str]:
+    """Even ``ignores_logs`` brings no removed operator back, who may have caused what is being undone."""
+    member_names = frozenset(node.name for node in plan.list_nodes() if node.is_member)
+    suspension = Suspension(
+        position=plan.snapshot.position,
+        epoch_number=epoch.number,
+        missing_logs=member_names if plan.ignores_logs else plan.missing_logs,
+        required_log_count=plan.required_log_count,
+    )
+    return await repository.run_transaction(partial(suspend_operators, suspension=suspension))
 
 
 async def _recover_federation(

@@ -21,6 +21,7 @@ from fedmerge.node.api import (
     federations,
     monitoring,
     nodes,
+    operators,
     reference_inputs,
     signatures,
     storage,
@@ -52,6 +53,7 @@ _HANDLER_MODULES = (
     federations,
     monitoring,
     nodes,
+    operators,
     reference_inputs,
     signatures,
     storage,
@@ -114,10 +116,10 @@ class Api:
     async def _execute_call(
         self, call: Call, route: Route, handler: RouteHandler
     ) -> Schema | web.StreamResponse | None:
-        is_exempt = route.access in ("public", "metrics") or call.is_operator
+        is_exempt = route.access in ("public", "metrics") or call.has_initial_token
         async with nullcontext() if is_exempt else self._throttle.admit_request(call.token_hash, route):
             if route.access != "public":
-                async with self._authentication_throttle.admit_attempt(call.request.remote, call.token_hash):
+                async with self._authentication_throttle.admit_attempt(call.address, call.token_hash):
                     await call.authenticate_caller()
             if route.access not in ("public", "metrics"):
                 await confirm_clock(self._node)

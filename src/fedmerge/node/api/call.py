@@ -22,11 +22,15 @@ from fedmerge.formats.schema import Schema
 from fedmerge.metadata import request_log
 from fedmerge.metadata.keys import Key
 from fedmerge.metadata.request_log import JsonResult, LoggedRequest, RequestLog
-from fedmerge.metadata.transactions import Result
+from fedmerge.metadata.transactions import Actor, Result, StoreReader
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.context import NodeContext
+from fedmerge.node.operators import approvals
+from fedmerge.node.operators.records import ActionRequest, check_operator_active, read_operator_table
 from fedmerge.node.watcher import Condition
+from fedmerge.protocol.access_messages import OperatorInfo
 from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId, create_missing_id_error
+from fedmerge.protocol.roles import Role
 from fedmerge.protocol.routes import ROUTES, Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
@@ -52,7 +56,7 @@ def check_metrics_token(token_hash: str, operator_token_hash: str) -> None:
 
 
 class Call:
-    """``member`` is None for the operator. ``federation`` is the record that authentication last read."""
+    """The caller is a ``member`` or an ``operator``. ``federation`` is the record that was last read."""
 
     federation: Federation
     request_id: RequestId
@@ -60,48 +64,77 @@ class Call:
     def __init__(self, node: NodeContext, route: Route, request: web.Request) -> None:
         self.node = node
         self.request = request
+        self.address = request.remote
         self.member: str | None = None
+        self.operator: OperatorInfo | None = None
         self.token_hash = hash_request_token(request)
-        self.is_operator = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
+        self.has_initial_token = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
         self.body_digest = ""  # A handler that reads a binary body sets this before ``run_command``.
         self._body: Schema | None = None
         self._route = route
         self._start_time = time.monotonic()
 
+    @property
+    def is_operator(self) -> bool:
+        return self.operator is not None
+
+    @property
+    def actor(self) -> Actor:
+        return Actor(self.operator.name if self.operator else f"member:{self.member}", self.address)
+
     async def authenticate_caller(self) -> None:
+        """Identify the caller, and compare its role with the route's. No handler checks a role itself."""
+        role = await self._identify_caller()
+        if role not in self._route.roles:
+            caller = f"Operator {self.operator.name!r}" if self.operator else "The token"
+            raise PermissionDeniedError(
+                "permission_denied",
+                f"{caller} has the role {role}; {self._route.name} needs {' or '.join(self._route.roles)}.",
+            )
+
+    async def _identify_caller(self) -> Role:
         """Check the token against a confirmed read, so that a revocation applies on every node at once."""
         if not self.token_hash:
             raise AuthenticationError("invalid_token", "The request has no 'Authorization: Bearer' header.")
-        token_hash, is_operator = self.token_hash, self.is_operator
-        name = self.request.match_info.get("federation")
         if self._route.access == "metrics":
-            check_metrics_token(token_hash, self.node.config.operator_token_hash)
-            return
-        # The operator's routes without a federation read too, because that makes their later reads current.
-        repository = self.node.repository
-        federation = await repository.find_confirmed_federation(name or "") if name or is_operator else None
-        if not is_operator and (name or not await self._is_member_token()):
-            get_owners = self.node.get_token_owners
-            owners = await get_owners(federation.name, federation.token_generation) if federation else {}
-            if token_hash not in owners:
-                subject = (
-                    "The token is wrong or revoked, or its federation was deleted"
-                    if name
-                    else "The token is not the operator's"
-                )
-                raise AuthenticationError("invalid_token", f"{subject}. Check the credentials file.")
-            self.member = owners[token_hash]
+            check_metrics_token(self.token_hash, self.node.config.operator_token_hash)
+            return "metrics"
+        name, repository = self.request.match_info.get("federation"), self.node.repository
+        # A route without a federation reads too, because that makes its later reads current.
+        federation = await repository.find_confirmed_federation(name or "")
         if federation is not None:
             self.federation = federation
-            if self.member in federation.suspended_members:
-                message = "After a recovery, tokens are suspended until the operator confirms the members."
-                raise AuthenticationError("token_suspended", message)
-        elif name is not None:
-            raise NotFoundError("federation_not_found", f"Federation {name!r} does not exist.")
-        if self._route.access == ("member" if is_operator else "operator"):
-            raise PermissionDeniedError(
-                "permission_denied", f"{self._route.name} needs the {self._route.access}'s credentials."
-            )
+            if role := await self._identify_member():
+                return role
+        if operator := await self._identify_operator(repository):
+            if name is not None and federation is None:
+                raise NotFoundError("federation_not_found", f"Federation {name!r} does not exist.")
+            return operator.role
+        if name is None and await self._is_member_token():
+            return "member"
+        subject = (
+            "The token is wrong or revoked, or its federation was deleted"
+            if name
+            else "The token is wrong or revoked"
+        )
+        raise AuthenticationError("invalid_token", f"{subject}. Check the credentials file.")
+
+    async def _identify_member(self) -> Role | None:
+        owners = await self.node.get_token_owners(self.federation.name, self.federation.token_generation)
+        if self.token_hash not in owners:
+            return None
+        self.member = owners[self.token_hash]
+        if self.member in self.federation.suspended_members:
+            message = "After a recovery, tokens are suspended until the operator confirms the members."
+            raise AuthenticationError("token_suspended", message)
+        return "member"
+
+    async def _identify_operator(self, reader: StoreReader) -> OperatorInfo | None:
+        table, initial_token_hash = await read_operator_table(reader), self.node.config.operator_token_hash
+        self.operator = table.find_operator(self.token_hash, initial_token_hash, self.node.clock.get_time())
+        if self.operator:
+            check_operator_active(self.operator)
+        return self.operator
 
     async def _is_member_token(self) -> bool:
         """Whether the token is that of a member of any federation."""
@@ -164,7 +197,7 @@ class Call:
             await self.guard_token(transaction)
             return await prepare(transaction, self.federation.name, *arguments)
 
-        return await self.node.repository.run_transaction(prepare_authenticated)
+        return await self.node.repository.run_transaction(prepare_authenticated, actor=self.actor)
 
     async def run_federation_command(
         self, prepare: Callable[[Transaction, str, *Arguments], Awaitable[JsonResult]], *arguments: *Arguments
@@ -180,12 +213,14 @@ class Call:
 
         async def prepare_once(transaction: Transaction) -> LoggedRequest:
             await self.guard_token(transaction)
-            return await command.prepare_once(transaction, lambda: prepare(transaction))
+            return await command.prepare_once(
+                transaction, lambda: prepare(transaction), lambda: self._review_action(transaction)
+            )
 
         try:
             async with self.node.request_log_locks.setdefault(command.log_key.path, asyncio.Lock()):
                 outcome = await self.node.repository.run_transaction(
-                    prepare_once, is_groupable=not self.is_operator
+                    prepare_once, is_groupable=not self.is_operator, actor=self.actor
                 )
         except ConflictError as error:
             if self.has_client_request_id:
@@ -197,7 +232,9 @@ class Call:
         return cast(JsonResult, outcome.result)
 
     async def guard_token(self, transaction: Transaction) -> None:
-        """Let ``transaction`` commit only while the member's token is valid."""
+        """Let ``transaction`` commit only while the caller's token is valid."""
+        if self.operator is not None and await self._identify_operator(transaction) is None:
+            raise AuthenticationError("invalid_token", "The token was revoked during the request.")
         if self.member is not None:
             federation = await transaction.find_federation(self.federation.name)
             if federation is None or federation.token_generation != self.federation.token_generation:
@@ -207,6 +244,22 @@ class Call:
         if self.member is None:
             return request_log.OPERATOR_LOG_KEY
         return FederationKeys(self.federation.name).get_request_log_key(self.member)
+
+    async def _review_action(self, transaction: Transaction) -> request_log.Refusal | None:
+        if self._route.approval_action is None:
+            return None
+        name = self.request.match_info.get("federation")
+        request = ActionRequest(
+            action=self._route.approval_action.format(**self.request.match_info, body=self._body),
+            federation=name,
+            federation_id=name and self.federation.id,
+            operator=self.actor.name,
+            token_hash=self.token_hash,
+            expires_at=transaction.now + approvals.REQUEST_LIFETIME_SECONDS,
+        )
+        return await approvals.review_action(
+            transaction, request, self.node.config.operator_token_hash, self._route.name == "add_operator"
+        )
 
     def _create_command(self) -> request_log.Command:
         fields: dict[str, object] = {

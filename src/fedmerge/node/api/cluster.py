@@ -50,7 +50,7 @@ async def list_audit_entries(call: Call) -> AuditLog:
     listing = await call.node.repository.store.list_prefix(AUDIT_PREFIX)
     return AuditLog(
         entries=tuple(
-            AuditEntry.model_validate_json(entry.value).model_copy(update={"sequence": entry.revision})
+            AuditEntry.decode_stored(entry.value).model_copy(update={"sequence": entry.revision})
             for entry in sorted(listing.entries, key=lambda entry: entry.revision)
         )
     )

@@ -6,15 +6,21 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.monitoring import webhooks
 from fedmerge.node.monitoring.metrics import METRICS_HEADERS, render_metrics
 from fedmerge.node.monitoring.report import read_report
+from fedmerge.protocol.access_messages import MetricsToken
 from fedmerge.protocol.monitoring_messages import MonitoringReport, Webhook, WebhookList
+from fedmerge.protocol.tokens import derive_metrics_token
 
 
 async def get_overview(call: Call) -> MonitoringReport:
-    return await read_report(call.node)
+    return (await read_report(call.node)).model_copy(update={"caller": call.operator})
 
 
 async def get_metrics(call: Call) -> web.Response:
     return web.Response(body=await render_metrics(call.node), headers=METRICS_HEADERS)
+
+
+async def get_metrics_token(call: Call) -> MetricsToken:
+    return MetricsToken(token=derive_metrics_token(call.node.config.operator_token_hash))
 
 
 async def list_webhooks(call: Call) -> WebhookList:

@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 
-from fedmerge.errors import AuthenticationError, RateLimitedError, UnavailableError
+from fedmerge.errors import AuthenticationError, PermissionDeniedError, RateLimitedError, UnavailableError
 from fedmerge.protocol.routes import Route
 
 logger = logging.getLogger(__name__)
@@ -62,12 +62,13 @@ class _FailureLog:
         self._address, self._failure_count = address, 0
         self._bucket = _TokenBucket(_LOG_LIMIT)
 
-    def record_failure(self, error: AuthenticationError) -> None:
+    def record_failure(self, error: AuthenticationError | PermissionDeniedError) -> None:
         self._failure_count += 1
         if self._bucket.try_charge():
             details = {"address": self._address, "failure_count": self._failure_count}
-            fields = {"event": "authentication_failed", "details": details}
-            logger.warning("Authentication failed for %s: %s", self._address, error, extra={"fields": fields})
+            check = "authentication" if isinstance(error, AuthenticationError) else "authorization"
+            extra = {"fields": {"event": f"{check}_failed", "details": details}}
+            logger.warning("%s failed for %s: %s", check.capitalize(), self._address, error, extra=extra)
 
 
 class MemberThrottle:
@@ -114,6 +115,9 @@ class AuthenticationThrottle:
             await asyncio.sleep(_REFUSAL_DELAY_SECONDS - time.monotonic() % _REFUSAL_DELAY_SECONDS)
         try:
             yield
+        except PermissionDeniedError as error:
+            self._get_failure_log(address).record_failure(error)
+            raise
         except AuthenticationError as error:
             self._valid_hashes.discard(token_hash)
             self._get_failure_log(address).record_failure(error)

@@ -19,6 +19,7 @@ from fedmerge.node.commit_log.follower import LogFollower
 from fedmerge.node.commit_log.peers import LOG_PATH, add_recovery_routes, get_log_directory
 from fedmerge.node.commit_log.quorum import get_required_log_count
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.operators import recovery as operator_recovery
 from fedmerge.rounds.recovery.suspension import apply_late_log
 from fedmerge.rounds.repository import Repository
 
@@ -165,4 +166,7 @@ class CommitLogService:
 
     async def _apply_superseded_log(self, content: LogContent) -> None:
         # The node's clock is confirmed only after its services have started.
-        await apply_late_log(Repository(self._store, self._repository.get_time), self._config.name, content)
+        repository = Repository(self._store, self._repository.get_time)
+        repository.actor = self._repository.actor
+        await operator_recovery.apply_late_log(repository, self._config.name, content)
+        await apply_late_log(repository, self._config.name, content)

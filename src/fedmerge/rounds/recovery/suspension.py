@@ -36,6 +36,29 @@ class Suspension(StoredRecord):
     counted_round_count: int = 1
     unused_range: tuple[int, int] | None = None
 
+    @property
+    def is_resolved(self) -> bool:
+        """Whether the logs that were counted have every commit that may be lost."""
+        return len(self.missing_logs) < self.required_log_count
+
+    def count_log(self, node_name: str, log: LogContent, added_names: set[str]) -> "Suspension":
+        """``added_names`` are the nodes that ``log`` lists and the store does not."""
+        missing_logs, required_count = self.missing_logs, self.required_log_count
+        if log.snapshot.position > self.position:
+            missing_logs |= added_names
+        if log.is_original:
+            missing_logs -= {node_name}
+        if self.position[0] < log.superseding_epoch != self.epoch_number:
+            required_count = min(required_count, 1)  # A node may have served alone after that recovery.
+        return self.model_copy(update={"missing_logs": missing_logs, "required_log_count": required_count})
+
+
+async def find_added_nodes(repository: Repository, log: LogContent) -> set[str]:
+    logged_names = {
+        node.name for node in log.snapshot.list_records(NODE_PREFIX, NodeRecord) if node.is_member
+    }
+    return logged_names.difference(node.name for node in await read_node_records(repository.store))
+
 
 def _get_suspension_key(name: str) -> Key[Suspension]:
     return Key(FederationKeys(name).data_prefix + "suspension", Suspension)
@@ -75,10 +98,7 @@ async def confirm_members(transaction: Transaction, name: str, lost_round_count:
 
 async def apply_late_log(repository: Repository, node_name: str, log: LogContent) -> None:
     """Use a commit log from before the last recovery, which that recovery may not have read."""
-    logged_names = {
-        node.name for node in log.snapshot.list_records(NODE_PREFIX, NodeRecord) if node.is_member
-    }
-    added_names = logged_names.difference(node.name for node in await read_node_records(repository.store))
+    added_names = await find_added_nodes(repository, log)
 
     async def apply_log(transaction: Transaction, name: str) -> None:
         key, federation = _get_suspension_key(name), await transaction.find_federation(name)
@@ -86,32 +106,22 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
             return
         if log.snapshot.epoch.number >= suspension.epoch_number:
             return
-        changed, missing_logs = federation, suspension.missing_logs
+        changed, suspension = federation, suspension.count_log(node_name, log, added_names)
         round_count, unused_range = suspension.counted_round_count, suspension.unused_range
         if log.snapshot.position > suspension.position:
             changed, lost_count = await _repeat_revocations(transaction, federation, log.snapshot)
             changed = _count_rounds(changed, lost_count - round_count, transaction.now)
-            missing_logs, round_count = missing_logs | added_names, max(round_count, lost_count)
+            round_count = max(round_count, lost_count)
             if unused_range and _may_have_version(log.snapshot, federation, unused_range[0]):
                 unused_range = None
-        if log.is_original:
-            missing_logs -= {node_name}
-        required_count = suspension.required_log_count
-        if suspension.position[0] < log.superseding_epoch != suspension.epoch_number:
-            required_count = min(required_count, 1)  # A node may have served alone after that recovery.
-        if len(missing_logs) < required_count:
+        if suspension.is_resolved:
             transaction.add_audit_entry("members_confirmed", name, node=node_name)
             if unused_range:
                 unused_ranges = (*changed.unused_version_ranges, unused_range)
                 changed = changed.model_copy(update={"unused_version_ranges": unused_ranges})
             await _end_suspension(transaction, federation, changed)
         else:
-            changes = {
-                "missing_logs": missing_logs,
-                "required_log_count": required_count,
-                "counted_round_count": round_count,
-                "unused_range": unused_range,
-            }
+            changes = {"counted_round_count": round_count, "unused_range": unused_range}
             transaction.put_record(key, suspension.model_copy(update=changes))
             transaction.put_federation(federation, changed)
 

@@ -13,7 +13,7 @@ const HIDDEN_POLL_INTERVAL_MILLISECONDS = 10000; // A hidden tab shows only the 
 const SLOW_RESPONSE_MILLISECONDS = 3000;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 const NO_RESPONSE_MESSAGE = "This node does not answer.";
-const WRONG_TOKEN_MESSAGE = "The token is not the operator's.";
+const WRONG_TOKEN_MESSAGE = "The token is not an operator's.";
 
 const getElement = (id) => document.getElementById(id);
 
@@ -58,11 +58,16 @@ function selectFederation() {
   return overview;
 }
 
+function describeCaller({ name, role, expires_at }) {
+  return `${name} (${role}${expires_at ? ` until ${expires_at.slice(0, 10)}` : ""})`;
+}
+
 function renderReport() {
   if (report === null) return;
   const overview = selectFederation();
   getElement("report").hidden = false;
   getElement("updated").textContent = `From ${report.node} at ${new Date(report.time).toISOString().slice(11, 19)} UTC`;
+  getElement("caller").textContent = describeCaller(report.caller);
   renderAlerts(report);
   renderCluster(report);
   renderWebhooks(report);
@@ -112,9 +117,9 @@ async function pollOverview() {
   const response = await fetchOverview(token);
   isPolling = false;
   if ([401, 403].includes(response.status)) {
-    if (report !== null) return signOut(); // The token was rotated.
+    if (report !== null) return signOut(); // The token was revoked, or has expired.
     sessionStorage.clear();
-    showError(WRONG_TOKEN_MESSAGE);
+    showError(["token_expired", "token_suspended"].includes(response.body.error?.code) ? response.body.error.message : WRONG_TOKEN_MESSAGE);
     return pollOverview();
   }
   pollTimer = setTimeout(pollOverview, document.hidden ? HIDDEN_POLL_INTERVAL_MILLISECONDS : POLL_INTERVAL_MILLISECONDS);

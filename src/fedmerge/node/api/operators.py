@@ -1,0 +1,56 @@
+"""Handlers for named operators and for the rule that requires a second admin."""
+
+from datetime import UTC, datetime
+
+from fedmerge.errors import ConflictError
+from fedmerge.membership.features import is_upgraded
+from fedmerge.node.api.call import Call
+from fedmerge.node.operators import administration, approvals, recovery
+from fedmerge.node.operators.records import INITIAL_OPERATOR, read_operator_table
+from fedmerge.protocol.access_messages import AccessPolicy, NewOperator, OperatorList, PendingAction
+
+
+async def list_operators(call: Call) -> OperatorList:
+    table, now = await read_operator_table(call.node.repository), call.node.clock.get_time()
+    named = sorted(table.operators_by_token_hash.values(), key=lambda operator: operator.name)
+    return OperatorList(
+        requires_second_admin=table.requires_second_admin,
+        operators=(INITIAL_OPERATOR, *(operator.describe_operator(now) for operator in named)),
+        pending_actions=tuple(
+            PendingAction(
+                action=request.action,
+                requested_by=request.operator,
+                expires_at=datetime.fromtimestamp(int(request.expires_at), UTC),
+            )
+            for request in approvals.list_valid_requests(table, call.node.config.operator_token_hash, now)
+        ),
+    )
+
+
+async def add_operator(call: Call) -> OperatorList:
+    request, initial_token_hash = await call.read_document(NewOperator), call.node.config.operator_token_hash
+    await call.node.membership.refresh()
+    if not is_upgraded(call.node.membership.list_nodes()):
+        message = "A node of an earlier release would refuse the operator's token. Upgrade every node first."
+        raise ConflictError("upgrade_incomplete", message)
+    await call.run_command(
+        lambda transaction: administration.add_operator(transaction, request, initial_token_hash)
+    )
+    return await list_operators(call)
+
+
+async def remove_operator(call: Call) -> OperatorList:
+    name = call.request.match_info["operator"]
+    await call.run_command(lambda transaction: administration.remove_operator(transaction, name))
+    return await list_operators(call)
+
+
+async def confirm_operators(call: Call) -> OperatorList:
+    await call.run_command(recovery.confirm_operators)
+    return await list_operators(call)
+
+
+async def change_access_policy(call: Call) -> OperatorList:
+    is_required = (await call.read_document(AccessPolicy)).requires_second_admin
+    await call.run_command(lambda transaction: administration.change_policy(transaction, is_required))
+    return await list_operators(call)

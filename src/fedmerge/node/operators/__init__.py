@@ -1,0 +1,1 @@
+"""Named operators: their table, its transactions, the second admin's approval, and recoveries."""

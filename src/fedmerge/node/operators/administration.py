@@ -1,0 +1,67 @@
+"""The transactions that change the table of operators. Each does nothing when it is repeated."""
+
+from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
+from fedmerge.node.operators.records import OPERATORS_KEY, Operator, OperatorTable, read_operator_table
+from fedmerge.protocol.access_messages import INITIAL_OPERATOR_NAME, NewOperator
+from fedmerge.rounds.repository import Transaction
+
+MAX_OPERATOR_COUNT = 1000
+
+
+async def add_operator(transaction: Transaction, request: NewOperator, initial_token_hash: str) -> None:
+    """Add an operator, or replace an expired one of the same name."""
+    table, name, now = await read_operator_table(transaction), request.name, transaction.now
+    owner = table.find_operator(request.token_hash, initial_token_hash, now)
+    if owner and owner.added_by and (owner.name, owner.role, owner.state) == (name, request.role, "active"):
+        return
+    if owner or request.token_hash in table.revoked_token_hashes:
+        raise InvalidInputError("duplicate_token", "token_hash belongs or has belonged to an operator.")
+    previous_hash = table.find_token_hash(name)
+    if previous_hash and table.operators_by_token_hash[previous_hash].get_state(now) == "expired":
+        table = table.revoke_tokens(previous_hash)
+    elif previous_hash or name == INITIAL_OPERATOR_NAME:
+        raise ConflictError("operator_exists", f"Operator {name!r} exists. Choose another name.")
+    if len(table.operators_by_token_hash) >= MAX_OPERATOR_COUNT:
+        raise ConflictError("too_many_operators", f"The cluster has {MAX_OPERATOR_COUNT} named operators.")
+    transaction.require_confirmed_clock()
+    operator = Operator(
+        name=name,
+        role=request.role,
+        expires_at=request.lifetime_seconds and now + request.lifetime_seconds,
+        added_by=transaction.actor.name,
+    )
+    operators = table.operators_by_token_hash | {request.token_hash: operator}
+    transaction.put_record(OPERATORS_KEY, table.model_copy(update={"operators_by_token_hash": operators}))
+    details = operator.describe_operator(now).model_dump(mode="json", include={"role", "expires_at"})
+    transaction.add_audit_entry("operator_added", None, operator=name, **details)
+
+
+async def remove_operator(transaction: Transaction, name: str) -> None:
+    if name == INITIAL_OPERATOR_NAME:
+        raise ConflictError(
+            "initial_operator",
+            f"The token of {name!r} is in the nodes' configuration. To revoke it, run "
+            "`fedmerge cluster rotate-operator-token`.",
+        )
+    table = await read_operator_table(transaction)
+    if (token_hash := table.find_token_hash(name)) is None:
+        raise NotFoundError("operator_not_found", f"Operator {name!r} does not exist.")
+    transaction.put_record(OPERATORS_KEY, table.revoke_tokens(token_hash))
+    transaction.add_audit_entry("operator_removed", None, operator=name)
+
+
+async def change_policy(transaction: Transaction, requires_second_admin: bool) -> None:
+    table = await read_operator_table(transaction)
+    if table.requires_second_admin == requires_second_admin:
+        return
+    if requires_second_admin and not has_named_admin(table, transaction.now):
+        message = "The cluster has only one admin. Add another with `fedmerge operator add --role admin`."
+        raise ConflictError("too_few_admins", message)
+    changes = {"requires_second_admin": requires_second_admin, "action_requests": ()}
+    transaction.put_record(OPERATORS_KEY, table.model_copy(update=changes))
+    transaction.add_audit_entry("access_policy_changed", None, requires_second_admin=requires_second_admin)
+
+
+def has_named_admin(table: OperatorTable, now: float) -> bool:
+    operators = table.operators_by_token_hash.values()
+    return any(item.role == "admin" and item.get_state(now) == "active" for item in operators)

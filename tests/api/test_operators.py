@@ -1,0 +1,194 @@
+"""Named operators: their commands, their traces in the audit log, and the second admin."""
+
+import json
+import stat
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedmerge import AuthenticationError, Client, ConflictError, PermissionDeniedError
+from fedmerge.client import OperatorClient
+from fedmerge.client.archive import ArchiveClient
+from fedmerge.client.operator_access import AccessClient
+from fedmerge.protocol.archive_messages import ArchiveSettings
+from fedmerge.protocol.routes import ROUTES
+from tests.api.federation import SPEC, Federation, get_error
+from tests.support.cluster import FaultCluster
+from tests.support.commands import assert_command_fails, run_command, run_json_command
+from tests.support.operators import add_operator, get_states
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+def cluster(request, tmp_path):
+    with FaultCluster(tmp_path / "cluster", metadata=request.param) as started:
+        yield started
+
+
+def assert_awaits_second_admin(action, *arguments, **options):
+    with pytest.raises(ConflictError) as error:
+        action(*arguments, **options)
+    assert error.value.code == "second_admin_required"
+
+
+def test_commands_add_list_and_remove_an_operator_on_every_node(cluster, tmp_path):
+    federation, config = Federation(cluster, tmp_path), ("--config", cluster.operator_config_path)
+    add = ("operator", "add", *config, "--role", "auditor", "--output-dir")
+    path = tmp_path / "ana.toml"
+    assert run_json_command(*add, tmp_path, "ana", "--expires", "30d")["path"] == str(path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    initial, ana = run_json_command("operator", "list", "--config", path)["operators"]
+    assert (initial["name"], initial["role"], initial["expires_at"]) == ("operator", "admin", None)
+    assert (ana["name"], ana["role"], ana["added_by"]) == ("ana", "auditor", "operator")
+    added = federation.operator.list_audit_entries()[-1]
+    lifetime = AccessClient(federation.operator).list_operators().operators[1].expires_at - added.time
+    assert lifetime.total_seconds() == pytest.approx(30 * 86400, abs=1)
+
+    assert_command_fails("output_exists", "ana.toml", *add, tmp_path, "ana")
+    assert_command_fails("invalid_name", "../ana", *add, tmp_path, "../ana")
+    assert_command_fails("invalid_duration", "--expires", *add, tmp_path, "bo", "--expires", "soon")
+    for name in ("ana", "operator"):
+        assert_command_fails("operator_exists", name, *add, tmp_path / "other", name)
+    assert list((tmp_path / "other").iterdir()) == []
+    assert_command_fails("permission_denied", "role auditor", "operator", "remove", "ana", "--config", path)
+    assert_command_fails("operator_not_found", "bo", "operator", "remove", "bo", *config)
+    assert_command_fails("initial_operator", "rotate-operator", "operator", "remove", "operator", *config)
+
+    token = OperatorClient(path).credentials.token
+    with ThreadPoolExecutor(1) as pool:
+        long_poll = pool.submit(federation.send, "get_latest_version", token=token, query="?wait=60")
+        assert run_command("operator", "remove", "ana", *config).exit_code == 0
+        for node in range(3):
+            assert get_error(federation.send("get_overview", token=token, node=node)) == (
+                401,
+                "invalid_token",
+            )
+        federation.publish_round()
+        assert long_poll.result().status == 401
+
+
+def test_expired_operator_is_refused_and_logged_until_an_admin_adds_it_again(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    initial = OperatorClient(cluster.operator_config_path)
+    expired = add_operator(initial, "ana", "admin", tmp_path / "old", lifetime_seconds=0.5)
+    wait_until(lambda: get_states(initial)["ana"] == "expired", "the token to expire")
+    with pytest.raises(AuthenticationError, match="'ana' expired"):
+        expired.get_cluster_status()
+
+    viewer = add_operator(initial, "ana", "viewer", tmp_path / "new", lifetime_seconds=None)
+    assert get_states(viewer) == {"operator": "active", "ana": "active"}
+    with pytest.raises(AuthenticationError, match="revoked"):
+        expired.get_cluster_status()
+    with pytest.raises(PermissionDeniedError):
+        viewer.list_audit_entries()
+
+    def list_logged_events():
+        lines = [line for node in cluster.nodes.values() for line in node.log_path.read_text().splitlines()]
+        return sorted(
+            json.loads(line)["event"] for line in lines if "failed for 127.0.0.1" in line and "ana" in line
+        )
+
+    wait_until(lambda: list_logged_events() == ["authentication_failed", "authorization_failed"], "the log")
+
+
+def test_every_audit_entry_names_its_actor_and_address(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path)
+    admin, auditor = (
+        add_operator(federation.operator, name, role, tmp_path)
+        for name, role in (("ana", "admin"), ("bo", "auditor"))
+    )
+    federation.publish_round()
+    member_path = admin.add_member("d", tmp_path)
+    assert Client(member_path).get_status().latest_version == 1
+    for index, reader in enumerate((auditor, admin)):
+        reader.export_version(1, tmp_path / f"export-{index}")
+    receipt = federation.upload("a", 5, 1)["a"]
+    assert federation.send("download_update", "a", upload_id=receipt.upload_id).status == 200
+    assert admin.delete_federation(confirm=federation.name, wait_seconds=300).state == "complete"
+
+    entries = auditor.list_audit_entries()
+    assert {entry.address for entry in entries} == {"127.0.0.1"}
+    assert entries[-1].action == "deletion_completed" and entries[-1].actor.startswith("node:node-")
+    assert {(entry.action, entry.actor) for entry in entries[:-1]} == {
+        ("federation_created", "operator"),
+        ("operator_added", "operator"),
+        ("member_added", "ana"),
+        ("update_read", "ana"),
+        ("update_read", "bo"),
+        ("update_read", "member:a"),
+        ("federation_deleted", "ana"),
+    }
+
+
+def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path)
+    second = federation.operator
+    first = add_operator(second, "ana", "admin", tmp_path, federation.name)
+    federation.publish_round()
+    federation.publish_round(5)
+    second.remove_member("c")
+    ArchiveClient(second).configure_archive(
+        ArchiveSettings(url=(tmp_path / "archive").as_uri(), key="ab" * 32)
+    )
+    run_json_command("operator", "second-admin", "required", "--config", tmp_path / "ana.toml")
+    actions = {
+        "add_operator": ("operator_added", lambda admin: add_operator(admin, "bo", "admin", tmp_path)),
+        "disable_archive": ("archive_disabled", lambda admin: ArchiveClient(admin).disable_archive()),
+        "prune_inputs": ("inputs_pruned", lambda admin: admin.prune_inputs(1)),
+        "change_retention": ("retention_changed", lambda admin: admin.change_retention(keep_inputs=5)),
+        "erase_member": ("member_erased", lambda admin: admin.erase_member("c", confirm="c", wait_seconds=0)),
+        "delete_federation": (
+            "federation_deleted",
+            lambda admin: admin.delete_federation(confirm=federation.name, wait_seconds=0),
+        ),
+        "change_access_policy": (
+            "access_policy_changed",
+            lambda admin: AccessClient(admin).change_policy(requires_second_admin=False),
+        ),
+    }
+    assert actions.keys() == {route.name for route in ROUTES.values() if route.approval_action}
+    assert first.erase_member("c", dry_run=True).unreplayable_versions == (1, 2)
+
+    for audit_action, run_action in actions.values():
+        sequence = second.list_audit_entries()[-1].sequence
+        for _ in range(2):
+            assert_awaits_second_admin(run_action, first)
+        assert [item.requested_by for item in AccessClient(second).list_operators().pending_actions] == [
+            "ana"
+        ]
+        run_action(second)
+        assert AccessClient(second).list_operators().pending_actions == ()
+        entries = [
+            (entry.action, entry.actor)
+            for entry in second.list_audit_entries()
+            if entry.sequence > sequence and not entry.actor.startswith("node:")
+        ]
+        assert entries[:2] == [("action_requested", "ana")] * 2
+        assert sorted(entries[2:]) == sorted([("action_approved", "operator"), (audit_action, "operator")])
+
+
+def test_request_approves_no_other_action_and_lapses_with_its_admin(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = Federation(cluster, tmp_path)
+    initial, name = federation.operator, federation.name
+    config = ("--config", cluster.operator_config_path)
+    assert_command_fails("too_few_admins", "one admin", "operator", "second-admin", "required", *config)
+    ana, bo = (add_operator(initial, admin, "admin", tmp_path, name) for admin in ("ana", "bo"))
+    AccessClient(initial).change_policy(requires_second_admin=True)
+
+    assert_awaits_second_admin(ana.change_retention, keep_inputs=100)
+    assert_awaits_second_admin(bo.change_retention, keep_inputs=1)
+    assert_awaits_second_admin(ana.delete_federation, confirm=name)
+    bo.delete_federation(confirm=name)
+    initial.create_federation(name, SPEC, list("abc"), 3, 3600, tmp_path / "successor")
+    assert_awaits_second_admin(initial.change_retention, keep_inputs=1)
+
+    assert_awaits_second_admin(ana.change_retention, keep_inputs=2)
+    AccessClient(initial).remove_operator("ana")
+    assert_awaits_second_admin(bo.change_retention, keep_inputs=2)
+    assert initial.get_retention().keep_inputs == "all"
+
+    AccessClient(initial).remove_operator("bo")
+    assert (
+        add_operator(initial, "cy", "admin", tmp_path, name).change_retention(keep_inputs=1).keep_inputs == 1
+    )
