@@ -25,6 +25,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [One classifier for every head and importance kind](design/classifier-heads.md)
 - [Offsets per class, calibration, and classes without samples](design/class-offsets.md)
 - [Classes that a round does not train](design/absent-classes.md)
+- [Keeping a version within 10 points of the plain mean](design/plain-mean-bound.md)
 - [Class means measured on reference inputs](design/reference-inputs.md)
 - [Class names and catalog growth](design/catalog.md)
 - [Retired classes and class files](design/retired-classes.md)

@@ -8,6 +8,7 @@ from torch import nn
 
 from fedmerge import Update
 from fedmerge.merge.permutation import permute_tensor
+from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 from fedmerge.rounds.in_memory import MergedRound, merge_round
 from fedmerge.torch import create_update, derive_spec, load_model
 from fedmerge.torch.member.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
@@ -115,12 +116,26 @@ class Federation:
         self.version += 1
         self.rounds[self.version], self.models[self.version] = merged_round, merged_round.result.tensors
 
-    def compute_plain_mean(self, indices):
-        models = [copy_model_arrays(self.members[index].model) for index in indices]
-        return {
+    def compute_plain_mean(self, updates):
+        """Return the element-wise mean of the members' models, as far as promise 7 allows it.
+
+        A member can compute another's change from a mean of two changes. So a backbone parameter that only
+        one or two members changed keeps the base's value.
+        """
+        models = [copy_model_arrays(self.members[index].model) for index in updates]
+        mean = {
             name: np.asarray(np.mean([model[name] for model in models], axis=0)).astype(array.dtype)
             for name, array in models[0].items()
         }
+        bases = [self.models.get(update.base_version) for update in updates.values()]
+        for name, _ in self._model.backbone.named_parameters("backbone") if self.models else ():
+            pairs = zip(models, bases, strict=True)
+            change_count = sum(
+                not base or not np.array_equal(model[name], base[name]) for model, base in pairs
+            )
+            if 0 < change_count < MIN_CONTRIBUTOR_COUNT:
+                mean[name] = self.models[self.version][name]
+        return mean
 
     @torch.no_grad()
     def predict_labels(self, arrays):

@@ -10,6 +10,9 @@ from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import sum_floats
 
+Head = tuple[Array, Array]
+"""A float32 weight (C, D) and a float64 bias (C,)."""
+
 MIN_RELATIVE_VARIANCE = 1 / (1 << 18)
 """The squared rounding error of bfloat16, in which updates hold their class means."""
 

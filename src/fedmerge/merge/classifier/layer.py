@@ -8,13 +8,11 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head_rows import compute_row_norms, normalize_rows
-from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import (
     BIAS_SCALES_KEY,
     FEATURE_MAP_KEYS,
     OVERCONFIDENCE_KEY,
-    SCALES_LOGITS_KEY,
     WEIGHT_PREFIX,
     can_fit_classifier,
 )
@@ -23,8 +21,8 @@ from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
 from fedmerge.merge.classifier.calibration import measure_calibration
 from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
-from fedmerge.merge.classifier.estimation import estimate_classes
-from fedmerge.merge.classifier.gaussians import GaussianClasses
+from fedmerge.merge.classifier.estimation import estimate_classes, find_encoded_classes
+from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.measurement import (
     MeasuredInput,
@@ -32,13 +30,15 @@ from fedmerge.merge.classifier.measurement import (
     map_own_statistics,
     read_measured_inputs,
 )
+from fedmerge.merge.classifier.missing_prior import lower_missing_biases
 from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.plain_mean import assemble_mean
 from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
 from fedmerge.merge.classifier.prediction import estimate_absence_error, predict_classes
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
-from fedmerge.merge.classifier.training_scale import compute_row_norm, compute_training_scale
+from fedmerge.merge.classifier.training_scale import apply_training_scale, compute_training_scale
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.classifier.unit_rows import fit_unit_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
@@ -113,10 +113,8 @@ def correct_classifier(
 
     Their class means are those of different networks, and predict the merged features poorly.
     """
-    weight = _compute_effective_rows(inputs, merged[str(layer.weight)].astype(np.float32))
-    _, bias_scale = read_bias_scales(inputs)
-    bias = np.zeros(len(weight)) if layer.bias is None else bias_scale * merged[layer.bias].astype(np.float64)
-    classes = estimate_classes(groups, weight, bias, parameters)
+    (weight, bias), (_, bias_scale) = _convert_to_head(inputs, layer, merged), read_bias_scales(inputs)
+    classes = _clear_missing_classes(estimate_classes(groups, weight, bias, parameters))
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
@@ -141,12 +139,20 @@ def fit_first_classifier(
     parameters = replace(parameters, covariance_damping=parameters.independent_damping)
     members = [map_own_statistics(inputs, layer, item) for item in measured]
     weight = _compute_effective_rows(inputs, averaged_weight.astype(np.float32))
-    classes = estimate_classes([members], weight, np.zeros(len(weight)), parameters)
+    classes = _clear_missing_classes(estimate_classes([members], weight, np.zeros(len(weight)), parameters))
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     calibration = partial(measure_calibration(inputs, pairs, weight, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
+    scale = compute_training_scale(discriminant[0], classes, classes, parameters)
+    apply_training_scale(inputs.plan, discriminant, scale, weight, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
+
+
+def _clear_missing_classes(classes: GaussianClasses) -> GaussianClasses:
+    """Without a base, nobody has trained the row of a class without samples, so it gets the mean 0."""
+    classes.means[np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)] = 0
+    return classes
 
 
 def merge_classifier(
@@ -157,10 +163,9 @@ def merge_classifier(
 ) -> tuple[Arrays, Arrays, GaussianClasses]:
     """Return the tensors of ``layer`` for the merged model, those for the base if any, and the classes.
 
-    If most members scale their logits, the former include ``LOGIT_SCALE_KEY`` for the mean step. Otherwise
-    the rows themselves get the training scale, but stay as long as the trained ones.
+    The former include the result of ``apply_training_scale``, for the mean step.
     """
-    summaries, weight = inputs.plan.inputs, inputs.get_tensor_spec(str(layer.weight))
+    weight = inputs.get_tensor_spec(str(layer.weight))
     base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
     trained_weight, base_weight = base_weight, _compute_effective_rows(inputs, base_weight)
     base_bias_scale, bias_scale = read_bias_scales(inputs)
@@ -172,6 +177,7 @@ def merge_classifier(
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
     )
+    is_encoded = find_encoded_classes(base_weight)
     inherited = infer_inherited_errors(classes, neighborhoods, base_weight, base_bias, parameters)
     add_errors = partial(accumulate_errors, classes, neighborhoods.missing_classes, inherited)
     classes = base_classes = add_errors(0.0, parameters)
@@ -197,18 +203,33 @@ def merge_classifier(
     add_trained_changes(inputs, trained_weight)
     base_weight = _compute_effective_rows(inputs, trained_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
-    scale, tensors = compute_training_scale(discriminant[0], base_classes, classes, parameters), Arrays()
-    if 2 * sum(SCALES_LOGITS_KEY in summary.keys for summary in summaries) > len(summaries):
-        tensors[LOGIT_SCALE_KEY] = np.array(scale, np.float32)
-    else:
-        ratio = compute_row_norm(base_weight, parameters) / compute_row_norm(discriminant[0], parameters)
-        for array in discriminant:
-            array *= min(max(scale, ratio), 1.0)
+    lower_missing_biases(
+        discriminant, partial(_read_mean_head, inputs, layer), classes, is_encoded, parameters
+    )
+    scale = compute_training_scale(discriminant[0], base_classes, classes, parameters)
+    tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, parameters)
     return (
         tensors | _create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
         refitted,
         classes,
     )
+
+
+def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -> Head:
+    """Return the weight and the bias that the merged model's ``tensors`` apply to its features."""
+    weight = _compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32))
+    if layer.bias is None:
+        return weight, np.zeros(len(weight))
+    return weight, read_bias_scales(inputs)[1] * tensors[layer.bias].astype(np.float64)
+
+
+def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec) -> Head:
+    """Return the plain mean of the inputs' heads with the step 1."""
+    tensors = assemble_mean(inputs, layer)
+    for name, array in tensors.items():
+        base = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name).astype(np.float32)
+        tensors[name] = base + (array.astype(np.float32) - base) / np.float32(inputs.step)
+    return _convert_to_head(inputs, layer, tensors)
 
 
 def _compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:

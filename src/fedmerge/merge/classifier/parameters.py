@@ -20,6 +20,8 @@ class ClassifierParameters:
     """The error that a class without samples gains, per variance that the feature maps leave unexplained."""
     max_absence_count: float = 3.0
     """The errors of at most so many rounds without samples add up."""
+    missing_class_cost: float = 0.02
+    """The accuracy that classes without samples may cost the measured ones, relative to the plain mean."""
 
     residual_weight: float = 0.5
     residual_variance_weight: float = 2.0
@@ -28,8 +30,11 @@ class ClassifierParameters:
     initial_scale: float = 0.6
     measured_scale: float = 0.85
     max_row_norm: float = 0.25
+    max_row_excess: float = 16.0
+    """Beside any member that does not scale its logits, rows exceed their limit by at most this factor."""
 
     small_sample_size: int = 128
     """The number of classes in a member's scatter, in the offsets' basis and in a margin."""
     large_sample_size: int = 4096
     """The number of classes in a regression or a covariance."""
+    simulated_sample_count: int = 2048

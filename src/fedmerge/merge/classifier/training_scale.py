@@ -9,11 +9,19 @@ import math
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
+from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
+from fedmerge.formats.update_schema import SCALES_LOGITS_KEY
+from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.graph import Arrays, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_rows
+
+_MIN_ROW_NORM = 0.5
+"""About that of PyTorch's default initialisation. Against shorter rows, the loss hardly sees the labels."""
+_MAX_ROUNDING_ERROR = 1 / (1 << 14)
+"""Of float32 whitening, relative to the features' norm. SGD can move a small backbone by only 2⁻¹²."""
 
 
 def compute_training_scale(
@@ -29,12 +37,33 @@ def compute_training_scale(
     )
     feature_norm = math.sqrt(_compute_variance(means) + dot_all(base.whitening.root, base.whitening.root))
     change = math.sqrt(_compute_variance(means - base_means))
-    if predicted is not base and change < math.sqrt(MIN_RELATIVE_VARIANCE) * feature_norm:
+    if predicted is not base and change < _MAX_ROUNDING_ERROR * feature_norm:
         return 1.0
-    return min(parameters.max_row_norm * feature_norm / compute_row_norm(weight, parameters), 1.0)
+    max_norm = max(parameters.max_row_norm * feature_norm, _MIN_ROW_NORM)
+    return min(max_norm / _compute_row_norm(weight, parameters), 1.0)
 
 
-def compute_row_norm(weight: Array, parameters: ClassifierParameters) -> float:
+def apply_training_scale(
+    plan: MergePlan, discriminant: Head, scale: float, trained_weight: Array, parameters: ClassifierParameters
+) -> Arrays:
+    """Shorten ``discriminant`` in place for members that do not scale their logits, and return the rest.
+
+    If they are the majority, the rows get the whole ``scale``. Otherwise, and without a base, calibration
+    comes first, up to ``max_row_excess``. The rows stay as long as those of ``trained_weight``. The result
+    has the remaining factor as ``LOGIT_SCALE_KEY`` if most members use it.
+    """
+    unscaled_count = sum(SCALES_LOGITS_KEY not in summary.keys for summary in plan.inputs)
+    is_minority, factor = 2 * unscaled_count < len(plan.inputs), 1.0
+    if unscaled_count:
+        excess = parameters.max_row_excess if is_minority or not plan.has_base else 1.0
+        ratio = _compute_row_norm(trained_weight, parameters) / _compute_row_norm(discriminant[0], parameters)
+        factor = min(max(excess * scale, ratio), 1.0)
+        for array in discriminant:
+            array *= factor
+    return {LOGIT_SCALE_KEY: np.array(scale / factor, np.float32)} if is_minority else {}
+
+
+def _compute_row_norm(weight: Array, parameters: ClassifierParameters) -> float:
     """Return the root mean square norm of a sample of the centred rows of ``weight``; it is never 0."""
     variance = _compute_variance(sample_evenly(weight, parameters.small_sample_size))
     return math.sqrt(variance or np.finfo(np.float32).tiny)

@@ -87,6 +87,7 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
 
     ``features`` (N, 2 D) are the base's and then the input's. The result is 1 for no error, and 0 for that of
     the better of two trivial predictions: the mean of all classes, and no change. It is NaN if one is exact.
+    A single class is its own mean, so only the latter applies to it.
     """
     keys, rows = FEATURE_MAP_KEYS, slice(0, _MAX_TESTED_CLASS_COUNT)
     counts, base_means, scales = (
@@ -103,4 +104,5 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
     error = measure_error(multiply_matrices(base_means, regression.matrix) + regression.offset)
     center = multiply_matrices(counts[None] / np.float32(sum_floats(counts)), means)
     unchanged = base_means.take(read_tensor(keys.base_units), 1)  # In the input's unit order.
-    return 1 - error / (min(measure_error(center), measure_error(unchanged)) or math.nan)
+    trivial = [unchanged, center] if np.count_nonzero(counts) > 1 else [unchanged]
+    return 1 - error / (min(map(measure_error, trivial)) or math.nan)

@@ -1,0 +1,56 @@
+# Keeping a version within 10 points of the plain mean
+
+**Problem.** On seeds 90000 to 90999 of the random federations, 29 of 3,994 rounds were over 10 points below the plain mean of their inputs,
+19 of them without a late input. In two seeds a member's training overflowed, and in three a member was rejected after it had diverged.
+
+**Method.** Every round's inputs were stored. Each failure was scored again with only the stocked classes as candidates, with an exact
+discriminant on the published backbone and on the plain mean's, and with the plain mean's classifier on the published backbone.
+
+| Cause | Sign | Example: version, plain mean | Now |
+| --- | --- | --- | --- |
+| Classes without samples take those of measured ones | Restricting the candidates ends the deficit | 90875, round 2: 73, 91 | A bound, below |
+| Members with one class never used the reference inputs | Only the exact discriminant does | 80071, round 2: 33, 64 | 99 |
+| Long rows make unclipped SGD diverge | Rows of norm 100 to 1,600 | 90344, 90677, 90722 | A limit, below |
+| The backbone is withheld | The plain mean's backbone is better | 60177, round 2: 50, 65 | The test's reference was wrong |
+
+## Classes without samples
+
+Their means come from a regression on the base's rows. With three to five measured classes, the error is as large as the mean, and the
+uncertainty bias then moved the boundary to within one deviation of a measured mean. Rows that pretraining never saw are also nearly equal, so
+an unstocked one became a copy of a stocked one. No test of the base's rows told those from an absent member's classes reliably.
+
+So the merge bounds the effect instead. It simulates samples of the measured classes, and lowers all other biases until those samples are
+within 2 points of the plain mean's classifier. Only biases change, so the rows keep every mean for a later round.
+
+| Rule, on the seeds that failed | Deficit of 90610, 90166, 90875 | Loss of 36 old classes in a round of 4 new ones, seeds 0 to 3 |
+| --- | --- | --- |
+| None | 22, 20, 19 | 3.0, 2.7, 2.3, 2.2 |
+| The plain mean after the step | 22, 14, under 8 | |
+| The plain mean with the step 1, and at most twice the errors per competitor that measured classes cause | 18, 10, under 7 | |
+| That allowance times (measured classes / 16)² | 6, 11, under 5 | 9.1, 5.5, 8.8, 7.8 |
+| **The allowance only below 8 measured classes that the base has learned** | Under 10 | 3.0, 2.7, 2.3, 2.2 |
+
+The shift stops where it would cost the simulated balanced accuracy 2 points. On 16 such seeds, the accuracy on all classes that the
+base or a member has learned rose from 74.2 to 75.3 or more with each of these rules, so the lost protection was not worth its cost.
+
+**Without a base**, nobody has trained such a class's row, but the merge decoded a mean from it. These classes took 5% of the samples after
+independent starts, and up to 39%. They now get the mean 0.
+
+**Rejected: a bias with which an undescribed class never wins.** The next round read it as an inherited error of the neighbours, and a round of four
+new classes kept 82 instead of 91 on the others. Ignoring new neighbours there gave 90, but doubled the loss in the table's last column.
+
+## Single classes
+
+The reference's score compares its error with that of the mean of a member's classes. For one class that error is 0, so the score was
+undefined and the class means were predicted. Only "no change" is now compared. Seed 91343 has 89 instead of 61 in round 3.
+
+## Long rows
+
+With small features, a calibrated row is long. Three paths skipped the training scale: a merge without a base, a backbone that SGD had moved by
+only 2⁻¹² or that was withheld, and a minority of members that do not scale their logits. Shortening a first version fully left the second
+21 points underconfident, so that case and the minority keep 16 times the limit. The limit is at least 0.5: at 0.007, a member's loss hardly saw its labels.
+
+## A withheld backbone
+
+If one or two members change a hidden layer, their plain mean shows each the other's change, which promise 7 forbids. The property's plain mean
+therefore keeps the base's value in such a tensor. It still includes single rows that the merge withholds, so it is slightly stricter than necessary.
