@@ -50,8 +50,14 @@ send_request() {
 [ -r "$update_path" ] || { echo "Cannot read $update_path." >&2 && exit 1; }
 # All attempts share one id, so that a delayed one cannot undo a rejection of the update.
 send_request request-id
-send_request updates --request POST --upload-file "$update_path" --globoff \
-    --header "Fedmerge-Request-Id: $(read_field request_id)"
+if ! send_request updates --request POST --upload-file "$update_path" --globoff \
+    --header "Fedmerge-Request-Id: $(read_field request_id)"; then
+    if [ "$(read_field code)" = repeated_merge ]; then
+        echo "This round repeats an undone merge, and this script cannot add the noise that it needs." >&2
+        echo "Skip the round, or run on any machine with Python: fedmerge upload --config $1 $update_path" >&2
+    fi
+    exit 1
+fi
 upload_id=$(read_field upload_id)
 echo "Upload $upload_id counts in round $(read_field round)."
 

@@ -170,7 +170,10 @@ def test_repetition_with_new_changes_gets_no_noise(shared_cluster, tmp_path):
     assert not history.is_blinded
 
 
-def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_sketches", [True, False])
+def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member(
+    start_cluster, tmp_path, has_sketches
+):
     cluster = start_cluster(node_count=2)
     history = History(cluster, tmp_path, 0, member_count=4)
     history.run_round()
@@ -180,6 +183,8 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     history.run_round()
     lost_downloads = history.list_downloads()
     revert_to_backup(cluster, tmp_path / "backup")
+    for client in () if has_sketches else history.clients:
+        shutil.rmtree(client.get_state_path("uploads"))
     history.ancestry, history.absent_members = [history.operator.get_version().number], {3}
     history.run_round()
     model_change = (
@@ -187,6 +192,33 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     )
     known = [*lost_downloads, model_change, history.changes[0, 1]]
     assert recovery.compute_explained_shares(known, [history.changes[3, 1]]) < recovery.MAX_EXPLAINED_SHARE
+
+
+def test_repeated_change_gets_noise_if_a_restore_lost_the_number_of_its_base(start_cluster, tmp_path):
+    """The lost rollback had the model of version 0, which the restore publishes again."""
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    history.run_round()
+    base = history.operator.roll_back(0)
+    changes = [recovery.create_change(1, member) for member in range(4)]
+    updates = [recovery.create_update(recovery.BASE, change, base) for change in changes]
+
+    def run_round(member_count):
+        receipts = [history.clients[member].upload(updates[member]) for member in range(member_count)]
+        if member_count < len(updates):
+            history.operator.change_round(deadline_seconds=0.001, round_number=receipts[0].round)
+        version = history.clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+        model = read_model(history.clients[0].download_model(version))
+        return model[recovery.WEIGHT] - recovery.BASE[recovery.WEIGHT]
+
+    lost_change = run_round(4)
+    revert_to_backup(cluster, tmp_path / "backup")
+    known = [lost_change, run_round(3), changes[0]]
+    known.append(
+        read_upload(history.clients[0], updates[0])[recovery.WEIGHT] - recovery.BASE[recovery.WEIGHT]
+    )
+    assert recovery.compute_explained_shares(known, changes[3:]) < recovery.MAX_EXPLAINED_SHARE
 
 
 def test_update_from_the_recovered_version_gets_no_noise_when_it_is_sent_again(start_cluster, tmp_path):

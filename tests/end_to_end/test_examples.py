@@ -9,6 +9,9 @@ import pytest
 
 from fedmerge import ModelSpec
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.tensor_file import write_model_file
+from tests.support import recovery
+from tests.support.commands import run_json_command
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -69,3 +72,25 @@ def test_curl_member_warns_about_a_withdrawn_version(create_federation, tmp_path
     result = run_program(*command)
     assert (result.returncode, "Version 2 is withdrawn." in result.stderr) == (0, True), result.stderr
     assert compute_file_digest(tmp_path / "model") == federation.operator.get_version(2).model_digest
+
+
+def test_curl_member_names_a_command_that_blinds_a_repeated_update(create_federation, tmp_path):
+    write_model_file(tmp_path / "initial", recovery.BASE)
+    federation = create_federation(spec=recovery.SPEC, initial_model=tmp_path / "initial")
+    config_path = federation.config_paths["member-00"]
+    command = (EXAMPLES_DIRECTORY / "curl_member.sh", config_path, tmp_path / "update", tmp_path / "model")
+    federation.clients["member-01"].upload(
+        recovery.create_update(recovery.BASE, recovery.create_change(1), 0)
+    )
+    recovery.create_update(recovery.BASE, recovery.create_change(0), 0).save(tmp_path / "update")
+    assert run_program(*command).returncode == 0
+
+    update = recovery.create_update(
+        recovery.BASE, recovery.create_change(0), federation.operator.roll_back(0)
+    )
+    update.save(tmp_path / "update")
+    refused = run_program(*command)
+    assert (refused.returncode, "cannot add the noise" in refused.stderr) == (1, True), refused.stderr
+    receipt = run_json_command(*refused.stderr.rpartition(": fedmerge ")[2].split())
+    assert receipt["digest"] != update.digest
+    assert federation.operator.get_status().accepted_members == ("member-00",)

@@ -8,6 +8,8 @@ from torch.utils import data
 import fedmerge.torch
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
 from fedmerge.torch.data.batches import sample_loader
+from fedmerge.torch.importance.screening import SampleScreen
+from fedmerge.torch.model.memory import BatchSizeLimit
 from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.personalization.samples import MemberData
 from tests.torch.stream_training import CENTERS
@@ -43,7 +45,14 @@ def test_personalized_accuracy_does_not_depend_on_the_dataset_order():
 @pytest.mark.parametrize("has_validation_loader", [False, True])
 def test_personalization_batches_contain_every_class(batch_size, collate_fn, has_validation_loader):
     loader = create_class_ordered_loader(batch_size, collate_fn=collate_fn)
-    member_data = MemberData(create_model(), loader, loader if has_validation_loader else None, None, None)
+    member_data = MemberData(
+        create_model(),
+        loader,
+        loader if has_validation_loader else None,
+        None,
+        None,
+        SampleScreen(BatchSizeLimit()),
+    )
     batches = [*member_data.held_out, *member_data.draw_batches(1024)]
     assert {len(batch.labels.unique()) for batch in batches} == {4}
 

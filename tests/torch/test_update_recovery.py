@@ -13,6 +13,7 @@ import fedmerge
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
 from fedmerge.torch import create_update
 from fedmerge.torch.data.slicing import slice_item
+from fedmerge.torch.personalization import personalize_model
 from tests.torch import stream_training
 from tests.torch.stream_training import CENTERS, CatalogFederation, TrainingProcess
 
@@ -63,6 +64,33 @@ def test_non_finite_samples_are_skipped_and_reported(layer, sample, caplog):
     update = create_update(model, create_loader(inputs, labels))
     np.testing.assert_array_equal(read_class_means(update), read_class_means(expected))
     assert "Skipped 2 of 200 samples" in caplog.text
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+@pytest.mark.parametrize("value", [1e6, 1e19, 1e20])
+def test_sample_with_huge_values_is_skipped_and_reported(value, has_base, caplog):
+    model, (inputs, labels) = create_model(nn.ReLU()), create_samples()
+    base_model = {name: 2 * tensor.numpy() for name, tensor in model.state_dict().items()}
+    options = {"base_model": base_model} if has_base else {}
+    is_usable = torch.arange(200) != 77
+    expected = create_update(model, create_loader(inputs[is_usable], labels[is_usable]), **options)
+    inputs[77] = value
+    update = create_update(model, create_loader(inputs, labels), **options)
+    np.testing.assert_array_equal(read_class_means(update), read_class_means(expected))
+    assert "Skipped 1 of 200 samples" in caplog.text
+
+
+class MaskedInputs(nn.Module):
+    def forward(self, inputs):
+        return inputs.where(inputs > -1e8, 0)
+
+
+@pytest.mark.parametrize("value", [-1e9, -torch.inf, torch.nan])
+def test_extreme_inputs_that_the_model_masks_are_not_skipped(value, caplog):
+    inputs, labels = create_samples()
+    inputs[::4, 0] = value
+    create_update(nn.Sequential(MaskedInputs(), create_model(nn.ReLU())), create_loader(inputs, labels))
+    assert "Skipped" not in caplog.text
 
 
 def test_non_finite_sample_of_a_rare_class_outside_the_uniform_sample_is_skipped(caplog):
@@ -145,6 +173,37 @@ def test_only_a_few_unreadable_samples_are_skipped(options, worker_count, caplog
     assert "77.jpg is truncated" in caplog.text
     with pytest.raises(OSError, match="is truncated"):
         create_update(create_model(), many, **options)
+
+
+@pytest.mark.parametrize(("options", "has_targets"), [({}, False), ({"num_workers": 1}, True)], ids=str)
+def test_round_starts_despite_an_unreadable_sample(create_federation, tmp_path, options, has_targets, caplog):
+    dataset = DamagedDataset([0])
+    if has_targets:
+        dataset.targets = dataset.tensors[1]
+    config = CatalogFederation(create_federation, tmp_path).paths[0]
+    process = TrainingProcess(config, data.DataLoader(dataset, 150, **options))
+    assert "0.jpg is truncated" in caplog.text
+    assert process.train_batches([create_samples()]).finish_round().sample_count == 200
+
+
+def test_start_of_a_round_raises_the_error_of_many_unreadable_samples(create_federation, tmp_path):
+    config = CatalogFederation(create_federation, tmp_path).paths[0]
+    with pytest.raises(OSError, match="is truncated"):
+        TrainingProcess(config, data.DataLoader(DamagedDataset(range(0, 200, 4)), 20))
+
+
+@pytest.mark.parametrize("value", [None, 1e20, 1e30, torch.nan])
+@pytest.mark.parametrize("layer", [nn.ReLU(), nn.LayerNorm(8)], ids=["relu", "layer_norm"])
+def test_personalization_skips_and_reports_a_bad_sample(layer, value, caplog):
+    """Without a ``value``, the sample is unreadable."""
+    model, dataset = create_model(layer), DamagedDataset([77] if value is None else [])
+    dataset.tensors[0][77] = value or 0
+    spec, loader = fedmerge.torch.derive_spec(model, CENTERS), data.DataLoader(dataset, 20)
+    arrays = personalize_model(model, spec, loader, None, None, None, lambda *_: torch.zeros(4))
+    fedmerge.torch.load_model(model, arrays)
+    inputs, labels = create_samples()
+    assert (model(inputs).argmax(dim=1) == labels).float().mean() > 0.9
+    assert "Skipped" in caplog.text
 
 
 class SampleStream(data.IterableDataset):

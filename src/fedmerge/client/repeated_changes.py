@@ -78,9 +78,10 @@ class RepeatedChanges:
             sketches = sketch_tensors(ModelArrays(update.tensors, update.class_names, class_tensor_names))
         arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
         arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
+        metadata = {"base_version": str(update.base_version), "base_digest": update.base_digest or ""}
         create_directory(path.parent)
         with replace_file(path, 0o600) as file:
-            file.writelines(serialize_tensors(arrays, {"base_version": str(update.base_version)}))
+            file.writelines(serialize_tensors(arrays, metadata))
         for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
             outdated.unlink(missing_ok=True)
 
@@ -94,16 +95,16 @@ class RepeatedChanges:
         """Return ``update`` as it was last sent."""
         if (blinding := self.read_blinding(update.digest)) is None:
             return update
-        base = self._read_base(update.base_version, update.class_names)
+        base = self._read_base(update.base_version, update.base_digest, update.class_names)
         return blind_update(self._client.get_spec(), update, base, blinding.variances, blinding.salt)
 
     @np.errstate(all="ignore")
     def blind_update(self, update: Update, chain: Sequence[Manifest]) -> Update:
         """Return ``update`` with the noise that the merge after the ascending ``chain`` needs, if any."""
         replaced, spec = list_replaced_manifests(chain), self._client.get_spec()
-        if not replaced or update.base_version not in {manifest.version for manifest in chain}:
-            return update  # Without a base, as after an independent start, it has no known change.
-        base = self._read_base(update.base_version, update.class_names)
+        if not replaced or (update.base_version == 0 and chain[0].version > 0):
+            return update  # After an independent start, it has no base and so no known change.
+        base = self._read_base(update.base_version, update.base_digest, update.class_names)
         model = ModelArrays(update.tensors, update.class_names, spec.class_tensor_names)
         change = self._subtract_base(sketch_tensors(model), base)
         quorum = self._client.get_status().quorum
@@ -137,6 +138,7 @@ class RepeatedChanges:
         """Return the member's changes in the ``replaced`` merges, with None for an unknown one.
 
         A lost merge may have had any upload that no kept one has, unless its base is newer than the loss.
+        Without the sketch of any kept input, the member uploaded from another state directory or client.
         """
 
         def list_digests(manifests: Sequence[Manifest | None]) -> set[str]:
@@ -144,10 +146,11 @@ class RepeatedChanges:
             return {item.digest for item in inputs if item.member == self._client.credentials.member}
 
         changes: dict[str, Sketches | None] = dict.fromkeys(list_digests(replaced))
-        merged_digests = list_digests(chain)
+        merged_digests, sketched_digests = list_digests(chain), set()
         recovered_version = max((item.version for item in chain if item.first_lost_version), default=0)
         for path in self._client.get_state_path("uploads").glob("*.sketch"):
             digest = blinding.digest if (blinding := self.read_blinding(path.stem)) else path.stem
+            sketched_digests.add(digest)
             if digest in changes or (None in replaced and digest not in merged_digests):
                 try:
                     file = TensorFile.load(path)
@@ -155,20 +158,27 @@ class RepeatedChanges:
                         changes[digest] = self._read_change(file, class_names)
                 except FedmergeError:  # The file is damaged, or its base is lost or unavailable.
                     changes[digest] = None
-        return list(changes.values())
+        lacks_sketches = None in replaced and bool(merged_digests) and not merged_digests & sketched_digests
+        return [*changes.values(), *[None] * lacks_sketches]
 
     def _read_change(self, file: TensorFile, class_names: RowNames | None) -> Sketches:
         """Return the sketches of an earlier change, with a row for each of ``class_names``."""
         own_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None
         sketches = {key.removeprefix(_SKETCH_PREFIX): a for key, a in file.items() if key != CLASS_NAMES_KEY}
-        change = self._subtract_base(sketches, self._read_base(int(file.metadata["base_version"]), own_names))
+        base = self._read_base(
+            int(file.metadata["base_version"]), file.metadata.get("base_digest"), own_names
+        )
+        change = self._subtract_base(sketches, base)
         if class_names and own_names:
             rows = np.array(find_rows(class_names, own_names))
             for key in change.keys() & {ROWS_PREFIX + n for n in self._client.get_spec().class_tensor_names}:
                 change[key] = np.where(rows[:, None] >= 0, change[key][rows], 0)
         return change
 
-    def _read_base(self, version: int, class_names: RowNames | None) -> ModelArrays:
+    def _read_base(self, version: int, digest: str | None, class_names: RowNames | None) -> ModelArrays:
+        """A restore can lose ``version`` and publish its model again, so ``digest`` identifies it."""
+        numbers = (item.version for item in self._client.list_versions() if item.model_digest == digest)
+        version = max(numbers, default=version)
         model = ModelArrays.load(self._client.download_model(version))
         if class_names is None:
             return ModelArrays(dict(model))

@@ -37,6 +37,6 @@ async def check_unblinded_upload(reader: Reader, federation: Federation, member:
             raise ConflictError(
                 REPEATED_MERGE_CODE,
                 f"Round {federation.round.number} replaces an undone merge, so the update must be checked "
-                "for repeated changes. Upgrade fedmerge, and upload it again. Other clients must blind it, "
-                f"and send {BLINDED_HEADER}.",
+                "for repeated changes. Upgrade fedmerge, and upload it again, or skip this round. Other "
+                f"clients must blind it, and send {BLINDED_HEADER}.",
             )

@@ -68,6 +68,8 @@ def read_batches(
                 item_count += 1
                 if item is not None:
                     yield item, len(batch)
+        except GeneratorExit:  # The caller reads only a prefix.
+            break
         except (FedmergeError, MemoryError):
             raise
         except Exception as error:

@@ -20,6 +20,8 @@ _STABLE_PASS_COUNT = 4
 _MIN_PASS_LIMIT = 100_000
 _PROBE_ITEM_COUNT = 3
 _MAX_PROBE_BATCH_COUNT = 16
+_FIRST_PART_SAMPLE_COUNT = 256
+_PART_GROWTH_FACTOR = 16
 
 
 def is_indexed_loader(loader: Any) -> TypeGuard[data.DataLoader[Any]]:
@@ -289,6 +291,21 @@ def read_index_batches(loader: data.DataLoader[Any], batches: IndexBatches) -> I
     return read_batches(
         loader, lambda part: copy_loader(loader, batch_sampler=part, collate_fn=collator), batches
     )
+
+
+def skip_unreadable_samples(loader: Iterable[Any]) -> Iterator[Any]:
+    """Yield the items of ``loader`` in its own order, without a few unreadable samples if it has indices.
+
+    The sampler may be endless, so it is read in growing parts. Each part restarts the loader's workers.
+    """
+    is_plain = getattr(type(loader), "__iter__", None) is data.DataLoader.__iter__
+    if not (is_plain and is_indexed_loader(loader)) or loader.batch_sampler is None:
+        yield from loader
+        return
+    batches, batch_count = iter(loader.batch_sampler), -(-_FIRST_PART_SAMPLE_COUNT // get_batch_size(loader))
+    while part := [list(batch) for batch in islice(batches, batch_count)]:
+        yield from (item for item, _ in read_index_batches(loader, part))
+        batch_count *= _PART_GROWTH_FACTOR
 
 
 def _copy_loader(loader: data.DataLoader[Any], **attributes: Any) -> data.DataLoader[Any]:

@@ -15,6 +15,7 @@ from fedmerge.torch.data.samplers import (
     is_indexed_loader,
     list_epoch_batches,
     list_sample_indices,
+    skip_unreadable_samples,
 )
 
 LabelReader = Callable[[Any], Array]
@@ -36,7 +37,9 @@ class LoaderPrefix:
     def __iter__(self) -> Iterator[Any]:
         indices = list_sample_indices(self.loader) if getattr(self.loader, "drop_last", False) else None
         sample_count = 0
-        for item_count, item in enumerate(include_last_batch(self.loader, indices), 1):
+        for item_count, item in enumerate(
+            skip_unreadable_samples(include_last_batch(self.loader, indices)), 1
+        ):
             sample_count += int(np.count_nonzero(self.read_labels(item) >= 0))
             yield item
             if sample_count >= self.sample_limit and item_count >= self.min_item_count:

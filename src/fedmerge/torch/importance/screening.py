@@ -1,4 +1,4 @@
-"""Finds the samples whose activations or gradients are not finite.
+"""Finds the samples whose activations or gradients are not finite, or are extreme outliers.
 
 A training loop survives such a sample if its ``GradScaler`` skips the step, or if it never draws it. The
 inputs do not identify them, because a model may accept NaN as a missing value, or -inf as a mask.
@@ -15,6 +15,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import Batch, merge_batches
 from fedmerge.torch.data.skipping import SkipCounter
 from fedmerge.torch.importance.observation import GradientObserver
+from fedmerge.torch.importance.outlier_samples import MAX_MAGNITUDE_RATIO, OutlierDetector
 from fedmerge.torch.model.inference import compute_logits
 from fedmerge.torch.model.losses import LossFunction, compute_batch_loss
 from fedmerge.torch.model.memory import BatchSizeLimit
@@ -32,6 +33,7 @@ class SampleScreen:
         self._size_limit = size_limit
         self._counter: SkipCounter | None = None
         self._first_message = ""
+        self._detector = OutlierDetector()
 
     def run_attempts(self, function: Callable[[], Result], unit: str) -> Result:
         """``function`` reads its ``unit``, samples or batches, through this object."""
@@ -42,17 +44,26 @@ class SampleScreen:
                 if error.code != "non_finite_value":
                     raise
                 self._first_message = error.message
-        self._counter = SkipCounter(f"{unit} whose logits, loss or gradients hold NaN or infinity")
+        self._counter = SkipCounter(
+            f"{unit} whose logits, loss or gradients hold NaN, infinity or extreme values"
+        )
         result = function()
         self._counter.log_counts()
         return result
 
     def select_samples(self, root: nn.Module, batches: Iterable[Batch]) -> Iterator[Batch]:
         if (counter := self._counter) is None:
-            yield from batches
+            for batch in batches:
+                if self._detector.find_outlier_rows(root, batch):
+                    raise InvalidInputError(
+                        "non_finite_value",
+                        "A sample's activations hold NaN or infinity, or exceed those of a median sample "
+                        f"by a factor of {MAX_MAGNITUDE_RATIO:.0f}.",
+                    )
+                yield batch
             return
         for batch in merge_batches(batches, self._size_limit.limit_size(_BATCH_SIZE)):
-            rows = list(range(len(batch)))
+            rows = sorted({*range(len(batch))}.difference(self._detector.find_outlier_rows(root, batch)))
             if not _is_finite(root, partial(_compute_log_partition, root, batch)):
                 rows = [
                     row

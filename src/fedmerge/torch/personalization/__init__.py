@@ -6,6 +6,7 @@ journal/design/personalization.md has the gain of each stage.
 """
 
 from collections.abc import Iterable
+from functools import partial
 from typing import Any
 
 import torch
@@ -17,8 +18,10 @@ from fedmerge.formats.spec import CLASSIFIER_HINT, ModelSpec
 from fedmerge.torch.data.batches import BatchUnpacker
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.evaluation import PriorFunction
+from fedmerge.torch.importance.screening import SampleScreen
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.head import measure_head
+from fedmerge.torch.model.memory import BatchSizeLimit
 from fedmerge.torch.model.state import convert_to_numpy, get_state_tensors, index_tensor_names, isolate_model
 from fedmerge.torch.personalization.classifier import fit_classifier
 from fedmerge.torch.personalization.confidence import find_logit_scale, include_unknown_classes
@@ -40,6 +43,21 @@ def personalize_model(
     """Return the personalised tensors of ``model``, which stays unchanged."""
     if spec.classifier is None:
         raise InvalidInputError("no_classifier", f"personalize needs a classifier. {CLASSIFIER_HINT}")
+    screen = SampleScreen(BatchSizeLimit())
+    arguments = model, spec, loader, validation_loader, unpack_batch, mapping, compute_prior
+    return screen.run_attempts(partial(_fit_model, *arguments, screen), "samples")
+
+
+def _fit_model(
+    model: nn.Module,
+    spec: ModelSpec,
+    loader: Iterable[Any],
+    validation_loader: Iterable[Any] | None,
+    unpack_batch: BatchUnpacker | None,
+    mapping: ClassMapping | None,
+    compute_prior: PriorFunction,
+    screen: SampleScreen,
+) -> ModelArrays:
     head = spec.classifier_head
     with isolate_model(model, loader) as root:
         tensors = get_state_tensors(root)
@@ -50,7 +68,7 @@ def personalize_model(
         log_prior = include_unknown_classes(compute_prior(mapping, weight.shape[head.class_axis])).to(
             weight.device
         )
-        data = MemberData(root, loader, validation_loader, unpack_batch, mapping)
+        data = MemberData(root, loader, validation_loader, unpack_batch, mapping, screen)
         published = dict(values)
         if validation_loader is None and data.held_out:
             function = measure_head(root, spec, published, data.held_out[0].inputs)

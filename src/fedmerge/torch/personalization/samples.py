@@ -32,8 +32,10 @@ from fedmerge.torch.data.samplers import (
     list_drawn_indices,
     list_sample_indices,
     rebuild_loader,
+    skip_unreadable_samples,
 )
 from fedmerge.torch.importance.classification import validate_targets
+from fedmerge.torch.importance.screening import SampleScreen
 from fedmerge.torch.model.inference import compute_logits
 from fedmerge.torch.personalization.near_copies import NearCopies
 
@@ -61,7 +63,9 @@ class MemberData:
         validation_loader: Iterable[Any] | None,
         unpack_batch: BatchUnpacker | None,
         mapping: ClassMapping | None,
+        screen: SampleScreen,
     ) -> None:
+        self._screen = screen
         self.root, self._loader, self._unpack_batch, self._mapping = root, loader, unpack_batch, mapping
         self._generator = np.random.default_rng(0)
         sample = sample_loader(root, loader, unpack_batch, _MAX_HELD_OUT_COUNT, self._generator)
@@ -159,9 +163,11 @@ class MemberData:
         return held_out
 
     def _prepare_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
-        return self._merge_batches(self._map_labels(batches))
+        return self._merge_batches(self._select_samples(batches))
 
-    def _map_labels(self, batches: Iterable[Batch]) -> Iterable[Batch]:
+    def _select_samples(self, batches: Iterable[Batch]) -> Iterable[Batch]:
+        """Return the usable samples, with their labels mapped to rows."""
+        batches = self._screen.select_samples(self.root, batches)
         return self._mapping.map_batches(batches) if self._mapping else batches
 
     def _merge_batches(self, batches: Iterable[Batch]) -> Iterator[Batch]:
@@ -201,8 +207,10 @@ class MemberData:
 
         def read_epoch() -> Iterator[Batch]:
             items = self._loader if include_held_out else self._read_fitted_items()
-            batches = LabeledBatches(self.root, items, self._unpack_batch, is_subset=True)
-            for batch in self._map_labels(batches):
+            batches = LabeledBatches(
+                self.root, skip_unreadable_samples(items), self._unpack_batch, is_subset=True
+            )
+            for batch in self._select_samples(batches):
                 rows = list(range(len(batch))) if include_held_out else self.list_fitted_rows(batch)
                 if rows:
                     yield batch.select_rows(self._generator.permutation(rows).tolist())
