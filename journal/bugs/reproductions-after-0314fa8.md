@@ -81,4 +81,3 @@ Not fixed:
 - By reading: a survivor that runs alone confirms commits with one log. If it is destroyed before a second node starts, a restore from the
   other nodes' older logs reports `is_complete`.
 - By reading: a refusal does not wait for the commit logs, so it can reveal a commit that a recovery loses.
-- `examples/curl_member.sh` cannot blind, so it fails with `repeated_merge` in a round that replaces a merge with its input.

@@ -53,7 +53,22 @@ On 307 rounds of three to five inputs from seeds 60000 to 60159, with an exact r
 10 from 26 to 6. The later figure includes the other changes of algorithm 4, and the rule was chosen on these seeds. Five of the six are first rounds from an untrained base, and four have diagonal
 importance, whose reference has no pooled scale. In four, an exact discriminant would be within 4 points of the clean one.
 
+So the remaining cost was still the classifier's: an untrained base of 16 units explains little of the merged features. The operator can read updates anyway, so
+a blinded update now also holds its small backbone without noise, and the usual regression runs on that. A large backbone's update always had such features.
+The table counts three draws of the noise for each of the first two rounds.
+
+| Merges that lose over 10 points; mean; worst | Seeds 60000 to 60399, 1,737 merges | Held-out seeds 61000 to 61299, 1,299 merges |
+| --- | --- | --- |
+| The base's features alone | 39; 0.55; 30 | 25; 0.70; 55 |
+| The unblinded backbone, with the reference's usual test | 11; 0.44; 33 | |
+| **The same, also where the reference only covers the statistics** | 10; 0.20; 17 | 8; 0.18; 15 |
+
+The held-out losses are four rounds with BatchNorm and 16 or 32 units. There an exact discriminant loses 3 to 10 points too, which only less noise would avoid.
+
 ### After a recovery
+
+A restore can lose the number of an update's base and publish that model again. The SDK took the missing number for an independent start and added no noise,
+so a fit recovered all of an absent member's change. It now finds a base by its digest, and fails if it finds none.
 
 A recovery with complete logs skips no version number, and nobody blinds. Without them, a history in which the last round was published and
 downloaded leaves the same surviving state as one in which it was not, so a resent update must get its noise in both. An update whose base is the

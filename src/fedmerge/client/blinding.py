@@ -16,9 +16,10 @@ import numpy as np
 from fedmerge.client.count_sketch import compute_count_sketch, sketch_each_row, sketch_named_rows
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference import has_large_backbone
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
-from fedmerge.formats.update_schema import NOISE_VARIANCE_KEY, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import NOISE_VARIANCE_KEY, UNBLINDED_PREFIX, WEIGHT_PREFIX
 
 Sketches = Mapping[str, Array]
 """A vector for each tensor by its name, and one for each of its rows by ``ROWS_PREFIX`` and the name."""
@@ -138,6 +139,10 @@ def blind_update(
     for tensor in spec.tensors:
         if tensor.tied_to in variances and WEIGHT_PREFIX + tensor.name in arrays:
             arrays[WEIGHT_PREFIX + tensor.name] = arrays[WEIGHT_PREFIX + str(tensor.tied_to)]
+    # The class statistics describe the model without noise. A large backbone's update has its features.
+    for name in spec.backbone.tensor_names if spec.backbone and not has_large_backbone(spec) else ():
+        if name in variances and WEIGHT_PREFIX + name in arrays:
+            arrays[UNBLINDED_PREFIX + name] = update.arrays[WEIGHT_PREFIX + name]
     return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 

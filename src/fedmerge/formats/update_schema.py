@@ -14,6 +14,8 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import LayerSpec, ModelSpec
 
 OMITTED_PREFIX = "omitted/"
+UNBLINDED_PREFIX = "unblinded/"
+"""A backbone tensor before its blinding noise. It only serves to measure the member's features."""
 FISHER_PREFIX = "fisher/"
 KRONECKER_PREFIX = "kronecker/"
 CLASSIFIER_PREFIX = "classifier/"
@@ -282,6 +284,9 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
                 expected[key] = expected[key]._replace(is_required=True)
     if spec.backbone and (features_key := min(filter(FEATURES_KEY_PATTERN.fullmatch, keys), default=None)):
         expected[features_key] = describe_reference_features(spec)
+    for name in spec.backbone.tensor_names if spec.backbone and NOISE_VARIANCE_KEY in keys else ():
+        if weight := expected.get(WEIGHT_PREFIX + name):
+            expected[UNBLINDED_PREFIX + name] = weight._replace(is_required=False)
     _compare_entries("update", expected, entries)
 
 

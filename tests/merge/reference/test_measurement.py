@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
-from fedmerge import merge_updates
+from fedmerge import Update, merge_updates
 from fedmerge.client.blinding import blind_update
+from fedmerge.formats.update_schema import UNBLINDED_PREFIX
 from tests.merge.reference.support import WIDTH, score_model, train_member, train_round
 from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, measure_permutation
 from tests.properties.federation import Federation
 from tests.properties.plan import draw_plan
+from tests.properties.test_honest_federations import measure_noise_cost
 
 
 def merge_round(trained, has_backbone=True, **options):
@@ -94,3 +96,23 @@ def test_reference_that_does_not_predict_the_members_means_is_ignored(value):
     samples = np.float32(value) * np.linspace(0.99, 1, 4 * WIDTH, dtype=np.float32).reshape(4, WIDTH)
     result = merge_round(trained, reference_inputs={"inputs": samples})
     assert result.model_digest == merge_round(trained, has_backbone=False).model_digest
+
+
+def test_unblinded_tensors_change_only_the_classifier():
+    trained = train_round(has_base=True)
+    variances = {tensor.name: 1.5 for tensor in trained.spec.tensors}
+    blinded = [blind_update(trained.spec, update, trained.base, variances, 0) for update in trained.updates]
+    stripped = [
+        Update(
+            {k: a for k, a in item.arrays.items() if not k.startswith(UNBLINDED_PREFIX)}, item.sample_count
+        )
+        for item in blinded
+    ]
+    first, second = (merge_updates(trained.spec, u, base_model=trained.base) for u in (blinded, stripped))
+    changed_names = {n for n, array in first.tensors.items() if not np.array_equal(array, second.tensors[n])}
+    assert changed_names == {*trained.spec.class_tensor_names}
+
+
+@pytest.mark.parametrize("seed", [60055, 60139, 60226])
+def test_blinded_first_round_keeps_its_accuracy_if_the_base_features_are_poor(seed):
+    assert measure_noise_cost(draw_plan(seed), 0) <= 0.1

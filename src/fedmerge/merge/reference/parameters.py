@@ -14,4 +14,4 @@ class ReferenceParameters:
     """The number of inputs whose own class means test the reference."""
     min_explained_variance: float = 0.05
     max_noise_variance: float = 0.25
-    """With more blinding noise, an input's weights do not give the features of its statistics."""
+    """With more blinding noise, the feature maps do not predict the merged features."""

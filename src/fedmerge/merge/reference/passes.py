@@ -13,7 +13,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_backbone
 from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import UNBLINDED_PREFIX, WEIGHT_PREFIX
 from fedmerge.merge.graph import (
     REFERENCE_INDEX,
     Arrays,
@@ -94,7 +94,7 @@ class ForwardPasses:
         dependencies, tasks = tuple(shared_keys), []
         for names in groups:
             sources = [item for name in names for item in models[name].items()]
-            reads = [TensorReference(i, WEIGHT_PREFIX + name) for name, i in sources if isinstance(i, int)]
+            reads = [self._locate_tensor(i, name) for name, i in sources if isinstance(i, int)]
             result_keys = dict.fromkeys(
                 key for _, keys in sources if not isinstance(keys, int) for key in keys
             )
@@ -145,7 +145,7 @@ class ForwardPasses:
         inputs = [self._create_batch(context, distribution, index) for index in batches]
         features = {}
         for name, sources in models.items():
-            interpreter = Interpreter(self._backbone, partial(_read_tensor, context, sources), source)
+            interpreter = Interpreter(self._backbone, partial(self._read_tensor, context, sources), source)
             # The operations of a small backbone are too short to release the GIL for long.
             element_count = self._plan.spec.backbone_cost if has_large_backbone(self._plan.spec) else 0
             features[name] = np.concatenate(
@@ -164,9 +164,12 @@ class ForwardPasses:
             return create_layer_batch(self._layers[0], self._shapes[self._source], distribution, index)
         return create_synthetic_batch(self._shapes[self._source], index)
 
+    def _locate_tensor(self, index: int, name: str) -> TensorReference:
+        """A member computes its class statistics before it adds blinding noise."""
+        is_blinded = index >= 0 and UNBLINDED_PREFIX + name in self._plan.inputs[index].keys
+        return TensorReference(index, (UNBLINDED_PREFIX if is_blinded else WEIGHT_PREFIX) + name)
 
-def _read_tensor(context: TaskContext, sources: TensorSources, name: str) -> Array:
-    source, key = sources[name], WEIGHT_PREFIX + name
-    if isinstance(source, int):
-        return context.read_tensor(source, key)
-    return next(filter(None, map(context.get_result, source)))[key]
+    def _read_tensor(self, context: TaskContext, sources: TensorSources, name: str) -> Array:
+        if isinstance(source := sources[name], int):
+            return context.read_tensor(*self._locate_tensor(source, name))
+        return next(filter(None, map(context.get_result, source)))[WEIGHT_PREFIX + name]

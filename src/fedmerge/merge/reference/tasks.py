@@ -164,8 +164,9 @@ class Measurement:
     def _score_probe(self, context: TaskContext, index: int) -> float:
         """No feature map describes the effect of blinding noise, so any plausible reference is better."""
         read_tensor, features = partial(context.read_tensor, index), self._read_features(context, index)
-        if self._is_blinded(context, index):
-            return float(covers_class_statistics(read_tensor, features[:, : features.shape[1] // 2]))
+        base_features = features[:, : features.shape[1] // 2]
+        if self._is_blinded(context, index) and covers_class_statistics(read_tensor, base_features):
+            return 1.0
         return measure_explained_variance(read_tensor, features, self._parameters.ridge)
 
     def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
@@ -187,14 +188,7 @@ class Measurement:
         targets, arrays = self._passes.read_features(context, name), Arrays()
         ridge = self._parameters.ridge if self._plan.has_base else self._parameters.independent_ridge
         for index in indices:
-            features = self._read_features(context, index)
-            if self._is_blinded(context, index):  # The base's features, alone, then explain the merged ones.
-                regression = fit_regression(features[:, : targets.shape[1]], targets, ridge)
-                regression = regression._replace(
-                    matrix=np.pad(regression.matrix, ((0, targets.shape[1]), (0, 0)))
-                )
-            else:
-                regression = fit_regression(features, targets, ridge)
+            regression = fit_regression(self._read_features(context, index), targets, ridge)
             weight = self._parameters.residual_variance_weight
             regression = regression._replace(covariance=weight * regression.covariance)
             if self._plan.has_base:
