@@ -46,6 +46,7 @@ def test_responses_match_their_documented_schemas(create_federation):
     error_statuses = {
         ("list_inputs", "a"): 403,
         ("get_archive", None): 404,
+        ("download_attachment", None): 404,
         ("download_mean_step", None): 404,
         ("download_reference_inputs", None): 404,
         ("download_refitted_classifier", None): 404,

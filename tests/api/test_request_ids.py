@@ -260,6 +260,11 @@ SCENARIOS = {
         lambda f: set_reference_inputs(f, 1),
         lambda f: set_reference_inputs(f, 2),
     ),
+    "change_training_config": (
+        None,
+        lambda f: f.operator.change_training_config({"rate": 1}),
+        lambda f: f.operator.change_training_config({"rate": 2}),
+    ),
     "change_federation": (
         None,
         lambda f: f.operator.change_federation(deadline_seconds=60),

@@ -19,7 +19,7 @@ ROUTE_NAMES_BY_ROLES = {
         get_federation get_spec get_catalog get_status get_member_request_id get_upload get_signed_receipt
         get_latest_version get_approved_version get_best_version list_versions get_version get_manifest
         get_signed_manifest get_signed_chain download_reference_inputs download_model download_mean_step
-        download_refitted_classifier list_evaluations
+        download_refitted_classifier list_evaluations get_training_config download_attachment
     """,
     "member auditor admin": "download_update",
     "viewer auditor admin": """

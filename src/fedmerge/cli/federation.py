@@ -20,6 +20,12 @@ from fedmerge.cli.options import (
 )
 from fedmerge.cli.output import print_document, print_result, show_progress
 from fedmerge.cli.retention import KeepInputsOption, KeepVersionsOption, parse_retention
+from fedmerge.cli.training_config import (
+    AttachOption,
+    DetachOption,
+    TrainingConfigOption,
+    show_training_config,
+)
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 
@@ -91,6 +97,8 @@ def create_federation(
     ] = DEFAULT_IMPORTANCE,
     max_rounds_per_week: Annotated[int, typer.Option(metavar="N", help="Round limit for any 7 days.")] = 4,
     realignment_count: RealignmentOption = None,
+    training_config: TrainingConfigOption = None,
+    attachments: AttachOption = None,
     reference_inputs: ReferenceInputsOption = None,
     keep_inputs: KeepInputsOption = None,
     keep_versions: KeepVersionsOption = None,
@@ -116,6 +124,8 @@ def create_federation(
             on_progress,
             allow_small_quorum=allow_small_quorum,
             reference_inputs=reference_inputs,
+            training_config=training_config,
+            attachments=attachments or (),
         )
     delete_permits(config)
     if policy:
@@ -145,6 +155,9 @@ def change_federation(
     deadline: Annotated[
         str | None, typer.Option(metavar="DURATION", help=f"New length of a round, {_DURATION_HELP}")
     ] = None,
+    training_config: TrainingConfigOption = None,
+    attachments: AttachOption = None,
+    detached_names: DetachOption = None,
     reference_inputs: ReferenceInputsOption = None,
     keep_inputs: KeepInputsOption = None,
     keep_versions: KeepVersionsOption = None,
@@ -152,11 +165,19 @@ def change_federation(
     federation: FederationOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the quorum or the deadline of later rounds, the reference inputs or the retention policy."""
+    """Change the limits of later rounds, the training configuration, the reference inputs or retention."""
     policy = parse_retention(keep_inputs, keep_versions)
-    changes_limits = (policy, reference_inputs) == (None, None) or quorum is not None or deadline is not None
+    changes_training = bool(training_config or attachments or detached_names)
+    changes_limits = not (policy or reference_inputs or changes_training) or (quorum, deadline) != (
+        None,
+        None,
+    )
     deadline_seconds = _parse_new_deadline(quorum, deadline) if changes_limits else None
     client = create_operator_client(config, federation)
+    training = {}
+    if changes_training:
+        revision = client.change_training_config(training_config, attachments or (), detached_names or ())
+        training = {"training_config_first_round": revision.first_round}
     if changes_limits or reference_inputs:
         info = client.change_federation(
             quorum, deadline_seconds, allow_small_quorum=allow_small_quorum, reference_inputs=reference_inputs
@@ -164,9 +185,10 @@ def change_federation(
     else:
         info = client.get_federation()
     retention = client.change_retention(**policy.model_dump()).model_dump() if policy else {}
-    print_result(info.model_dump(mode="json") | retention, as_json)
+    print_result(info.model_dump(mode="json") | training | retention, as_json)
 
 
+federation_app.command("training-config")(show_training_config)
 federation_app.command("delete")(deletion.delete_federation)
 federation_app.command("deletions")(deletion.list_deletions)
 

@@ -21,6 +21,7 @@ from fedmerge.client.state import (
     list_other_authority_directories,
     select_state_directory,
 )
+from fedmerge.client.training_configs import fetch_attachment
 from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, transfer_parts
 from fedmerge.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
@@ -41,9 +42,11 @@ from fedmerge.errors import (
 )
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.files import replace_file
 from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
@@ -144,6 +147,43 @@ class BaseClient:
     def get_catalog(self) -> Catalog:
         """Return the classifier's current row count, and its class names if the spec has any."""
         return self._fetch("get_catalog", Catalog)
+
+    def get_training_config(
+        self,
+        *,
+        revision: int | None = None,
+        round_number: int | None = None,
+        version: Version | int | None = None,
+    ) -> TrainingConfig:
+        """Return a revision of the operator's training configuration, by default that for the next upload.
+
+        One argument may select another: by its number, by a round, or by the round that trained a version.
+        """
+        selectors = {"revision": revision, "round": round_number, "version": version}
+        query = {name: operator.index(value) for name, value in selectors.items() if value is not None}
+        if revision is None and not self.get_federation().training_config_revision:
+            return TrainingConfig()  # A cluster of an earlier release lacks the route.
+        return self.transport.fetch_document(
+            "get_training_config", TrainingConfig, query=query, federation=self.federation
+        )
+
+    def get_attachment(self, name: str, training_config: TrainingConfig | None = None) -> bytes:
+        """Return the verified content of an attachment, by default of ``get_training_config()``."""
+        attachment = (training_config or self.get_training_config()).get_attachment(name)
+        return fetch_attachment(self.transport, self.federation, attachment)
+
+    def download_attachments(
+        self, output_directory: str | os.PathLike[str], training_config: TrainingConfig | None = None
+    ) -> dict[str, Path]:
+        """Write each attachment to ``output_directory``, and return the paths by name."""
+        selected = training_config or self.get_training_config()
+        paths = {item.name: Path(output_directory, item.name) for item in selected.attachments}
+        for path in paths.values():
+            prepare_output_path(path)
+        for name, path in paths.items():
+            with replace_file(path, 0o666) as file:
+                file.write(self.get_attachment(name, selected))
+        return paths
 
     def get_status(self) -> messages.RoundStatus:
         return self._fetch_monotonic(

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 from fedmerge.client.base import BaseClient
 from fedmerge.client.new_credentials import NewCredentials
 from fedmerge.client.round_selection import check_unambiguous_round, check_unambiguous_uploads
+from fedmerge.client.training_configs import AttachmentPaths, ConfigSource, create_change
 from fedmerge.client.transfer import ProgressCallback
 from fedmerge.client.transport import Document
 from fedmerge.client.versions import Version
@@ -22,6 +23,7 @@ from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE, ImportanceKind
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.protocol import operator_messages as messages
 from fedmerge.protocol.catalog_messages import CatalogChange, ClassList
 from fedmerge.protocol.deletion_messages import DeletionList, DeletionStatus, EraseMember, Erasure
@@ -89,6 +91,8 @@ class OperatorClient(BaseClient):
         *,
         allow_small_quorum: bool = False,
         reference_inputs: str | os.PathLike[str] | None = None,
+        training_config: ConfigSource | None = None,
+        attachments: AttachmentPaths = (),
     ) -> dict[str, Path]:
         """Create a federation, open round 1, and return each member's credentials file by name.
 
@@ -101,6 +105,7 @@ class OperatorClient(BaseClient):
         spec = spec.normalize_class_names()
         if reference_inputs is not None:
             _check_reference_inputs(spec, reference_inputs)
+        training = create_change(training_config, attachments)
         credentials = NewCredentials(self.fetch_credentials_template(), name, members, Path(output_directory))
         settings: dict[str, Any] = {"importance": importance}
         if realignment_count is not None:
@@ -114,6 +119,7 @@ class OperatorClient(BaseClient):
             deadline_seconds=deadline_seconds,
             max_rounds_per_week=max_rounds_per_week,
             settings=settings,
+            training=training,
             allow_small_quorum=allow_small_quorum,
         )
         messages.check_quorum_size(request)  # Fails before the transfer of the initial model.
@@ -200,6 +206,23 @@ class OperatorClient(BaseClient):
 
         upload_reference_inputs(self.transport, self.federation, Path(reference_inputs), None)
         return self.get_federation()
+
+    def change_training_config(
+        self,
+        training_config: ConfigSource | None = None,
+        attachments: AttachmentPaths = (),
+        detached_names: Sequence[str] = (),
+    ) -> TrainingConfig:
+        """Publish a revision, which applies from the first round that has no accepted upload yet.
+
+        ``training_config`` is a dictionary or a JSON file. ``attachments`` are files, which replace those
+        with the same base names. Whatever the call does not name stays.
+        """
+        if (request := create_change(training_config, attachments, detached_names)) is None:
+            raise InvalidInputError(
+                "invalid_argument", "Pass training_config, attachments or detached_names."
+            )
+        return self._fetch("change_training_config", TrainingConfig, request)
 
     def get_retention(self) -> RetentionPolicy:
         return self._fetch("get_retention", RetentionPolicy)

@@ -111,6 +111,7 @@ class FederationInfo(Schema):
     deadline_seconds: float
     max_rounds_per_week: int
     reference_inputs: ReferenceInputs | None = Field(default=None, exclude_if=lambda value: value is None)
+    training_config_revision: int = Field(default=0, exclude_if=lambda value: not value)
 
 
 class RejectedUpload(Schema):

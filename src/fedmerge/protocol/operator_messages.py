@@ -20,6 +20,7 @@ from fedmerge.protocol.messages import (
     VersionStatus,
 )
 from fedmerge.protocol.node_messages import FaultTolerance
+from fedmerge.protocol.training_messages import ChangeTrainingConfig
 
 MAX_MEMBER_COUNT = 2000
 MIN_PRIVATE_QUORUM = 3
@@ -64,6 +65,7 @@ class CreateFederation(Schema):
     settings: MergeSettings = MergeSettings()
     initial_model_id: Identifier | None = None
     reference_inputs_id: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
+    training: ChangeTrainingConfig | None = Field(default=None, exclude_if=lambda value: value is None)
     allow_small_quorum: AllowSmallQuorum = False
 
 

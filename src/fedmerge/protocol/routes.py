@@ -12,6 +12,7 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.protocol import (
     access_messages,
     archive_messages,
@@ -23,6 +24,7 @@ from fedmerge.protocol import (
     operator_messages,
     request_ids,
     retention_messages,
+    training_messages,
 )
 from fedmerge.protocol.roles import ROLES_BY_ACCESS, Access, Role
 
@@ -101,6 +103,11 @@ _ROUTES = (
           response=ModelSpec, query=messages.SpecQuery),
     Route("get_catalog", "GET", _FEDERATION + "/catalog", "member_or_operator",
           "Get the class names, in the order of the classifier's rows.", response=catalog_messages.Catalog),
+    Route("get_training_config", "GET", _FEDERATION + "/training-config", "member_or_operator",
+          "Get a revision of the training configuration.",
+          response=TrainingConfig, query=training_messages.TrainingConfigQuery),
+    Route("download_attachment", "GET", _FEDERATION + "/attachments/{digest}", "member_or_operator",
+          "Download an attachment of the training configuration. Supports Range.", response=bytes),
     Route("get_status", "GET", _FEDERATION + "/status", "member_or_operator",
           "Get the current round.", response=messages.RoundStatus, query=messages.StatusQuery),
 
@@ -254,6 +261,10 @@ _ROUTES = (
     Route("set_reference_inputs", "PUT", _FEDERATION + "/reference-inputs", "admin",
           "Store a safetensors file as the reference inputs of the rounds that are sealed from now on.",
           request=bytes, response=messages.FederationInfo, subjects=(_FEDERATION + "/reference-inputs",)),
+    Route("change_training_config", "PATCH", _FEDERATION + "/training-config", "admin",
+          "Publish a revision of the training configuration, from the first round without an upload on.",
+          request=training_messages.ChangeTrainingConfig, response=TrainingConfig,
+          subjects=(_FEDERATION + "/training-config",)),
     Route("delete_federation", "DELETE", _FEDERATION, "admin",
           "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
           response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery,

@@ -1,4 +1,4 @@
-"""The stored objects without which a federation cannot continue: a large spec, and reference inputs."""
+"""The stored objects that a federation's rounds require: its spec, reference inputs and attachments."""
 
 from fedmerge.metadata.store import Entry
 from fedmerge.rounds.keys import FederationKeys
@@ -11,7 +11,12 @@ def find_configuration_object_id(entry: Entry) -> str | None:
     if len(parts) != 4:
         return None
     _, name, _, digest = parts
-    for key in (get_spec_record_key(name, digest), FederationKeys(name).get_reference_key(digest)):
+    keys = FederationKeys(name)
+    for key in (
+        get_spec_record_key(name, digest),
+        keys.get_reference_key(digest),
+        keys.get_attachment_key(digest),
+    ):
         if key.path == entry.key:
             return key.decode_record(entry.value).object_id
     return None

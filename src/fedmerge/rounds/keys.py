@@ -3,6 +3,7 @@
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.metadata.keys import Key
 from fedmerge.metadata.request_log import RequestLog
 from fedmerge.protocol.operator_messages import ChangeLimits, ReplayStatus, Review
@@ -39,6 +40,7 @@ class FederationKeys:
         self.version_prefix = self.data_prefix + "versions/"
         self.public_evaluation_prefix = self.data_prefix + "public-evaluations/"
         self.reference_prefix = self.data_prefix + "reference-inputs/"
+        self.attachment_prefix = self.data_prefix + "attachments/"
         self.review_prefix = self.data_prefix + "reviews/"
         self.evaluation_prefix = self.data_prefix + "evaluations/"
 
@@ -47,6 +49,12 @@ class FederationKeys:
 
     def get_reference_key(self, digest: str) -> Key[records.ReferenceFile]:
         return Key(self.reference_prefix + digest, records.ReferenceFile)
+
+    def get_attachment_key(self, digest: str) -> Key[records.ReferenceFile]:
+        return Key(self.attachment_prefix + digest, records.ReferenceFile)
+
+    def get_training_config_key(self, revision: int) -> Key[TrainingConfig]:
+        return Key(f"{self.data_prefix}training-configs/{revision}", TrainingConfig)
 
     def get_request_key(self, digest: str) -> Key[MergeRequest]:
         return Key(f"{self.data_prefix}merge-requests/{digest}", MergeRequest, is_compressed=True)

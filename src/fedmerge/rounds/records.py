@@ -90,6 +90,7 @@ class Federation(StoredRecord):
     round: Round
     has_initial_model: bool = False
     reference_inputs: ReferenceInputs | None = None
+    training_config_rounds: tuple[int, ...] = ()  # The first round of each revision, from revision 1 on.
     latest_version: VersionSummary | None = None
     oldest_base_version: int = 0
     pruned_through_version: int = 0
@@ -168,6 +169,10 @@ class Federation(StoredRecord):
     @property
     def public_name(self) -> str:
         return get_public_name(self.name)
+
+    @property
+    def training_config_revision(self) -> int:
+        return len(self.training_config_rounds)
 
     @property
     def generation(self) -> int:
@@ -357,6 +362,8 @@ class Deletion(StoredRecord):
 
 
 class ReferenceFile(StoredRecord):
+    """A file of reference inputs, or an attachment."""
+
     object_id: str
 
 

@@ -25,6 +25,7 @@ from fedmerge.node.api import (
     reference_inputs,
     signatures,
     storage,
+    training_configs,
     uploads,
     versions,
 )
@@ -57,6 +58,7 @@ _HANDLER_MODULES = (
     reference_inputs,
     signatures,
     storage,
+    training_configs,
     uploads,
     versions,
 )

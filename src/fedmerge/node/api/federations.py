@@ -3,7 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from functools import partial
 from itertools import accumulate
 
@@ -20,6 +20,7 @@ from fedmerge.node import queries
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import spool_tensor_file
 from fedmerge.node.api.call import Call
+from fedmerge.node.api.training_configs import store_attachments
 from fedmerge.node.capacity import check_merge_fits
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, SpecQuery, StatusQuery
@@ -115,11 +116,15 @@ async def create_federation(call: Call) -> FederationInfo:
             call.node.membership, request.spec, request.settings.importance, len(request.members)
         )
         federation = await federations.create_federation(
-            transaction, request, call.node.specs, reference_inputs
+            transaction, request, call.node.specs, reference_inputs, training
         )
         return federation.name
 
-    return describe_federation(await repository.read_federation(await call.run_command(write_federation)))
+    async with (
+        store_attachments(call.node, request.training) if request.training else nullcontext() as training
+    ):
+        name = await call.run_command(write_federation)
+    return describe_federation(await repository.read_federation(name))
 
 
 async def change_federation(call: Call) -> FederationInfo:

@@ -72,7 +72,7 @@ class ObjectSynchronizer:
         await self._copy_pending_objects()
 
     async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
-        """Copy the specs and reference inputs that ``entries`` name, so that those precede their records."""
+        """Copy the configuration files that ``entries`` name, so that those precede their records."""
         for object_id in filter(None, map(find_configuration_object_id, entries)):
             with suppress(NotFoundError):  # A later change has deleted the object.
                 if self._is_pending(stored_object := (await read_entry(self._store, object_id))[0]):

@@ -9,6 +9,7 @@ from fedmerge.protocol.operator_messages import (
     check_quorum_size,
 )
 from fedmerge.rounds import lifecycle
+from fedmerge.rounds.administration.training_configs import StoredChange, add_revision
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import (
     Federation,
@@ -51,6 +52,7 @@ async def create_federation(
     request: CreateFederation,
     specs: SpecAccess,
     reference_inputs: ReferenceInputs | None = None,
+    training: StoredChange | None = None,
 ) -> Federation:
     """``reference_inputs`` describes the staged file ``request.reference_inputs_id``."""
     existing = await transaction.read_record(FederationKeys(request.name).federation)
@@ -92,6 +94,8 @@ async def create_federation(
     if (file_id := request.reference_inputs_id) is not None:
         staged = await _adopt_staged_file(transaction, "reference_inputs_id", file_id)
         transaction.put_record(keys.get_reference_key(staged.model_digest), ReferenceFile(object_id=file_id))
+    if training is not None:
+        federation = await add_revision(transaction, federation, training, first_round=1)
     federation = lifecycle.open_round_if_allowed(federation, transaction.now)
     await specs.put_spec(transaction, federation, request.spec, None)
     transaction.put_record(keys.tokens, TokenTable(generation=0, members_by_token_hash=members_by_token_hash))

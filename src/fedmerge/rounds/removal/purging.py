@@ -124,7 +124,7 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
             version = Version.decode_stored(entry.value)
             for object_id in version.object_ids.values():
                 await delete_version_file(transaction, object_id)
-        elif entry.key.startswith(keys.reference_prefix):
+        elif entry.key.startswith((keys.reference_prefix, keys.attachment_prefix)):
             transaction.include_operations(
                 *build_deletion(ReferenceFile.decode_stored(entry.value).object_id)
             )

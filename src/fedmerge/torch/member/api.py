@@ -3,6 +3,7 @@
 import logging
 import os
 from collections.abc import Callable, Iterable, Iterator
+from copy import deepcopy
 from dataclasses import replace
 from functools import partial
 from itertools import count, islice
@@ -34,6 +35,7 @@ from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.instructions import Instructions
 from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
@@ -60,6 +62,7 @@ class _PreparedRound(NamedTuple):
     drift: DriftState
     importance: ImportanceKind
     is_continued: bool
+    instructions: Instructions
 
 
 class _UnpickledMember:
@@ -148,6 +151,8 @@ class Member:
         self._base_version: Version | None = None
         self._has_unfinished_round = False
         self._on_metrics = on_metrics
+        self._instructions: Instructions | None = None
+        self._loaded_version: Version | None = None
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Self:
         """A module may keep its member as an attribute. A copy of that module, as for EMA, shares it."""
@@ -175,6 +180,25 @@ class Member:
     def label_rows(self) -> Tensor | None:
         """The index of each label's logit, so that ``logits[:, label_rows]`` follows ``class_names``."""
         return self._training.get_label_rows()
+
+    @property
+    def training_config(self) -> dict[str, Any]:
+        """The operator's JSON object for the round of ``start_round``, or the version of ``load_version``.
+
+        Before either call, it is the one that the cluster has for the next upload.
+        """
+        return deepcopy(self._get_instructions().revision.config)
+
+    def get_attachment(self, name: str) -> bytes:
+        """Return the content of a file that the operator has published with ``training_config``."""
+        return self._get_instructions().get_attachment(name)
+
+    def _get_instructions(self) -> Instructions:
+        """Any rank may call this alone. It contacts the cluster only outside a round."""
+        if self._instructions is None:
+            revision = self.client.get_training_config(version=self._loaded_version)
+            self._instructions = Instructions.download(self.client, revision)
+        return self._instructions
 
     def start_round(self, *, restart: bool = False) -> Version | None:
         """Load the round's starting point into the model, and return the version that it comes from.
@@ -241,6 +265,7 @@ class Member:
             self._inspect_data()
             prepared = self._ranks.run_on_first_rank(partial(self._prepare_round, restart))
             self._base_version, self._trainer.state = prepared.version, prepared.drift
+            self._instructions = prepared.instructions
             settings = RoundSettings(
                 prepared.importance,
                 adopt_sample_directories(self.client.get_state_path("samples"), self._ranks),
@@ -338,6 +363,7 @@ class Member:
                 self._ranks, fetch_model, loaders, partial(isolate_model, self._model, self._source.loader)
             )
             self._trainer.load_model(spec, arrays)
+        self._loaded_version, self._instructions = loaded, None
         if self._training.may_assume_label_order(spec):
             logger.warning(
                 "The logits follow the catalog and not class_names. member.row_names names them, and "
@@ -372,15 +398,25 @@ class Member:
     def _prepare_round(self, restart: bool) -> _PreparedRound:
         importance = self.client.get_federation().settings.importance  # finish_round can be offline.
         if not restart and (unfinished := self._state.read_unfinished_round()):
-            (spec, version), is_continued = unfinished, True
+            (spec, version, training_config), is_continued = unfinished, True
             self._report_continued_round(spec, version)
         else:
             self._state.wait_for_pending_update()
             version, is_continued = self._reviewer.review_latest_version(self._state.read_update()), False
-            spec = self.client.get_spec()
-            self._state.record_round_start(spec, version)
+            spec, training_config = self.client.get_spec(), self.client.get_training_config()
+            self._state.record_round_start(spec, version, training_config.revision)
         start, drift = self._fetch_starting_point(spec, version), self._state.read_drift_state()
-        return _PreparedRound(version, start, drift, importance, is_continued)
+        earlier = self._instructions
+        if earlier is not None and earlier.revision == training_config:
+            return _PreparedRound(version, start, drift, importance, is_continued, earlier)
+        if earlier is not None:
+            logger.warning(
+                "The round uses revision %d of the training configuration, no longer revision %d.",
+                training_config.revision,
+                earlier.revision.revision,
+            )
+        instructions = Instructions.download(self.client, training_config)
+        return _PreparedRound(version, start, drift, importance, is_continued, instructions)
 
     def _report_continued_round(self, spec: ModelSpec, base: Version | None) -> None:
         if (latest := self.client.get_latest_version()) is not None and latest != base:

@@ -24,6 +24,7 @@ from fedmerge.formats.files import create_directory, replace_file, sync_director
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.member.drift import DriftState
@@ -50,6 +51,7 @@ class UnfinishedRound(StoredRecord):
     spec_digest: Digest
     base_version: int | None
     base_digest: Digest | None
+    training_config_revision: int = 0
 
 
 class TrainedCounts(StoredRecord):
@@ -145,22 +147,25 @@ class MemberState:
             file.write(record.model_dump_json().encode())
         return record
 
-    def record_round_start(self, spec: ModelSpec, base: Version | None) -> None:
+    def record_round_start(
+        self, spec: ModelSpec, base: Version | None, training_config_revision: int
+    ) -> None:
         started = UnfinishedRound(
             spec_digest=spec.digest,
             base_version=base.number if base else None,
             base_digest=base.model_digest if base else None,
+            training_config_revision=training_config_revision,
         )
         self._write_record(self.read_record(), unfinished_round=started)
 
     def discard_unfinished_round(self) -> None:
         self._write_record(self.read_record(), unfinished_round=None)
 
-    def read_unfinished_round(self) -> tuple[ModelSpec, Version | None] | None:
-        """Return the spec and the base of an unfinished round, if its update can still be merged."""
+    def read_unfinished_round(self) -> tuple[ModelSpec, Version | None, TrainingConfig] | None:
+        """Return the spec, base and configuration of an unfinished round, if it can still be merged."""
         if (started := self.read_record().unfinished_round) is None:
             return None
-        with suppress(NotFoundError):  # A restore has lost the spec or the base.
+        with suppress(NotFoundError):  # A restore has lost one of them.
             spec, versions = self._client.get_spec(started.spec_digest), self._client.list_versions()
             if started.base_version is None:
                 base, is_mergeable = None, not is_base_revoked(versions, 0)
@@ -171,12 +176,16 @@ class MemberState:
                 is_removed = any(item.is_removed for item in versions if item.version == number)
                 is_mergeable = not (is_replaced or is_removed or is_base_revoked(versions, base.number))
             if is_mergeable and bool(spec.class_names) == bool(self._client.get_spec().class_names):
-                return spec, base
+                return spec, base, self._read_training_config(started)
         logger.warning(
             "The unfinished round from version %s can no longer be merged, so a new round starts.",
             started.base_version or 0,
         )
         return None
+
+    def _read_training_config(self, started: UnfinishedRound) -> TrainingConfig:
+        revision = started.training_config_revision
+        return self._client.get_training_config(revision=revision) if revision else TrainingConfig()
 
     def read_trained_counts(self) -> Mapping[str, float]:
         """Return the label counts of the last finished round."""

@@ -11,6 +11,7 @@ from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.side_outputs import FileKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import write_tensor_file
+from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.formats.update import Update
 from fedmerge.protocol.messages import Discount, FederationInfo, Receipt, RoundStatus, UploadStatus
 from fedmerge.protocol.operator_messages import VersionOverview
@@ -54,6 +55,9 @@ class SimulatedClient(Client):
         return FederationInfo.model_construct(
             name=FEDERATION_NAME, spec_digest=self.get_spec().digest, settings=self._simulation.settings
         )
+
+    def get_training_config(self, **_: Any) -> TrainingConfig:
+        return TrainingConfig()
 
     def get_status(self) -> RoundStatus:
         latest_number = max(self._simulation.versions, default=None)
