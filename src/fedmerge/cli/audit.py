@@ -199,7 +199,7 @@ def export_version(
 
 @app.command("verify")
 def verify_model(
-    file: Annotated[Path, typer.Argument(metavar="FILE", help="Model file.")],
+    file: Annotated[Path, typer.Argument(metavar="PATH", help="Model file, or directory of export_model.")],
     config: ConfigOption,
     version: Annotated[
         int | None, typer.Option(min=0, metavar="N", help="Version that the file must be; any by default.")

@@ -46,6 +46,7 @@ from fedmerge.formats.files import replace_file
 from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.statements import SignedStatement
 from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
@@ -307,6 +308,10 @@ class BaseClient:
         write_file(Path(output_path))
         return Path(output_path)
 
+    def get_signed_manifest(self, version: Version | int) -> SignedStatement:
+        """Return the version's manifest with a node's verified signature."""
+        return self._evidence.fetch_signed_manifest(operator.index(version))
+
     def has_cached_model(self, model_digest: str) -> bool:
         """Return whether the state directory holds the model, which ``download_model`` then verifies."""
         return self._files.has_cached_model(model_digest)
@@ -320,9 +325,15 @@ class BaseClient:
 
         With ``version``, only that version may match. The result's ``status`` can be ``withdrawn``.
 
+        ``path`` may be a directory of ``Member.export_model``, whose other files are then checked too.
+
         For a refitted model, and only then, the result has ``refitted_by``. It is ``withdrawn`` if either
         version is. That check downloads the version's own model, unless the state directory holds it.
         """
+        if os.path.isdir(path):
+            from fedmerge.client.model_export import verify_export
+
+            return verify_export(self, Path(path), version)
         digest = compute_file_digest(path)
         chain = self._list_chain(self.get_version(), 0)
         source = self._files.find_refitting_version(chain, path, digest)

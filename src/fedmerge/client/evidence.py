@@ -84,6 +84,11 @@ class EvidenceStore:
             self._save_statements({self._get_manifest_path(signed_manifest): signed})
             _check_signed(f"version {manifest.version}", signed_manifest.digest, manifest.digest)
 
+    def fetch_signed_manifest(self, version: int) -> SignedStatement:
+        signed = self._fetch("get_signed_manifest", SignedStatement, version=version)
+        self._verify_manifest(signed, version)
+        return signed
+
     def fetch_manifest_statement(self, version: int) -> ManifestStatement:
         signed = self._fetch("get_signed_manifest", SignedStatement, version=version)
         return self._verify_statement(signed, ManifestStatement)
@@ -201,6 +206,13 @@ def verify_evidence(
 
     verifier = Verifier(ca_certificates)
     return compare_statements([subject for path in paths for subject in _verify_path(Path(path), verifier)])
+
+
+def read_signed_manifests(path: Path, ca_certificate: str) -> list[Manifest]:
+    from fedmerge.formats.signatures import Verifier
+
+    subjects = _verify_path(path, Verifier([ca_certificate]))
+    return [subject.manifest for subject in subjects if isinstance(subject, ManifestStatement)]
 
 
 def _verify_path(path: Path, verifier: "Verifier") -> Iterator[ManifestStatement | ReceiptStatement]:

@@ -70,7 +70,7 @@ async def change_training_config(transaction: Transaction, name: str, change: St
     """Return the latest revision. A round that has accepted an upload keeps its own."""
     federation, keys = await transaction.read_federation(name), FederationKeys(name)
     acceptance = await transaction.read_record(keys.last_acceptance)
-    upload = acceptance and await transaction.read_record(keys.get_upload_key(acceptance.upload_id))
+    upload = await transaction.read_record(keys.get_upload_key(acceptance.upload_id)) if acceptance else None
     has_upload = upload is not None and upload.round == federation.round.number
     changed = await add_revision(transaction, federation, change, federation.round.number + has_upload)
     if changed is not federation:

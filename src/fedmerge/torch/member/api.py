@@ -20,6 +20,7 @@ from fedmerge.client.transport import wait_for_result
 from fedmerge.client.versions import is_base_revoked
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
+from fedmerge.formats.model_export import ModelExport
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.reference import has_large_backbone
 from fedmerge.formats.settings import ImportanceKind
@@ -35,8 +36,10 @@ from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.drift import DriftState
+from fedmerge.torch.member.exporter import ModelExporter
 from fedmerge.torch.member.instructions import Instructions
 from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
+from fedmerge.torch.member.offline import CachedVersion, OfflineVersions
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
@@ -50,6 +53,7 @@ from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_clas
 from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
 from fedmerge.torch.model.state import ModelSource, isolate_model
 from fedmerge.torch.personalization import personalize_model
+from fedmerge.torch.unknown_threshold import DEFAULT_REJECTION_RATE
 
 logger = logging.getLogger("fedmerge")
 
@@ -152,7 +156,7 @@ class Member:
         self._has_unfinished_round = False
         self._on_metrics = on_metrics
         self._instructions: Instructions | None = None
-        self._loaded_version: Version | None = None
+        self._offline_versions = OfflineVersions(self.client)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Self:
         """A module may keep its member as an attribute. A copy of that module, as for EMA, shares it."""
@@ -196,8 +200,7 @@ class Member:
     def _get_instructions(self) -> Instructions:
         """Any rank may call this alone. It contacts the cluster only outside a round."""
         if self._instructions is None:
-            revision = self.client.get_training_config(version=self._loaded_version)
-            self._instructions = Instructions.download(self.client, revision)
+            self._instructions = Instructions.download(self.client, self.client.get_training_config())
         return self._instructions
 
     def start_round(self, *, restart: bool = False) -> Version | None:
@@ -330,6 +333,7 @@ class Member:
         """Load a version for production, by default the best approved one. It ends a round in progress.
 
         ``personalize`` fits the version to the member's own data and class mix, with no exchange.
+        If the cluster does not answer within 10 s, the version comes from the cache.
         """
         if self._trainer.loss_function is not None:
             refuse_classifier_options(personalize=personalize)
@@ -337,7 +341,8 @@ class Member:
             self._training.refuse_destroyed_group()
         self._training.end_round()
         self._release_idle_directory()
-        is_scored = version is None and self._reviewer.validation_loader is not None
+        cached = self._ranks.run_on_first_rank(partial(self._offline_versions.find_fallback, version))
+        is_scored = version is None and cached is None and self._reviewer.validation_loader is not None
         needs_counts = self._source.has_labels and self._source.class_counts is None
         # A machine that only deploys may have an empty loader.
         batch_counts = self._ranks.run_on_all_ranks(partial(length_hint, self._source.loader, 1))
@@ -349,27 +354,68 @@ class Member:
 
         def fetch_model(
             rank_batches: Iterable[Any], shards: Iterable[Any]
-        ) -> tuple[Version, ModelSpec, ModelArrays]:
+        ) -> tuple[CachedVersion, ModelArrays]:
             # A loss_function needs its batches on their device, and a dispatched loader has all batches.
             is_shared = self._source.has_labels and not self._source.is_dispatched and any(batch_counts)
             selector = replace(reviewer, training_loader=rank_batches) if is_shared else reviewer
-            return self._fetch_model(selector, version, shards if personalize else None)
+            fetched = cached or self._fetch_version(selector, version)
+            return fetched, self._read_model(fetched, shards if personalize else None)
 
         with unshard_model(self._model):
             if self._ranks.run_on_first_rank(lambda: needs_data):  # Other ranks need no validation_loader.
-                self._inspect_data()
+                self._inspect_data(cached.spec if cached else None)
             loaders = self._source.loader, self._training.select_shard() if personalize else ()
-            loaded, spec, arrays = run_with_shared_loaders(
+            (loaded, spec, _, self._instructions), arrays = run_with_shared_loaders(
                 self._ranks, fetch_model, loaders, partial(isolate_model, self._model, self._source.loader)
             )
             self._trainer.load_model(spec, arrays)
-        self._loaded_version, self._instructions = loaded, None
         if self._training.may_assume_label_order(spec):
             logger.warning(
                 "The logits follow the catalog and not class_names. member.row_names names them, and "
                 "logits[:, member.label_rows] has them in the order of class_names."
             )
         return loaded
+
+    def export_model(
+        self,
+        directory: str | os.PathLike[str],
+        version: Version | int | None = None,
+        *,
+        unknown_loader: Iterable[Any] | None = None,
+        rejection_rate: float = DEFAULT_REJECTION_RATE,
+    ) -> ModelExport:
+        """Write a version for stores, by default the one that ``load_version`` selects, and describe it.
+
+        The threshold for unknown products rejects ``rejection_rate`` of ``validation_loader``. Its false
+        acceptances are measured on ``unknown_loader``, or else estimated. The call replaces an earlier export
+        in ``directory``, and changes neither the model nor a round in progress.
+        """
+        if not 0 <= rejection_rate < 1:
+            raise InvalidInputError(
+                "invalid_argument", f"rejection_rate is {rejection_rate}; expected 0 to below 1."
+            )
+        if unknown_loader is not None and self._trainer.loss_function is not None:
+            refuse_classifier_options(unknown_loader=True)
+        reviewer = replace(self._reviewer, trainer=self._trainer.copy_without_round())
+        can_report = version is None and not self._training.is_in_round
+        exporter = ModelExporter(reviewer, unwrap_loader(unknown_loader, keeps_device=False), rejection_rate)
+
+        def export_version(is_reporting: bool) -> ModelExport:
+            with isolate_model(self._model, self._source.loader):
+                selected = self._select_version(reviewer, version, is_reported=not is_reporting)
+            return exporter.export_version(selected, Path(directory))
+
+        with unshard_model(self._model):
+            is_reporting = self._ranks.run_on_first_rank(
+                lambda: (
+                    can_report
+                    and reviewer.validation_loader is not None
+                    and length_hint(self._source.loader, 1) > 0
+                )
+            )
+            if is_reporting:
+                self._inspect_data()
+            return self._ranks.run_on_first_rank(partial(export_version, is_reporting))
 
     def compare_versions(self, versions: Iterable[Version | int] | None = None) -> VersionComparison:
         """Score ``baseline_model`` and ``versions`` on ``validation_loader``, in total and by class.
@@ -382,16 +428,16 @@ class Member:
                 self._inspect_data()
             return self._ranks.run_on_first_rank(partial(self._reviewer.compare_versions, versions))
 
-    def _inspect_data(self) -> None:
-        self._training.inspect_data(*self._ranks.run_on_first_rank(self._fetch_data_context))
+    def _inspect_data(self, spec: ModelSpec | None = None) -> None:
+        self._training.inspect_data(*self._ranks.run_on_first_rank(partial(self._fetch_data_context, spec)))
         self._ranks.run_on_first_rank(self._check_validation_inputs)
 
     def _check_validation_inputs(self) -> None:
         if self._reviewer.validation_loader is not None and self._reviewer.score_function is None:
             self._training.check_validation_inputs(self._reviewer.validation_loader)
 
-    def _fetch_data_context(self) -> tuple[ModelSpec, NamedCounts]:
-        spec = self.client.get_spec()
+    def _fetch_data_context(self, spec: ModelSpec | None) -> tuple[ModelSpec, NamedCounts]:
+        spec = spec or self.client.get_spec()
         self._trainer.check_class_names(spec)
         return spec, self._state.read_trained_counts()
 
@@ -437,7 +483,11 @@ class Member:
         if version is None:
             return StartingPoint(spec)
         # A memory map outlasts the deletion of the state directory.
-        model, manifest = ModelArrays.load(self.client.download_model(version)), version.manifest
+        model, manifest = ModelArrays.load(path := self.client.download_model(version)), version.manifest
+        try:
+            self._offline_versions.record_version(version, path)
+        except FedmergeError as error:
+            logger.warning("Version %d will not load during an outage: %s", version.number, error)
         mean_step, previous_model = self._state.read_mean_step(version), None
         if mean_step is None and manifest.base_digest and self.client.has_cached_model(manifest.base_digest):
             previous_model = ModelArrays.load(self.client.download_model(manifest.base_version))
@@ -492,17 +542,23 @@ class Member:
             self._on_metrics(describe_update(update, receipt))
         return receipt
 
-    def _fetch_model(
-        self, reviewer: VersionReviewer, number: Version | int | None, shards: Iterable[Any] | None
-    ) -> tuple[Version, ModelSpec, ModelArrays]:
-        """With ``shards``, the result is personalised."""
+    def _select_version(
+        self, reviewer: VersionReviewer, number: Version | int | None, is_reported: bool = False
+    ) -> Version:
         if number is None:
-            version = reviewer.select_version(self._state.read_update())
-        else:
-            is_refitted = isinstance(number, Version) and number.is_refitted
-            version = replace(self.client.get_version(number), is_refitted=is_refitted)
-        spec = self.client.get_spec()
-        arrays = ModelArrays.load(self.client.download_model(version))
+            return reviewer.select_version(self._state.read_update(), is_reported=is_reported)
+        is_refitted = isinstance(number, Version) and number.is_refitted
+        return replace(self.client.get_version(number), is_refitted=is_refitted)
+
+    def _fetch_version(self, reviewer: VersionReviewer, number: Version | int | None) -> CachedVersion:
+        version = self._select_version(reviewer, number)
+        return self._offline_versions.record_version(
+            version, self.client.download_model(version), is_selected=number is None
+        )
+
+    def _read_model(self, cached: CachedVersion, shards: Iterable[Any] | None) -> ModelArrays:
+        """With ``shards``, the result is personalised."""
+        spec, arrays = cached.spec, ModelArrays.load(cached.model_path)
         if shards is not None:
             mapping = self._trainer.load_model(spec, arrays)
             arrays = personalize_model(
@@ -514,4 +570,4 @@ class Member:
                 mapping,
                 self._trainer.compute_log_prior,
             )
-        return version, spec, arrays
+        return arrays

@@ -112,19 +112,17 @@ class VersionReviewer:
             {index(item): scorer.score_version(self.client.download_model(item)) for item in versions},
         )
 
-    def select_version(self, own_update: Update | None) -> Version:
-        """Report on the latest version, and return the one to deploy."""
-        latest, best = (
-            self.client.get_version(self.review_latest_version(own_update)),
-            self.client.get_best_version(),
-        )
+    def select_version(self, own_update: Update | None, *, is_reported: bool = False) -> Version:
+        """Report on the latest version, unless it ``is_reported``, and return the one to deploy."""
+        latest = self.client.get_version(None if is_reported else self.review_latest_version(own_update))
+        best = self.client.get_best_version()
         if best is None:
             selected = self._select_unapproved(latest)
-            logger.warning("No version is approved, so load_version loads version %d.", selected.number)
+            logger.warning("No version is approved, so production gets version %d.", selected.number)
             return selected
         if latest.status == "unreviewed":
             logger.warning(
-                "Version %d is not approved yet, so load_version loads version %d. It needs the reports "
+                "Version %d is not approved yet, so production gets version %d. It needs the reports "
                 "of members with a validation_loader, or the operator's approval.",
                 latest.number,
                 best.number,

@@ -137,6 +137,12 @@ class RoundTrainer:
     def is_in_round(self) -> bool:
         return self._round is not None
 
+    def copy_without_round(self) -> "RoundTrainer":
+        """Return a trainer of the same model, whose ``load_model`` does not end this one's round."""
+        return RoundTrainer(
+            self.model, self.loader, self._count_labels, self.class_names, self.recipe, self.loss_function
+        )
+
     def check_class_names(self, spec: ModelSpec) -> None:
         if self.class_names is None:
             require_class_names(spec, ())

@@ -18,6 +18,11 @@ _HEAD_ATTRIBUTE = "_fedmerge_head"
 _CLASS_COUNT_ATTRIBUTE = re.compile(r"out_features|out_channels|(n|num)_?class(es)?|class_?(count|num)")
 
 
+def is_class_count_name(name: str) -> bool:
+    """Whether an argument of a whole model with this name is its number of classes."""
+    return name == "num_labels" or ("class" in name and _CLASS_COUNT_ATTRIBUTE.fullmatch(name) is not None)
+
+
 def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
     if arrays.class_names is not None:
         setattr(root, _ATTRIBUTE, (arrays.class_names, (*arrays.class_tensor_names,)))

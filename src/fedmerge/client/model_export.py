@@ -1,0 +1,98 @@
+"""Writes a version to a directory for a member's stores, and verifies such a directory."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from fedmerge.client.evidence import read_signed_manifests
+from fedmerge.client.versions import Version
+from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError
+from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.file_locks import lock_descriptor
+from fedmerge.formats.files import commit_file, create_directory, replace_file
+from fedmerge.formats.model_export import (
+    DESCRIPTION_NAME,
+    EVIDENCE_NAME,
+    MODEL_CONFIG_NAME,
+    ModelExport,
+)
+from fedmerge.formats.model_file import ModelArrays
+
+if TYPE_CHECKING:
+    from fedmerge.client.base import BaseClient
+
+_STAGING_PREFIX = ".fedmerge-staging-"
+
+
+@contextmanager
+def stage_export(directory: Path) -> Iterator[Path]:
+    """Yield an empty directory on the same file system, after deleting those of killed processes."""
+    if directory.exists() and not directory.is_dir():
+        raise InvalidInputError("invalid_output", f"The output path {directory} is not a directory.")
+    create_directory(directory)
+    with ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        lock_descriptor(descriptor, directory)
+        for path in directory.glob(f"{_STAGING_PREFIX}*"):
+            shutil.rmtree(path)
+        with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as staging_directory:
+            yield Path(staging_directory)
+
+
+def commit_export(staging_directory: Path, directory: Path, export: ModelExport) -> ModelExport:
+    """Replace an earlier export by the staged files, and no other file.
+
+    The description moves before them, so an interrupted export fails verification and can be repeated.
+    """
+    files = {path.name: compute_file_digest(path) for path in sorted(staging_directory.iterdir())}
+    earlier_files = ModelExport.load(directory).files if (directory / DESCRIPTION_NAME).exists() else {}
+    for name in files.keys() - earlier_files.keys():
+        if (path := directory / name).exists() and compute_file_digest(path) != files[name]:
+            raise ConflictError(
+                "output_exists", f"{path} is not part of an earlier export; choose another directory."
+            )
+    export = export.model_copy(update={"files": files})
+    for name in earlier_files.keys() - files.keys():
+        (directory / name).unlink(missing_ok=True)
+    with replace_file(directory / DESCRIPTION_NAME, 0o666) as file:
+        file.write(f"{export.model_dump_json(indent=1)}\n".encode())
+    for name in files:
+        with (staging_directory / name).open("rb") as file:
+            commit_file(file.fileno(), staging_directory / name, directory / name)
+    return export
+
+
+def verify_export(client: "BaseClient", directory: Path, expected: Version | int | None) -> Version:
+    """Compare the files with the description, and the description with what the cluster has published."""
+    export = ModelExport.load(directory)
+    export.check_files(directory)
+    model_path = directory / export.model_file
+    version = client.verify_model(model_path, export.version if expected is None else expected)
+    manifests = read_signed_manifests(directory / EVIDENCE_NAME, client.credentials.unlabeled_certificate)
+    if all(manifest.digest != export.manifest_digest for manifest in manifests):
+        message = (
+            f"No statement in {directory / EVIDENCE_NAME} signs the manifest of version {export.version}."
+        )
+        raise IntegrityError("invalid_signature", message)
+    revision = client.get_training_config(revision=export.training_config_revision)
+    model = ModelArrays.load(model_path)
+    published_values = {
+        "manifest_digest": client.get_version(export.version).manifest.digest,
+        "refitted_by": version.refitted_by,
+        "class_names": model.apply_catalog(client.get_spec() if export.class_names else None).class_names,
+        "training_config": revision.config,
+        # The export adds the class names to the model's configuration.
+        "files": export.files
+        | {a.name: a.digest for a in revision.attachments if a.name != MODEL_CONFIG_NAME},
+    }
+    for field, value in published_values.items():
+        if getattr(export, field) != value:
+            message = (
+                f"{field} in {directory / DESCRIPTION_NAME} differs from what the cluster has published."
+            )
+            raise IntegrityError("digest_mismatch", message)
+    return version

@@ -1,0 +1,94 @@
+"""Exports a version for a member's stores, without changing the member's model or its round."""
+
+import logging
+import shutil
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from fedmerge.client import Version
+from fedmerge.client.evidence import write_evidence
+from fedmerge.client.model_export import commit_export, stage_export
+from fedmerge.errors import ConflictError
+from fedmerge.formats.model_export import EVIDENCE_NAME, MODEL_NAME, ModelExport, UnknownThreshold
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.spec import ModelSpec
+from fedmerge.torch.data.batches import Batch, LabeledBatches
+from fedmerge.torch.member.reviewer import VersionReviewer
+from fedmerge.torch.model.pretrained import write_pretrained_files
+from fedmerge.torch.model.state import isolate_model, load_model, unwrap_model
+from fedmerge.torch.unknown_threshold import measure_threshold, read_unknown_batches
+
+logger = logging.getLogger("fedmerge")
+
+
+@dataclass(frozen=True)
+class ModelExporter:
+    reviewer: VersionReviewer
+    unknown_loader: Iterable[Any] | None
+    rejection_rate: float
+
+    def export_version(self, version: Version, directory: Path) -> ModelExport:
+        client = self.reviewer.client
+        if version.status == "withdrawn":
+            raise ConflictError(
+                "version_withdrawn", f"Version {version.number} is withdrawn; export another."
+            )
+        spec, revision = client.get_spec(), client.get_training_config(version=version)
+        refitted_by = version.refitted_by if version.is_refitted else None
+        with stage_export(directory) as staging_directory:
+            shutil.copyfile(model_path := client.download_model(version), staging_directory / MODEL_NAME)
+            arrays = ModelArrays.load(model_path).apply_catalog(spec)
+            threshold = self._measure_threshold(spec, arrays)
+            client.download_attachments(staging_directory, revision)
+            with unwrap_model(self.reviewer.trainer.model) as root:
+                model_name = write_pretrained_files(root, arrays, staging_directory)
+            numbers = [version.number] if refitted_by is None else [version.number, refitted_by]
+            write_evidence(
+                staging_directory / EVIDENCE_NAME, [client.get_signed_manifest(n) for n in numbers]
+            )
+            retired_names = {*arrays.retired_class_names, *spec.retired_class_names}
+            export = ModelExport(
+                federation=client.federation,
+                version=version.number,
+                refitted_by=refitted_by,
+                status=version.status,
+                manifest_digest=version.manifest.digest,
+                model_file=model_name,
+                class_names=arrays.class_names,
+                retired_class_names=tuple(n for n in arrays.class_names or () if n in retired_names),
+                training_config_revision=revision.revision,
+                training_config=revision.config,
+                unknown_threshold=threshold,
+            )
+            export = commit_export(staging_directory, directory, export)
+        logger.info("Exported version %d to %s.", version.number, directory)
+        return export
+
+    def _measure_threshold(self, spec: ModelSpec, arrays: ModelArrays) -> UnknownThreshold | None:
+        trainer, loader, unpack_batch = (
+            self.reviewer.trainer,
+            self.reviewer.validation_loader,
+            self.reviewer.unpack_batch,
+        )
+        if trainer.loss_function is not None:
+            return None
+        threshold = None
+        if loader is not None:
+            with isolate_model(trainer.model, loader) as root:
+                load_model(root, arrays)  # The rows of classes that are newer than the version stay.
+                known: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
+                if mapping := trainer.map_classes(spec.replace_retired_classes(arrays.retired_class_names)):
+                    known = mapping.map_batches(known)
+                unknown = None
+                if self.unknown_loader is not None:
+                    unknown = read_unknown_batches(root, self.unknown_loader, unpack_batch)
+                class_count = None if arrays.class_names is None else len(arrays.class_names)
+                threshold = measure_threshold(root, known, unknown, class_count, self.rejection_rate)
+        if threshold is None:
+            logger.warning(
+                "The export has no threshold for unknown products. It needs a validation_loader with samples "
+                "of the version's classes."
+            )
+        return threshold
