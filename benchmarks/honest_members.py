@@ -20,7 +20,7 @@ from benchmarks.quality.merging import MergeStrategy
 from benchmarks.quality.settings import create_tuned_run, use_adamw, use_sgd
 from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import Task
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from tests.scenario.plan import draw_plan
 from tests.scenario.task import Recognizer, draw_samples
 

@@ -18,8 +18,9 @@ import fedmerge.torch
 from benchmarks.quality.baselines import average_states
 from benchmarks.quality.merging import convert_to_arrays
 from examples.other_tasks import TASKS, train_model
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.rounds.in_memory import MergedRound, merge_round
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 
 MEMBER_COUNT = 6
 ROUND_COUNT = 4

@@ -7,9 +7,10 @@ import fedmerge
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
 from benchmarks.quality.training import count_drawn_labels
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.rounds.in_memory import MergedRound, merge_round
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT, NewerVersion, RoundTrainer, StartingPoint
+from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.recipe import Recipe
 
 LOADER_BATCH_SIZE = 128

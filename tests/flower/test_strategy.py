@@ -19,8 +19,8 @@ from examples.flower_app import task
 from fedmerge.client.noise_seed import derive_noise_seed
 from fedmerge.flower import Member, MergeStrategy, records
 from fedmerge.formats.mean_step import MeanStep
+from fedmerge.member.drift import DriftState
 from fedmerge.merge.permutation import permute_tensor
-from fedmerge.torch.member.drift import DriftState
 
 
 @pytest.fixture(autouse=True)

@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import torch
 
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from tests.properties.checks import check_seed
 
 

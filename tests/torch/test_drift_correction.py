@@ -12,8 +12,8 @@ import fedmerge.torch
 from fedmerge.formats.mean_step import MeanStep, quantize_change
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from fedmerge.member.drift import DriftState
 from fedmerge.torch import recipe
-from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import convert_to_numpy
 

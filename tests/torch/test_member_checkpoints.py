@@ -8,7 +8,7 @@ import pytest
 import torch
 
 import fedmerge
-from fedmerge.torch.member.state import MemberState
+from fedmerge.member.state import MemberState
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
 from tests.torch.stream_training import (

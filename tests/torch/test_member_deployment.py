@@ -204,7 +204,7 @@ def test_cached_version_loads_while_the_cluster_is_down(start_cluster, tmp_path,
     alliance.operator.roll_back(1)
     alliance.create_member(1, class_names=CLASS_NAMES)[0].load_version(0)  # It learns of the withdrawal.
     cluster.kill(*cluster.nodes)
-    monkeypatch.setattr("fedmerge.torch.member.offline._PROBE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr("fedmerge.member.offline._PROBE_TIMEOUT_SECONDS", 0.1)
     monkeypatch.setattr("fedmerge.client.transport._MIN_FAILOVER_SECONDS", 0.1)
 
     def create_member(index):

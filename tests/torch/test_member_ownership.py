@@ -13,7 +13,7 @@ import torch
 
 import fedmerge
 import fedmerge.torch
-from fedmerge.torch.member import ownership
+from fedmerge.member import ownership
 from tests.torch.stream_training import CLASS_NAMES, CatalogFederation, Stream, TrainingProcess, create_model
 
 BATCHES = list(Stream([[0, 1, 2, 3]] * 2))

@@ -6,7 +6,7 @@ import pytest
 from torch.distributed.checkpoint import state_dict as checkpoint
 
 from fedmerge.formats.update_schema import STEP_COUNT_KEY
-from fedmerge.torch.member.drift import DriftState
+from fedmerge.member.drift import DriftState
 from tests.torch.stream_training import CatalogFederation, Stream, TrainingProcess
 
 

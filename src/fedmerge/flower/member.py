@@ -20,10 +20,11 @@ from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.member.drift import DriftState
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.torch.data.batches import BatchUnpacker
-from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.ranks import RankGroup
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT, StartingPoint
+from fedmerge.torch.member.trainer import StartingPoint
 from fedmerge.torch.member.training import LocalTraining, RoundSettings
 from fedmerge.torch.model.losses import LossFunction
 

@@ -13,6 +13,8 @@ SKETCH_COLUMN_COUNT = 64
 INPUT_RANK = 31
 OUTPUT_RANK = 32
 MAX_FULL_RANK_OUTPUT_COUNT = 1024
+# Rows per Kronecker factor, over all samples. Layers with more output positions use a random subset.
+MAX_FACTOR_ROW_COUNT = 2**17
 MIN_RELATIVE_EIGENVALUE = 1e-6
 
 Converter = Callable[[Any], Any]

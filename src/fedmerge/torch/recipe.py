@@ -25,6 +25,8 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.settings import is_extrapolating_merge
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.member.recipe import CORRECTION_DECAY, MARGIN, MAX_GRADIENT_NORM, PRIOR_OFFSET, ROUND_MOMENTUM
+from fedmerge.member.recipe import select_margin as select_margin
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts
 from fedmerge.torch.model.modes import use_training_mode
@@ -38,14 +40,9 @@ from fedmerge.torch.model.state import (
     unwrap_model,
 )
 
-PRIOR_OFFSET = 0.1
 # Smoothing shrinks the features against a calibrated classifier in every round. At 0.02 it cost up to 13
 # points, and gained on no task; see journal/design/extrapolation.md.
 LABEL_SMOOTHING = 0.0
-MARGIN = 2.0
-MAX_GRADIENT_NORM = 2.0
-ROUND_MOMENTUM = 0.5
-CORRECTION_DECAY = 0.9
 
 
 @dataclass(frozen=True)
@@ -83,11 +80,6 @@ def compute_log_prior(class_counts: ArrayLike | Tensor, offset: float = PRIOR_OF
     """
     log_prior = torch.from_numpy(importance.compute_log_prior(convert_class_counts(class_counts), offset))
     return log_prior.to(class_counts.device) if isinstance(class_counts, Tensor) else log_prior
-
-
-def select_margin(spec: ModelSpec, margin: float = MARGIN) -> float:
-    """Return ``margin`` for a model with BatchNorm. In others it only enlarges the weights, so return 0."""
-    return margin if any(layer.kind == "batch_norm" for layer in spec.layers) else 0.0
 
 
 def compute_loss(

@@ -25,8 +25,6 @@ from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update import Update, encode_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
-    INPUT_MEAN_KEY,
-    INPUT_SCALE_KEY,
     WEIGHT_PREFIX,
     require_class_names,
     validate_model_entries,
@@ -336,11 +334,7 @@ class _UpdateBuilder:
             if collector is not None and features is not None:
                 collector.add_uniform_batch(batch, features)
         sample_count = sample.total_count if sample_count is None else sample_count
-        importance_arrays = estimator.compute_arrays()
-        if scale := input_scale.compute_scale():
-            importance_arrays[INPUT_SCALE_KEY] = np.array(scale, np.float32)
-        if mean := input_scale.compute_mean():
-            importance_arrays[INPUT_MEAN_KEY] = np.array(mean, np.float32)
+        importance_arrays = estimator.compute_arrays() | input_scale.compute_arrays()
         if collector is not None:
             missing_counts = collector.finish_uniform_sample()
             if counts is not None:

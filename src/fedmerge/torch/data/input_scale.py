@@ -1,25 +1,23 @@
 """Measures the scale of a member's inputs, which shows a missing or repeated normalisation."""
 
 import math
-import statistics
 from collections.abc import Sequence
 
 import torch
 from torch import Tensor
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.importance.input_scale import MIN_VALUE_COUNT, InputStatistics
 
-_MIN_VALUE_COUNT = 16  # The deviation of fewer values depends on the sample's class.
 _MAX_IMAGE_RATIO = 2.5
 _MAX_OTHER_RATIO = 30.0  # The merge rejects an update beyond this ratio.
 
 
-class InputScale:
+class InputScale(InputStatistics):
     """The median, over the samples, of the standard deviation within the model's largest input tensor."""
 
     def __init__(self) -> None:
-        self._deviations: list[float] = []
-        self._means: list[float] = []
+        super().__init__()
         self._has_images = False
 
     def add_batch(self, tensors: Sequence[Tensor]) -> None:
@@ -27,19 +25,10 @@ class InputScale:
         dense = [item for item in tensors if item.layout == torch.strided and not item.is_nested]
         size = max((item.numel() for item in dense), default=0)
         largest = [item for item in dense if item.numel() == size and item.is_floating_point()]
-        if len(largest) == 1 and size and math.prod(largest[0].shape[1:]) >= _MIN_VALUE_COUNT:
+        if len(largest) == 1 and size and math.prod(largest[0].shape[1:]) >= MIN_VALUE_COUNT:
             self._has_images = largest[0].ndim >= 4
             samples = largest[0].detach().flatten(1).float()
-            self._deviations += filter(math.isfinite, samples.std(1).tolist())
-            self._means += filter(math.isfinite, samples.mean(1).tolist())
-
-    def compute_scale(self) -> float | None:
-        return statistics.median(self._deviations or [0.0]) or None
-
-    def compute_mean(self) -> float | None:
-        """Return the median of the samples' means, or None if it is within the scale of 0."""
-        mean = statistics.median(self._means or [0.0])
-        return mean if abs(mean) > (self.compute_scale() or math.inf) else None
+            self.add_moments(samples.std(1).tolist(), samples.mean(1).tolist())
 
     def check_scale(self, expected_scale: float | None) -> None:
         """Refuse inputs that are far from ``expected_scale``, the ``input_scale`` of the base's manifest."""

@@ -15,6 +15,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import FISHER_PREFIX, list_weighted_names
 from fedmerge.importance import KroneckerFactors, compute_probe
+from fedmerge.importance.factors import MAX_FACTOR_ROW_COUNT
 from fedmerge.torch.data.batches import Batch
 from fedmerge.torch.importance.classification import validate_targets
 from fedmerge.torch.importance.classifier_fisher import sum_squared_gradients
@@ -35,8 +36,6 @@ from fedmerge.torch.model.state import convert_to_numpy
 # Elements of per-sample gradients that exist at once: they fit a CPU's cache, or saturate a GPU.
 _CPU_CHUNK_ELEMENT_COUNT = 2**20
 _GPU_CHUNK_ELEMENT_COUNT = 2**26
-# Rows per Kronecker factor, over all samples. Layers with more output positions use a random subset.
-MAX_FACTOR_ROW_COUNT = 2**17
 # Single-sample passes that only frozen parameters need, such as a backbone's interpolated position table.
 _MAX_FROZEN_PASS_COUNT = 64
 

@@ -26,6 +26,10 @@ from fedmerge.formats.reference import has_large_backbone
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
+from fedmerge.member.drift import DriftState
+from fedmerge.member.instructions import Instructions
+from fedmerge.member.offline import CachedVersion, OfflineVersions
+from fedmerge.member.state import MemberState
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch.augmentation import jitter_colors
 from fedmerge.torch.comparison import VersionComparison
@@ -35,17 +39,13 @@ from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
-from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.exporter import ModelExporter
-from fedmerge.torch.member.instructions import Instructions
 from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
-from fedmerge.torch.member.offline import CachedVersion, OfflineVersions
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
 from fedmerge.torch.member.reviewer import VersionReviewer
 from fedmerge.torch.member.scoring import prepare_baseline
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
-from fedmerge.torch.member.state import MemberState
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
 from fedmerge.torch.member.training import CurrentRound, LocalTraining, RoundSettings
 from fedmerge.torch.member.training_data import NamedCounts

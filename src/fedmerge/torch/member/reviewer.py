@@ -14,6 +14,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
+from fedmerge.member.reports import select_scored_classes
 from fedmerge.rounds.review.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
 from fedmerge.torch.comparison import VersionComparison
 from fedmerge.torch.data.batches import BatchUnpacker, LabeledBatches
@@ -40,12 +41,6 @@ class _FirstBatches:
         return islice(self.loader, _TRAINING_BATCH_COUNT)
 
 
-def _combine_retired_classes(spec: ModelSpec, version_spec: ModelSpec) -> ModelSpec | None:
-    """Return ``spec`` with the retired classes of ``version_spec`` too, or None if no class stays active."""
-    names = {*spec.retired_class_names, *version_spec.retired_class_names} & {*(spec.class_names or ())}
-    return None if names and len(names) == spec.class_count else spec.replace_retired_classes(names)
-
-
 @dataclass(frozen=True)
 class VersionReviewer:
     """A report overwrites the trainer's model. ``own_update`` is the member's last update, if any.
@@ -67,8 +62,7 @@ class VersionReviewer:
         version = self.client.get_latest_version()
         if version is None or self.validation_loader is None:
             return version
-        current_spec, own_score = self.client.get_spec(), None
-        spec = _combine_retired_classes(current_spec, self.client.get_spec(version.manifest.spec_digest))
+        (spec, suffix), own_score = select_scored_classes(self.client, version), None
         if spec is None or self._has_only_ignored_samples(spec, self.validation_loader):
             logger.warning(
                 "Version %d gets no report: validation_loader has only samples of classes that are retired "
@@ -76,8 +70,6 @@ class VersionReviewer:
                 version.number,
             )
             return version
-        # The cluster compares two reports by the current spec and the metric, so other classes need a suffix.
-        suffix = "" if spec.digest == current_spec.digest else f"_{spec.digest[-16:]}"
         score_model = partial(
             self._score_model, spec, self.validation_loader, self.compute_prior, metric_suffix=suffix
         )

@@ -26,8 +26,8 @@ from fedmerge.formats.update_schema import (
     can_fit_classifier,
     require_class_names,
 )
+from fedmerge.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
-from fedmerge.torch.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_label_hook
 from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
@@ -49,9 +49,6 @@ from fedmerge.torch.model.state import (
 from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model, select_margin
 from fedmerge.torch.update_base import NumberedVersion
 from fedmerge.torch.updates import create_update
-
-LARGE_DISCOUNT = 0.25
-"""A member resets its correction if the merge gave its update at most this weight factor."""
 
 _ABSENT_LOG_PRIOR = -1e4
 """Excludes a class from the softmax. With -inf, the loss of an ignored label could be NaN."""

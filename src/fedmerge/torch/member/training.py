@@ -21,13 +21,13 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
+from fedmerge.member.drift import DriftState
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
-from fedmerge.torch.member.drift import DriftState
 from fedmerge.torch.member.dry_run import DryRun
 from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.progress import ProgressTracker

@@ -18,8 +18,8 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.training_config import TrainingConfig
+from fedmerge.member.instructions import Instructions
 from fedmerge.protocol.messages import VersionStatus
-from fedmerge.torch.member.instructions import Instructions
 
 logger = logging.getLogger("fedmerge")
 

@@ -26,10 +26,10 @@ from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.formats.update import Update
+from fedmerge.member.drift import DriftState
+from fedmerge.member.ownership import Ownership, acquire_ownership
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.protocol.messages import Receipt
-from fedmerge.torch.member.drift import DriftState
-from fedmerge.torch.member.ownership import Ownership, acquire_ownership
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT
 
 logger = logging.getLogger("fedmerge")
 
