@@ -1,4 +1,4 @@
-"""Trains one perceptron on the same batches with PyTorch members, JAX members and both, on a local cluster."""
+"""Trains one perceptron on the same batches with PyTorch, JAX and mixed members, on a local cluster."""
 
 import argparse
 import tempfile

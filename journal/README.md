@@ -62,6 +62,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Running a member's model without changing or misreading it](design/model-isolation.md)
 - [A finished training always becomes an update](design/training-is-never-lost.md)
 - [Personalisation](design/personalization.md)
+- [The training configuration, exports and read-only tokens](design/shipping.md)
+- [Members in JAX and Keras](design/jax-members.md)
 - [Which version production gets](design/production-version.md)
 - [SDK failover: health probes instead of read timeouts](design/client-failover.md)
 - [Single operations: start-up, downloads and the model cache](design/client-operations.md)

@@ -7,11 +7,12 @@ import torch
 from torch import nn
 
 from fedmerge import Update
+from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.merge.permutation import permute_tensor
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 from fedmerge.rounds.in_memory import MergedRound, merge_round
 from fedmerge.torch import create_update, derive_spec, load_model
-from fedmerge.torch.member.trainer import LARGE_DISCOUNT, RoundTrainer, StartingPoint
+from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.merge.alignment_support import create_permutations
 from tests.properties.plan import BATCH_SIZE
