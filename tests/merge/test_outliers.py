@@ -77,11 +77,9 @@ def compute_factors_in_all_orders(updates):
     """Return the weight factors of ``updates``, with one row per order of the merge's inputs.
 
     Distinct sample counts of one size class set the order. Digests would break ties, and depend on the BLAS.
-    Above four updates, the orders are the rotations and their reverses, which give each update every index.
     """
-    rows, counts = [], list(range(1000, 1000 + len(updates)))
-    rotations = [order[i:] + order[:i] for order in (counts, counts[::-1]) for i in range(len(counts))]
-    for sample_counts in itertools.permutations(counts) if len(counts) <= 4 else rotations:
+    rows = []
+    for sample_counts in itertools.permutations(range(1000, 1000 + len(updates))):
         inputs = [
             Update(update.arrays, sample_count, update.base_version)
             for update, sample_count in zip(updates, sample_counts, strict=True)
