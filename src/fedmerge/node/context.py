@@ -102,6 +102,7 @@ class NodeContext:
             _PLAN_CACHE_BYTES, _PLAN_LIFETIME_SECONDS, UploadPlan.estimate_memory_bytes
         )
         self._plans_in_use = WeakValueDictionary[tuple[str, str], UploadPlan]()
+        self._latest_plan_rounds: dict[str, int] = {}  # By federation.
 
     async def get_upload_plan(self, federation_name: str, upload_id: str) -> UploadPlan:
         key = (federation_name, upload_id)
@@ -159,6 +160,10 @@ class NodeContext:
             uploads.read_upload(self.repository, federation_name, upload_id),
             self.read_descriptor(federation_name, upload_id),
         )
+        if upload.round > self._latest_plan_rounds.get(federation_name, 0):
+            self._latest_plan_rounds[federation_name] = upload.round
+            # A plan keeps its spec in memory, beyond the limit of the specs' cache.
+            self._plan_cache.evict_entries(lambda key: key[0] == federation_name)
         spec = await self.get_spec(federation_name, federation.get_upload_spec_digest(upload))
         return plan_upload(
             upload_id, spec, descriptor, placement_seed=federation_name, member_index=upload.member_index

@@ -44,7 +44,10 @@ class SizeBoundedCache(Generic[_Key, _Value]):
 
     async def close(self) -> None:
         await cancel_tasks(self._loads.values())
-        for key in list(self._entries):
+        self.evict_entries(lambda _: True)
+
+    def evict_entries(self, is_selected: Callable[[_Key], bool]) -> None:
+        for key in list(filter(is_selected, self._entries)):
             self._evict_entry(key)
 
     def _finish_load(self, key: _Key, task: asyncio.Task[tuple[_Value, bool]]) -> None:
