@@ -15,7 +15,7 @@ from tests.archive.support import (
     wait_for_archive_error,
     wait_until_archived,
 )
-from tests.end_to_end.test_deletion import list_stored_ids
+from tests.end_to_end.test_deletion import list_keys, list_stored_ids
 from tests.end_to_end.test_retention import FINE_TUNING, run_fine_tuning_round
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
@@ -52,6 +52,7 @@ def test_offloaded_versions_download_replay_and_survive_the_loss_of_all_disks(
     # The inputs of eight merges, and at least one model.
     wait_until(lambda: len(list_stored_ids(cluster)) < len(object_ids) - 16, "the offloading")
 
+    wait_until(lambda: len(list_keys(cluster, "/descriptors/")) == 2, "only the kept inputs' descriptors")
     assert download_digests(federation, versions, tmp_path / "first-state") == digests
     assert [operator.replay_on_cluster(version.number) for version in versions] == digests
     config = ("--config", cluster.operator_config_path)
@@ -110,7 +111,8 @@ def test_only_verified_objects_leave_and_the_policy_brings_them_back(directory_u
     ]
 
 
-def test_erasure_prune_and_repair_reach_offloaded_inputs(directory_url, start_cluster, tmp_path):
+@pytest.mark.parametrize("lost_name", ["0", "1"], ids=["tensors", "descriptor"])
+def test_erasure_prune_and_repair_reach_offloaded_inputs(directory_url, start_cluster, tmp_path, lost_name):
     cluster, directory = start_cluster(node_count=2), tmp_path / "off site" / "objects"
     federation = start_federation(cluster, tmp_path, 3, quorum=2)
     operator, updates = federation.operator, [federation.create_update(seed) for seed in range(3)]
@@ -124,14 +126,14 @@ def test_erasure_prune_and_repair_reach_offloaded_inputs(directory_url, start_cl
     wait_for_object_count(cluster, 5)
     damaged, erased, pruned = (directory / receipt.upload_id for receipt in receipts)
 
-    (damaged / "0").unlink()
+    (damaged / lost_name).unlink()
     assert_command_fails("archive_corrupt", "write again: 1", *create_arguments(cluster, "verify"))
     wait_until(lambda: list_alert_messages(cluster, "data_unavailable"), "the alert")
     updates[0].save(tmp_path / "update")
     run_json_command(
         "cluster", "repair", "--from-file", tmp_path / "update", "--config", cluster.operator_config_path
     )
-    wait_until((damaged / "0").exists, "the repair of the archive")
+    wait_until((damaged / lost_name).exists, "the repair of the archive")
     wait_for_object_count(cluster, 5)
     assert operator.replay_on_cluster(first.number) == first.model_digest
 

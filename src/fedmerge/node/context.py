@@ -23,6 +23,7 @@ from fedmerge.node.boot_record import BootRecord
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.descriptors import read_descriptor
 from fedmerge.node.executor import ClusterExecutor
 from fedmerge.node.monitoring.counters import NodeCounters
 from fedmerge.node.spec_store import SpecStore
@@ -115,12 +116,7 @@ class NodeContext:
         return await self._plan_cache.get_or_load(key, load_plan)
 
     async def read_descriptor(self, federation_name: str, upload_id: str) -> UpdateDescriptor:
-        descriptor = await self.repository.read_record(
-            FederationKeys(federation_name).get_descriptor_key(upload_id)
-        )
-        if descriptor is None:
-            raise NotFoundError("object_deleted", f"The data of upload {upload_id} was deleted.")
-        return descriptor
+        return await read_descriptor(self.repository, self.storage, federation_name, upload_id)
 
     def list_node_urls(self, names: list[str]) -> tuple[str, ...]:
         return tuple(node.url for node in map(self.membership.get_node, names) if node is not None)

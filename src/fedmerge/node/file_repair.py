@@ -11,10 +11,11 @@ import numpy as np
 
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.digest import compute_file_digest
-from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.formats.layout import MAX_CHUNK_BYTES, ChunkLayout, plan_chunks
 from fedmerge.formats.tensor_file import get_array_bytes, read_tensor_file
 from fedmerge.formats.update import Update
 from fedmerge.node.context import NodeContext
+from fedmerge.node.descriptors import encode_descriptor_chunk
 from fedmerge.protocol.node_messages import REPAIR_SPEC_KEY, FileRepair, RepairedObject
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, Upload, Version
@@ -23,7 +24,6 @@ from fedmerge.rounds.specs import get_spec_record_key
 from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.service import StorageService, owner_deletion_key
-from fedmerge.storage.upload_plan import UploadPlan
 
 
 async def repair_objects(node: NodeContext, path: Path) -> FileRepair:
@@ -108,15 +108,20 @@ async def _restore_file(storage: StorageService, record: StoredObject, content: 
 async def _repair_uploads(
     node: NodeContext, federation: Federation, update: Update
 ) -> AsyncIterator[RepairedObject]:
-    def read_payload(plan: UploadPlan, index: int) -> memoryview:
-        return memoryview(b"".join(block.get_bytes(update.arrays) for block in plan.layouts[index].blocks))
+    """The file's descriptor replaces the stored one, which can be among the lost chunks."""
+
+    def read_payload(layouts: tuple[ChunkLayout, ...], index: int) -> memoryview:
+        if index == len(layouts):
+            return encode_descriptor_chunk(update.describe())
+        return memoryview(b"".join(block.get_bytes(update.arrays) for block in layouts[index].blocks))
 
     uploads = await node.repository.list_records(FederationKeys(federation.name).upload_prefix, Upload)
     for upload in (upload for upload in uploads.values() if upload.digest == update.digest):
         try:
-            plan = await node.get_upload_plan(federation.name, upload.upload_id)
+            await node.storage.get_object(upload.upload_id)  # Only an accepted update matches its spec.
+            spec = await node.get_spec(federation.name, federation.get_upload_spec_digest(upload))
             count = await node.storage.reimporter.restore_chunks(
-                upload.upload_id, partial(read_payload, plan)
+                upload.upload_id, partial(read_payload, plan_chunks(spec, update.describe().entries))
             )
         except NotFoundError:
             continue

@@ -98,21 +98,29 @@ async def change_object(
     await _replace_object(store, object_id, guards, lambda record: record.model_copy(update=changes))
 
 
-async def offload_object(store: MetadataStore, verified: StoredObject, guard: Guard) -> None:
-    """Make the nodes delete their replicas of an object that its archive has intact."""
+async def offload_object(
+    store: MetadataStore, verified: StoredObject, guard: Guard, writes: Sequence[Write] = ()
+) -> None:
+    """Make the nodes delete their replicas of an object that its archive has intact.
+
+    ``verified`` may add a descriptor chunk to the record. ``writes`` are part of the same commit.
+    """
 
     def remove_replicas(record: StoredObject) -> StoredObject:
+        if len(record.chunks) > len(verified.chunks):  # ``verified`` precedes another coordinator's commit.
+            return record
         return StoredObject(
             object_id=record.object_id,
-            chunks=record.chunks,
-            replicas=((),) * len(record.chunks),
+            chunks=verified.chunks,
+            replicas=((),) * len(verified.chunks),
             disk_ids={},
             replacement_id=record.replacement_id,
             archive_id=verified.archive_id,
             is_offloaded=True,
+            has_descriptor_chunk=verified.has_descriptor_chunk,
         )
 
-    await _replace_object(store, verified.object_id, [guard], remove_replicas)
+    await _replace_object(store, verified.object_id, [guard], remove_replicas, writes)
 
 
 async def recall_object(store: MetadataStore, object_id: str) -> None:
@@ -125,12 +133,15 @@ async def _replace_object(
     object_id: str,
     guards: Sequence[Guard],
     change: Callable[[StoredObject], StoredObject],
+    writes: Sequence[Write] = (),
 ) -> None:
     for _ in range(_MAX_CHANGE_ATTEMPT_COUNT):
         record, revision = await read_entry(store, object_id)
         unchanged = KeyUnchanged(OBJECT_PREFIX + object_id, revision)
         changed = change(record)
-        if changed == record or await store.commit([unchanged, *guards], build_object_writes(changed)):
+        if changed == record or await store.commit(
+            [unchanged, *guards], [*build_object_writes(changed), *writes]
+        ):
             return
     raise UnavailableError("transaction_conflict", f"The record of object {object_id} keeps changing.")
 

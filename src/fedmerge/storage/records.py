@@ -50,6 +50,7 @@ class StoredObject(StoredRecord):
     ``replaced_disk_indices`` lists the chunks that were found nowhere, but can be on a holder's earlier disk.
     ``replacement_id`` names an object with the whole file whose ``FileLayout`` starts in this one.
     ``archive_id`` names the off-site archive that has all chunks. With ``is_offloaded``, no node keeps them.
+    With ``has_descriptor_chunk``, the last chunk is the upload's descriptor, which the metadata store lacks.
 
     An object with ``sources`` and ``extents`` is *composed* from a ``FileLayout``. It has neither a record
     nor replicas of its own, and a read assembles its chunks from those of the sources.
@@ -66,6 +67,7 @@ class StoredObject(StoredRecord):
     replacement_id: ObjectId | None = Field(default=None, exclude_if=operator.not_)
     archive_id: str | None = Field(default=None, exclude_if=operator.not_)
     is_offloaded: bool = Field(default=False, exclude_if=operator.not_)
+    has_descriptor_chunk: bool = Field(default=False, exclude_if=operator.not_)
     sources: tuple["StoredObject", ...] = Field(default=(), exclude_if=operator.not_)
     extents: tuple[FileExtent, ...] = Field(default=(), exclude_if=operator.not_)
 

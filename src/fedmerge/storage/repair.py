@@ -66,6 +66,7 @@ def build_repaired_record(
         replicas=tuple(replicas),
         replacement_id=recorded.replacement_id,
         archive_id=recorded.archive_id,
+        has_descriptor_chunk=recorded.has_descriptor_chunk,
         disk_ids={name: disk_ids[name] for name in kept_names},
         generations={name: generations[name] for name in kept_names if name in generations},
         missing_indices=tuple(

@@ -49,7 +49,7 @@ class UpdateFile:
                 self._extents.append((file_offset, chunk_offset + block.offset, block.size))
             chunk_offset += layout.size
         self._extents.sort()
-        self.size = len(self._header) + stored_object.size
+        self.size = len(self._header) + chunk_offset
 
     async def iterate_range(self, start: int, stop: int) -> AsyncIterator[memoryview]:
         if start < len(self._header):

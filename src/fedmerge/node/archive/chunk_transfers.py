@@ -61,6 +61,16 @@ class ChunkTransfers:
         await run_for_each(verify_chunk, range(len(stored_object.chunks)), _CHUNK_CONCURRENCY)
         return [outcome for outcome in outcomes if outcome.problem]
 
+    async def write_chunk(
+        self, archive_id: str, stored_object: StoredObject, index: int, payload: memoryview
+    ) -> None:
+        """Archive a chunk that no node holds, and read it back. Raise ``NotFoundError`` after a deletion."""
+        archive, record = await self._storage.archive_source.open_archive(archive_id)
+        await archive.check_identity(record.identity)
+        await self._write_unless_deleted(archive, stored_object.object_id, index, payload)
+        if problem := await _find_problem(archive, stored_object, index):
+            raise IntegrityError("archive_corrupt", problem)
+
     async def _request_chunk(
         self, archive_id: str, stored_object: StoredObject, is_verification: bool, index: int
     ) -> ChunkOutcome:
@@ -103,14 +113,19 @@ class ChunkTransfers:
             if problem is None:
                 raise
             return ChunkOutcome(problem=problem, is_intact=False)
-        await archive.write_file(format_chunk_name(request.object_id, request.index), payload)
-        try:
-            await self._storage.get_object(request.object_id)
-        except NotFoundError:  # The coordinator's deletion may have preceded the write.
-            await archive.delete_object(request.object_id)
-            raise
+        await self._write_unless_deleted(archive, request.object_id, request.index, payload)
         is_intact = problem is None or await _find_problem(archive, stored_object, request.index) is None
         return ChunkOutcome(problem=problem, is_intact=is_intact)
+
+    async def _write_unless_deleted(
+        self, archive: Archive, object_id: str, index: int, payload: memoryview
+    ) -> None:
+        await archive.write_file(format_chunk_name(object_id, index), payload)
+        try:
+            await self._storage.get_object(object_id)
+        except NotFoundError:  # The coordinator's deletion may have preceded the write.
+            await archive.delete_object(object_id)
+            raise
 
 
 async def _find_problem(archive: Archive, stored_object: StoredObject, index: int) -> str | None:

@@ -3,15 +3,21 @@
 Both directions follow the present policy, so a rollback or a higher limit brings objects back to the nodes.
 """
 
+import asyncio
 from contextlib import suppress
 
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError
-from fedmerge.metadata.store import Guard
+from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
+from fedmerge.metadata.store import Delete, Guard
 from fedmerge.node.context import NodeContext
+from fedmerge.node.descriptors import encode_descriptor_chunk
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.removal.expired_objects import ExpiredObjectFinder, ObjectSets
 from fedmerge.storage.object_index import CatalogMirror, offload_object, recall_object
 from fedmerge.storage.records import StoredObject
+from fedmerge.storage.replica_file import describe_chunk
 
 _OBJECT_CONCURRENCY = 2
 
@@ -71,5 +77,23 @@ class Offloader:
         for outcome in await self._node.archive_transfers.verify_object(self._archive_id, stored_object):
             if not outcome.is_intact:
                 raise IntegrityError("archive_corrupt", str(outcome.problem))
-        if stored_object.object_id in (await self._find_objects()).expired_ids:
-            await offload_object(self._store, stored_object, self._guard)
+        object_id, writes = stored_object.object_id, []
+        if name := self._finder.find_federation_name(object_id):
+            key = FederationKeys(name).get_descriptor_key(object_id)
+            if descriptor := await self._node.repository.read_record(key):
+                stored_object = await self._archive_descriptor(stored_object, descriptor)
+                writes = [Delete(key.path)] if stored_object.has_descriptor_chunk else []
+        if object_id in (await self._find_objects()).expired_ids:
+            await offload_object(self._store, stored_object, self._guard, writes)
+
+    async def _archive_descriptor(
+        self, stored_object: StoredObject, descriptor: UpdateDescriptor
+    ) -> StoredObject:
+        """Write and verify the descriptor's chunk, and return the record that includes it."""
+        payload = await asyncio.to_thread(encode_descriptor_chunk, descriptor)
+        if len(payload) > MAX_CHUNK_BYTES:
+            return stored_object
+        chunks = (*stored_object.chunks, describe_chunk(payload, (len(payload),)))
+        extended = stored_object.model_copy(update={"chunks": chunks, "has_descriptor_chunk": True})
+        await self._node.archive_transfers.write_chunk(self._archive_id, extended, len(chunks) - 1, payload)
+        return extended

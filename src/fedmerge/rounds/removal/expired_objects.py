@@ -33,6 +33,12 @@ class ExpiredObjectFinder:
             result.expired_ids.update(expired_ids)
         return result
 
+    def find_federation_name(self, expired_id: str) -> str | None:
+        """Return the federation of an object that the last ``find_objects`` has listed as expired."""
+        return next(
+            (name for name, (_, _, sets) in self._results.items() if expired_id in sets.expired_ids), None
+        )
+
     async def _find_federation_objects(self, name: str) -> ObjectSets:
         federation = await self._repository.find_federation(name)
         retention = await self._repository.read_record(get_retention_key(name))
