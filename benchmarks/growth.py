@@ -8,6 +8,7 @@ rounds before round 50 with the last ones. docs/operator/retention.md has the fi
 
 import argparse
 import asyncio
+import base64
 import json
 import logging
 import os
@@ -17,19 +18,22 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from statistics import median
+from statistics import fmean, median
 
 import psutil
 
 from fedmerge import Client, create_mlp_spec
 from fedmerge.client.cache import MIN_UNUSED_SECONDS
 from fedmerge.cluster.etcd.process import get_member_directory
+from fedmerge.concurrency import run_for_each
 from fedmerge.metadata.commit_log import DATABASE_NAME
+from fedmerge.metadata.keys import LEASE_PATH
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
 from fedmerge.storage.object_index import CatalogMirror, is_tombstone
+from tests.archive.support import run_archive_command
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.cluster import FaultCluster
 from tests.support.federations import start_federation
@@ -38,6 +42,15 @@ from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 _SAMPLE_COUNT = 5  # The median of this many rounds is one figure, because resident memory fluctuates.
 _STOCKED_FRACTION = 0.15
 _CHANGED_FRACTION = 0.005 / 4  # Of the catalog, per round.
+_KEPT_INPUT_COUNT = 4
+_RAFT_SNAPSHOT_ENTRY_COUNT = 10_000
+_EXEMPT_KINDS = {
+    "versions": "manifests",
+    "uploads": "receipts",
+    "receipts": "receipts",
+    "specs": "catalog",
+    "spec-records": "catalog",
+}
 
 
 def parse_arguments(arguments=None):
@@ -51,6 +64,7 @@ def parse_arguments(arguments=None):
     add("--classes", type=int, default=1600)
     add("--layers", type=int, default=1, help="hidden layers")
     add("--width", type=int, default=32)
+    add("--archive", action="store_true", help="offload to an archive in the output directory")
     return parser.parse_args(arguments)
 
 
@@ -65,14 +79,16 @@ async def measure_metadata(cluster):
         for entry in (await store.list_prefix("")).entries:
             parts = entry.key.split("/")
             kind = "tombstones" if is_tombstone(entry) else parts[2 if parts[0] == "federation-data" else 0]
-            sizes[f"metadata/{kind}"] += len(entry.key) + len(entry.value)
+            names = ("metadata", f"metadata/{_EXEMPT_KINDS.get(kind, 'other')}")
+            for name in names if kind in _EXEMPT_KINDS else (*names, f"metadata/other/{kind}"):
+                sizes[name] += len(entry.key) + len(entry.value)
     return sizes
 
 
 def measure_cluster(cluster, state_directory):
     """Return bytes: those of the chunks and the records in total, and the others per node or member."""
     sizes, node_count = asyncio.run(measure_metadata(cluster)), len(cluster.nodes)
-    for name, node in cluster.nodes.items():
+    for node in cluster.nodes.values():
         etcd_directory = get_member_directory(node.config) / "member"
         sizes["chunks"] += measure_files(node.config.data_directory.glob("chunks/chunks/*"))
         node_sizes = {
@@ -81,16 +97,39 @@ def measure_cluster(cluster, state_directory):
             "commit log": measure_files(node.config_path.parent.rglob(f"{DATABASE_NAME}*")),
             "node memory": psutil.Process(node.pid).memory_info().rss,
         }
-        if etcd := cluster.find_etcd_process(name):
-            memory = etcd.memory_info()
-            node_sizes["etcd memory"] = memory.rss - memory.shared  # Without the mapped database.
+        node_sizes["node disk"] = measure_files(node.config_path.parent.rglob("*")) - measure_files(
+            node.config_path.parent.rglob("*.log")
+        )
         sizes.update({key: size / node_count for key, size in node_sizes.items()})
     for path in state_directory.glob("*/*/*"):
         sizes[f"member/{path.name}"] += measure_files([path, *path.rglob("*")])
     return sizes
 
 
-async def is_policy_applied(cluster, name):
+async def measure_idle_etcd_memory(cluster):
+    """Return a voter's mean resident bytes between two rounds, without its mapped database.
+
+    etcd keeps 5,000 to 15,000 log entries in memory, and the lease's renewals write that many in an hour.
+    Transactions whose comparison fails replace the entries in the same way, and change no record.
+    """
+    key, config = base64.b64encode(LEASE_PATH.encode()).decode(), cluster.nodes["node-1"].config
+    request = {
+        "compare": [{"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}],
+        "success": [{"request_put": {"key": key, "value": base64.b64encode(bytes(150)).decode()}}],
+    }
+    processes, samples = list(filter(None, map(cluster.find_etcd_process, cluster.nodes))), []
+    async with config.create_etcd_gateway() as gateway:
+
+        async def append_entry(index):
+            assert not (await gateway.call("/v3/kv/txn", request)).get("succeeded")
+            if index >= 3 * _RAFT_SNAPSHOT_ENTRY_COUNT and index % 100 == 0:
+                samples.extend(info.rss - info.shared for info in (item.memory_info() for item in processes))
+
+        await run_for_each(append_entry, range(4 * _RAFT_SNAPSHOT_ENTRY_COUNT), 8)
+    return fmean(samples)
+
+
+async def is_policy_applied(cluster, name, has_archive):
     """Whether the coordinator has cleaned up after the last round, and the nodes have deleted the chunks."""
     async with cluster.nodes["node-1"].config.create_store() as store:
         repository, mirror = Repository(store, time.time), CatalogMirror(store)
@@ -98,8 +137,12 @@ async def is_policy_applied(cluster, name):
         cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
         retention = await read_retention(repository, name)
         await mirror.refresh()
+        descriptors = await store.list_prefix(FederationKeys(name).get_descriptor_key("").path)
     directories = [node.config.data_directory / "chunks/chunks" for node in cluster.nodes.values()]
     stored_ids = {path.stem for directory in directories for path in directory.iterdir()}
+    if has_archive:
+        kept_count = _KEPT_INPUT_COUNT * len(federation.members)
+        return len(descriptors.entries) == kept_count and stored_ids == mirror.entries.keys()
     return (
         cursor.compacted_version == federation.latest_version.number - retention.keep_inputs
         and retention.oldest_kept_version == retention.find_oldest_recent_version(federation)
@@ -136,7 +179,7 @@ def run_member_round(client, spec, active_names, number):
 
 def run_year(arguments):
     """Return the sizes at ``--first-round`` and at the last round."""
-    directory, samples = arguments.output_directory, {}
+    directory, samples, etcd_memory = arguments.output_directory, {}, []
     active_names = list(create_class_names(arguments.classes))
     widths = (*[arguments.width] * (arguments.layers + 1), arguments.classes)
     change_count = max(round(_CHANGED_FRACTION * arguments.classes), 1)
@@ -149,7 +192,9 @@ def run_year(arguments):
             cluster, directory, arguments.members, spec=spec, max_rounds_per_week=arguments.rounds + 1
         )
         operator, state_directory = federation.operator, directory / "state/member-00"
-        operator.change_retention(keep_inputs=4, keep_versions=12)
+        operator.change_retention(keep_inputs=_KEPT_INPUT_COUNT, keep_versions=12)
+        if arguments.archive:
+            run_archive_command(cluster, "configure", (directory / "archive").absolute().as_uri())
         clients = [
             Client(
                 path,
@@ -171,13 +216,19 @@ def run_year(arguments):
             age_cached_files(directory / "state")
             asyncio.run(compact_history(cluster))
             if any(0 <= stop - number < _SAMPLE_COUNT for stop in stops):
-                wait_until(lambda: asyncio.run(is_policy_applied(cluster, federation.name)), "the clean-up")
+                wait_until(
+                    lambda: asyncio.run(is_policy_applied(cluster, federation.name, arguments.archive)),
+                    "the clean-up",
+                )
                 samples[number] = measure_cluster(cluster, state_directory)
+                samples[number]["latest model"] = clients[0].download_model(number).stat().st_size
                 print(f"Round {number}: {json.dumps(samples[number])}", flush=True)
-        latest = operator.get_version(arguments.rounds)
-        assert operator.replay_on_cluster(latest.number) == latest.model_digest
+            if number in stops:
+                etcd_memory.append(asyncio.run(measure_idle_etcd_memory(cluster)))
+        for number in (1, arguments.rounds) if arguments.archive else (arguments.rounds,):
+            assert operator.replay_on_cluster(number) == operator.get_version(number).model_digest
     keys = sorted({key for sample in samples.values() for key in sample})
-    return {
+    return {"etcd memory": etcd_memory} | {
         key: [median(samples[stop - index][key] for index in range(_SAMPLE_COUNT)) for stop in stops]
         for key in keys
     }
