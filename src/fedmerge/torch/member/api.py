@@ -40,6 +40,7 @@ from fedmerge.torch.data.sharding import Sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.collectives import allow_all_reduce
 from fedmerge.torch.member.exporter import ModelExporter
+from fedmerge.torch.member.label_logits import LogitHook
 from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.recording import adopt_sample_directories
@@ -294,6 +295,13 @@ class Member:
         A batch of vectors (N, D) has no colours, and is returned unchanged.
         """
         return inputs if isinstance(inputs, Tensor) and inputs.ndim == 2 else jitter_colors(inputs)
+
+    def adapt_logits(self) -> LogitHook | None:
+        """Make the logits follow the member's labels, and give the loop's own cross-entropy the recipe.
+
+        It lasts until the next ``start_round`` or ``load_version``. With ``loss_function``, it does nothing.
+        """
+        return self._training.adapt_logits()
 
     def compute_loss(self, logits: Any, labels: Tensor, *, label_smoothing: float | None = None) -> Tensor:
         """Return the recipe's loss of the model's output, for the member's own label indices.

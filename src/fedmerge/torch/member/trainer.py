@@ -29,6 +29,7 @@ from fedmerge.formats.update_schema import (
 from fedmerge.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.torch.data.class_mapping import ClassMapping, parse_label_names
 from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_label_hook
+from fedmerge.torch.member.label_logits import remove_logit_hooks
 from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.rebasing import rebase_model
@@ -161,6 +162,7 @@ class RoundTrainer:
     def _load_rows(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
         self._round = self.hooks.schedule = None
         remove_label_hook(self.model)
+        remove_logit_hooks(self.model)
         if source is None and spec.class_names is not None:  # The member's own initial rows have no class.
             source = {
                 name: array[: spec.class_count] if name in spec.class_tensor_names else array

@@ -29,6 +29,7 @@ from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.dry_run import DryRun
+from fedmerge.torch.member.label_logits import LogitHook, RecipeLoss, add_logit_hook
 from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.ranks import RankGroup
@@ -86,6 +87,7 @@ class _Round:
     rank_count: int
     is_checked: bool = False
     has_computed_loss: bool = False
+    logit_hook: LogitHook | None = None
 
 
 class LocalTraining:
@@ -221,6 +223,8 @@ class LocalTraining:
     def end_round(self) -> None:
         if self._round is not None:
             self._data.stop_recording()
+            if (hook := self._round.logit_hook) and hook.loss:
+                hook.loss.is_active = False
         self._round = None
 
     def _refuse_ignored_data(self, spec: ModelSpec) -> None:
@@ -246,7 +250,21 @@ class LocalTraining:
         attach_progress(optimizers, self._get_progress, self._restore_progress)
         self._has_optimizer = True
 
+    def adapt_logits(self) -> LogitHook | None:
+        if (current := self._round) is None:
+            raise InvalidInputError("round_not_started", "Call start_round before adapt_logits.")
+        if current.logit_hook is None and self.source.has_labels:
+            self._has_read_rows, mapping = True, self.trainer.map_classes(current.start.spec)
+            loss = RecipeLoss(self._compute_row_loss, mapping)
+            current.logit_hook = add_logit_hook(self._model, current.start.spec, mapping, loss)
+        return current.logit_hook
+
     def compute_loss(self, logits: Any, labels: Tensor, label_smoothing: float | None = None) -> Tensor:
+        if self._round is not None and (hook := self._round.logit_hook) and hook.loss:
+            logits = hook.loss.restore_rows(extract_logits(logits))
+        return self._compute_row_loss(logits, labels, label_smoothing)
+
+    def _compute_row_loss(self, logits: Any, labels: Tensor, label_smoothing: float | None) -> Tensor:
         if self._round is not None and self.source.has_labels and extract_logits(logits).requires_grad:
             self._round.has_computed_loss = True
             torch.compiler.disable(self._count_batch)(extract_logits(logits), labels)

@@ -28,12 +28,12 @@ def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
         setattr(root, _ATTRIBUTE, (arrays.class_names, (*arrays.class_tensor_names,)))
         head = arrays.class_tensor_names.head
         setattr(root, _HEAD_ATTRIBUTE, head and head.model_dump_json())
-        _update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
+        update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
     elif hasattr(root, _ATTRIBUTE):
         delattr(root, _ATTRIBUTE)
 
 
-def _update_label_attributes(root: nn.Module, names: RowNames, weight_name: str) -> None:
+def update_label_attributes(root: nn.Module, names: RowNames, weight_name: str) -> None:
     """Update the description of the logits in the transformers and timm models around the classifier."""
     path = weight_name.split(".")
     for depth in range(len(path)):

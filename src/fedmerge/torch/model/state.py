@@ -181,6 +181,8 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
                     "unsupported_model",
                     f"The buffers of observer {name!r} have no shape yet; run one batch after prepare_qat.",
                 )
+            if module._forward_hooks:  # The member's own passes need the logits of the whole catalog.
+                stack.enter_context(suspend_hooks(module, "fedmerge.torch.member.label_logits"))
             if "opacus" in sys.modules:  # Its backward hooks fail in eval mode.
                 stack.enter_context(suspend_hooks(module, "opacus"))
         device = get_first_parameter(root).device

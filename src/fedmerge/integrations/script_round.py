@@ -1,0 +1,109 @@
+"""A round around one run of a training library, as both callbacks need it."""
+
+import logging
+import os
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+from torch import nn
+
+from fedmerge.client import Client
+from fedmerge.errors import InvalidInputError
+from fedmerge.integrations.model_copies import ModelCopies, restore_label_order
+from fedmerge.protocol.messages import Receipt
+from fedmerge.torch import Member
+from fedmerge.torch.member.label_logits import LogitHook
+from fedmerge.torch.member.training import CurrentRound
+
+logger = logging.getLogger("fedmerge")
+
+MemberSource = str | os.PathLike[str] | Client | Member
+
+
+class ScriptRound:
+    """``options`` are arguments of ``Member``. The script finishes a round that it has started."""
+
+    def __init__(self, config: MemberSource, options: Mapping[str, Any]) -> None:
+        if isinstance(config, Member) and options:
+            raise InvalidInputError(
+                "invalid_argument", f"config is a Member, so pass {', '.join(options)} to that instead."
+            )
+        self.config, self.options = config, dict(options)
+        self.member = config if isinstance(config, Member) else None
+        self.receipt: Receipt | None = None
+        self._owns_round = self._may_have_checkpoint = self._is_checked = False
+        self._copies: ModelCopies | None = None
+        self._hook: LogitHook | None = None
+
+    @property
+    def current(self) -> CurrentRound | None:
+        return None if self.member is None else self.member.current_round
+
+    def create_member(self, model: nn.Module, defaults: Mapping[str, Callable[[], Any]]) -> None:
+        """``defaults`` create the arguments that the library knows, unless ``options`` has them."""
+        if not isinstance(self.config, Member) and not (self.current and self._owns_round):
+            options = {name: create() for name, create in defaults.items() if name not in self.options}
+            config = self.config if self.member is None else self.member.client
+            self.member = Member(config, model, **options, **self.options)
+
+    def start_round(self, holders: Iterable[Any], has_checkpoint: bool) -> None:
+        """``holders`` may keep copies of the model. ``has_checkpoint`` tells that the script would resume."""
+        member = self.member
+        assert member is not None
+        is_repeated = self._owns_round and self.current is not None and has_checkpoint
+        self._copies = ModelCopies(member.model, holders)
+        if self.current is None or (self._owns_round and not is_repeated):
+            member.start_round(restart=not has_checkpoint)
+            self._owns_round, self.receipt = True, None
+        current = self.current
+        assert current is not None
+        self._may_have_checkpoint, self._is_checked = is_repeated or current.is_continued, False
+        self._hook = member.adapt_logits()
+        self._copies.load_starting_point(current)
+
+    def accepts_checkpoint(self, base_name: str | None) -> bool:
+        """Whether a checkpoint that was saved with ``CurrentRound.base_name`` belongs to this round."""
+        return self._may_have_checkpoint and self.current is not None and self.current.base_name == base_name
+
+    def report_checkpoint(self, requested_path: object, selected_path: object) -> None:
+        if requested_path and requested_path != selected_path:
+            logger.warning(
+                "The checkpoint %s belongs to no unfinished round, so the training starts from %s.",
+                requested_path,
+                selected_path or (self.current and self.current.base_name),
+            )
+
+    def attach_optimizers(self, optimizers: Iterable[Any]) -> None:
+        assert self.member is not None
+        for optimizer in optimizers:
+            self.member.attach_optimizer(optimizer)
+
+    def check_first_step(self) -> None:
+        """Call it after each backward pass or optimizer step. Only a round's first call checks."""
+        if self._is_checked or (hook := self._hook) is None or (current := self.current) is None:
+            return
+        if current.mapping is not None and not hook.call_count:
+            raise InvalidInputError(
+                "invalid_labels",
+                "The training step called neither the member's model nor its linear classifier, so its "
+                "logits follow the catalog and not class_names. Call the model's forward method.",
+            )
+        if hook.loss is not None and not hook.loss.call_count:
+            logger.warning(
+                "The training loss applies neither cross_entropy nor log_softmax to the model's unchanged "
+                "logits, so it gets no correction for the member's class mix."
+            )
+        self._is_checked = True
+
+    def finish_round(self) -> None:
+        """Upload the update, and give the script its own classifier back."""
+        assert self.member is not None and self._copies is not None
+        if not self._owns_round or (current := self.current) is None:
+            return
+        try:
+            self.receipt = self.member.finish_round()
+        finally:
+            if self.current is None:  # The update is saved, even if its upload has failed.
+                self._owns_round = False
+                self._copies.restore_label_order(current.mapping)
+                restore_label_order(self.member.model, current.mapping)
