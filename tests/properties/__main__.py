@@ -7,6 +7,7 @@ import argparse
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 import torch
 
@@ -23,7 +24,7 @@ def main():
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     all_factors, round_counts = [], Counter()
     with ProcessPoolExecutor(arguments.processes, initializer=torch.set_num_threads, initargs=(1,)) as pool:
-        for factors, violations in pool.map(check_seed, seeds):
+        for factors, violations in pool.map(partial(check_seed, exempts_rare_changes=True), seeds):
             all_factors += factors
             for name, messages in violations.items():
                 round_counts[name] += len(messages)

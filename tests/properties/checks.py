@@ -7,7 +7,7 @@ MAX_ACCURACY_DEFICIT = 0.1
 MAX_CHANGED_PREDICTION_FRACTION = 0.05
 
 
-def check_seed(seed):
+def check_seed(seed, exempts_rare_changes=False):
     """Return the weight factors of all updates, and a message for each violation, by property name."""
     federation, factors = Federation(draw_plan(seed)), []
     violations = {"rejection": [], "accuracy": [], "permutation": []}
@@ -22,7 +22,7 @@ def check_seed(seed):
         if merged.result is None:
             break
         accuracy = federation.compute_accuracy(merged.result.tensors)
-        mean_accuracy = federation.compute_accuracy(federation.compute_plain_mean(updates))
+        mean_accuracy = federation.compute_mean_accuracy(updates, exempts_rare_changes)
         if accuracy < mean_accuracy - MAX_ACCURACY_DEFICIT:
             violations["accuracy"].append(f"{prefix} accuracy {accuracy:.3f}, plain mean {mean_accuracy:.3f}")
         index = list(updates)[(seed + number - 1) % len(updates)]

@@ -117,11 +117,16 @@ class Federation:
         self.version += 1
         self.rounds[self.version], self.models[self.version] = merged_round, merged_round.result.tensors
 
-    def compute_plain_mean(self, updates):
-        """Return the element-wise mean of the members' models, as far as promise 7 allows it.
+    def compute_mean_accuracy(self, updates, exempts_rare_changes=False):
+        """Return the accuracy of the plain mean, with or without its rare changes, whichever is higher."""
+        options = (True,) if exempts_rare_changes else (True, False)
+        return max(self.compute_accuracy(self.compute_plain_mean(updates, option)) for option in options)
 
-        A member can compute another's change from a mean of two changes. So a backbone parameter that only
-        one or two members changed keeps the base's value.
+    def compute_plain_mean(self, updates, withholds_rare_changes=False):
+        """Return the element-wise mean of the members' models.
+
+        A member can compute another's change from a mean of two changes. With ``withholds_rare_changes``, a
+        backbone parameter that only one or two members changed keeps the base's value, as in a merge.
         """
         models = [copy_model_arrays(self.members[index].model) for index in updates]
         mean = {
@@ -129,7 +134,11 @@ class Federation:
             for name, array in models[0].items()
         }
         bases = [self.models.get(update.base_version) for update in updates.values()]
-        for name, _ in self._model.backbone.named_parameters("backbone") if self.models else ():
+        for name, _ in (
+            self._model.backbone.named_parameters("backbone")
+            if self.models and withholds_rare_changes
+            else ()
+        ):
             pairs = zip(models, bases, strict=True)
             change_count = sum(
                 not base or not np.array_equal(model[name], base[name]) for model, base in pairs

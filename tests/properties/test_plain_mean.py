@@ -9,14 +9,14 @@ from tests.properties.federation import Federation
 from tests.properties.plan import draw_plan
 
 
-def run_rounds(seed, round_count):
+def run_rounds(seed, round_count, exempts_rare_changes=False):
     """Return the federation, and the largest accuracy deficit of a version against its plain mean."""
     torch.set_num_threads(1)
     federation, deficits = Federation(draw_plan(seed)), []
     for _ in range(round_count):
         updates = federation.train_members()
+        mean_accuracy = federation.compute_mean_accuracy(updates, exempts_rare_changes)
         federation.publish_round(federation.merge_updates(updates))
-        mean_accuracy = federation.compute_accuracy(federation.compute_plain_mean(updates))
         deficits.append(mean_accuracy - federation.compute_accuracy(federation.models[federation.version]))
     return federation, max(deficits)
 
@@ -48,6 +48,6 @@ def test_the_reference_inputs_measure_the_classes_of_members_with_a_single_one(s
 
 
 def test_a_withheld_backbone_matches_the_plain_mean_that_promise_7_allows():
-    federation, deficit = run_rounds(60177, 2)
+    federation, deficit = run_rounds(60177, 2, exempts_rare_changes=True)
     assert deficit <= MAX_ACCURACY_DEFICIT
     assert np.array_equal(*(federation.models[version]["backbone.0.weight"] for version in (0, 2)))

@@ -25,7 +25,13 @@ def test_noise_of_small_skewed_samples_withdraws_nothing_and_a_fall_is_never_app
 def test_noise_of_five_small_held_out_sets_withdraws_under_one_percent_of_unchanged_models():
     generator = np.random.default_rng(0)
     histories = [simulate_history(generator, [0.65] * 21, (5, 50, False)) for _ in range(200)]
-    assert sum("withdrawn" in history for history in histories) < 0.01 * sum(map(len, histories))
+    assert sum("withdrawn" in history for history in histories) < 0.0075 * sum(map(len, histories))
+
+
+def test_five_small_held_out_sets_with_stated_counts_withdraw_under_two_per_thousand_unchanged_models():
+    generator = np.random.default_rng(0)
+    histories = [simulate_history(generator, [0.65] * 21, (5, 50, True)) for _ in range(200)]
+    assert sum("withdrawn" in history for history in histories) < 0.002 * sum(map(len, histories))
 
 
 @pytest.mark.parametrize("scale", [1, 100, 1e9])

@@ -222,8 +222,8 @@ def test_loss_of_one_logit_accepts_soft_binary_labels():
 
 
 def test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding():
-    def apply_correction(restart_step):
-        model, trainer, start = create_trainer(torch.bfloat16)
+    def apply_correction(restart_step, dtype=torch.bfloat16):
+        model, trainer, start = create_trainer(dtype)
         trainer.state = create_state(model, 0.01, 0.1 * STEP_COUNT)
         trainer.start_round(start)
         optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
@@ -242,3 +242,11 @@ def test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding(
         spacing = torch.finfo(torch.bfloat16).eps * 2 ** (initial.float().abs() + 0.01).log2().floor()
         assert ((restarted[name].float() - uninterrupted[name].float()).abs() <= spacing).all()
         assert (restarted[name].float() - initial.float()).mean() == pytest.approx(0.01, abs=0.001)
+        # The last step rounds once, and a restart loses one more rounding error.
+        for result, rounding_count in ((uninterrupted, 1), (restarted, 2)):
+            error = (result[name].double() - initial.double() - 0.01).abs()
+            assert (error <= rounding_count * spacing / 2 + 1e-6).all()
+    torch.testing.assert_close(apply_correction(13), restarted, rtol=0, atol=0)
+    torch.testing.assert_close(
+        *(apply_correction(step, torch.float32) for step in (13, None)), rtol=0, atol=0
+    )
