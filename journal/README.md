@@ -27,6 +27,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Classes that a round does not train](design/absent-classes.md)
 - [Keeping a version within 10 points of the plain mean](design/plain-mean-bound.md)
 - [Class means measured on reference inputs](design/reference-inputs.md)
+- [Class statistics of late inputs](design/late-statistics.md)
 - [Class names and catalog growth](design/catalog.md)
 - [Retired classes and class files](design/retired-classes.md)
 - [Publishing the refitted classifier](design/side-outputs.md)

@@ -20,4 +20,6 @@ Version 1 has 57, so a second round that only repeats the first one's updates st
 
 **Cost.** Such a round refits, calibrates and transports nothing.
 
+**Later.** Algorithm 4 [maps the late statistics](../design/late-statistics.md) instead.
+
 **Test.** `test_current_inputs_among_late_ones_do_not_lower_the_accuracy` in `tests/merge/test_trained_networks.py`.

@@ -40,6 +40,14 @@ exclusive classes less: at 7.5 times the rate, one seed lost 6 points and anothe
 **Open.** The update with inverted images is accepted, but has almost no weight. A member with wrong labels whose true classes nobody else
 holds gives the same statistics, and keeping its classes is the first failed attempt. [Keeping only its exclusive classes](label-conflict-loses-exclusive-classes.md) failed too.
 
+**A fourth kind.** In 3,996 rounds on seeds 90000 to 90999, five rounds had a rejection. In three (seeds 90478 and 90824), coupled weight decay left 0.26 to 0.38
+of the base and a poor model, which counted as random weights although the test of the base relation found the base. That rejection now needs a base that the test
+does not find. In the other two, and on seeds 70095 and 81006, training had diverged: the weights moved 2.2 to 83 base norms, and the member's accuracy on its own
+samples fell from over 70% to between 0 and 30%. Those rejections stay. All have inputs of the scale 0.05, so the fitted classifier has a norm of 100 to 3,600.
+
+On seed 91659, the only member that trained the first adapter had 31 times the median activations after it, and was rejected as exploded. That limit now grows with the
+input's largest layer, which has a limit of its own.
+
 **Tests.** The five from `test_an_update_without_a_gain_that_moved_twenty_times_as_far_is_only_discounted` on in `tests/merge/test_outliers.py`, and those on inverted inputs and on seed 5116 in `tests/properties`. The case
 of `test_a_faulty_input_is_rejected_with_its_reason` that rejected a far change without a gain became a bound on its part in the model.
 `tests/end_to_end/test_input_reports.py` now causes its rejections with exploded values, and checks the step on a cluster.

@@ -33,9 +33,13 @@ A version must score no worse than the unaligned merge of what was uploaded. A m
 have to score no worse than the unaligned merge of *each* order, which is the global optimum of the matching, and NP-hard. A canonical order
 before the guard would give up the promise on the uploaded bytes.
 
-**Open.** A frozen tensor pins its units only while it is identical in all inputs. On seed 70040, one member reordered a frozen layer beside
-adapters that had moved far. The matching then moved three units of another input, and the version had 26% instead of 55%. Matching on the
-frozen slices first, where they identify the units, would end that.
+**Third fix.** A frozen tensor pinned its units only while it was identical in all inputs. On seed 70040, one member reordered a frozen layer, and
+the version had 28% instead of 55%. A tensor now also counts as frozen if every input holds the anchor's values in any order, which a checksum
+of the bits rules out for a trained one. The sorted values of each slice then identify its unit, and the assignment only breaks ties.
+
+That made the two backbones of seed 70040 equal, but the loss stayed. It came from the test of the reference inputs: a member with unchanged features
+had no score in the base's order, because "no change" was exact, and the score -4 · 10⁸ in another order, because of float32 rounding. That turned the
+median negative. An error within rounding now counts as exact.
 
 **Failed attempts.** Matching the inputs to each other only if most of them moved many units left 4 rounds. But an unrelated model
 was then fitted to the base so well that the outlier stage missed it. Matching only the ambiguous inputs to the others left 10, and

@@ -378,3 +378,31 @@ def test_units_move_only_among_those_that_a_frozen_tensor_does_not_tell_apart(dt
     found = run_alignment(spec, updates)[0]["layers.0"]
     assert np.array_equal(order[found[1]], found[0])
     assert (model["layers.0.bias"][found] == model["layers.0.bias"]).all()
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+@pytest.mark.parametrize("frozen_names", [["layers.0.weight"], ["layers.0.bias"], ["layers.1.weight"]])
+def test_reordered_frozen_tensor_restores_the_order_of_otherwise_unrelated_inputs(frozen_names, has_base):
+    """The other tensors are 20 times as large, so no distance identifies a unit."""
+    spec, generator = create_mlp_spec([40, 16, 16, 3]), np.random.default_rng(9)
+    base = create_model(spec, generator)
+    base |= {name: base[name] / 20 for name in frozen_names}
+    models = [create_model(spec, generator) | {name: base[name] for name in frozen_names} for _ in range(4)]
+    planted = create_permutations(spec, generator)
+    models[2] = {t.name: permute_tensor(models[2][t.name], t, planted) for t in spec.tensors}
+    updates = [create_update(spec, model, "diagonal", 9 - i, generator) for i, model in enumerate(models)]
+    found = run_alignment(spec, updates, base if has_base else None)[0]
+    for index, model in enumerate(models):
+        permutations = {group: stack[index] for group, stack in found.items()}
+        for name in frozen_names:
+            aligned = permute_tensor(model[name], spec.tensors_by_name[name], permutations)
+            assert np.array_equal(aligned, base[name])
+
+
+def test_units_with_equal_slices_in_a_reordered_frozen_tensor_are_matched_by_the_other_tensors():
+    spec, generator = create_mlp_spec([40, 16, 3]), np.random.default_rng(10)
+    base = create_model(spec, generator)
+    base["layers.0.bias"][:] = np.arange(16) % 3
+    updates, planted = create_permuted_updates(spec, base, "diagonal", 3, generator, noise=0)
+    for order, permutations in zip(run_alignment(spec, updates, base)[0]["layers.0"], planted, strict=True):
+        assert np.array_equal(permutations["layers.0"][order], np.arange(16))

@@ -369,6 +369,12 @@ def test_late_inputs_do_not_lower_the_limit_of_the_current_ones():
     assert_none_is_discounted([*late, *peers], old_bases={0: OldBase(2, BASE)})
 
 
+def test_weight_decay_that_ruins_the_model_is_not_rejected_as_random_weights():
+    options = {"overconfidence": TRAINED_OVERCONFIDENCE}
+    update = train_member(0, start={name: array / 4 for name, array in BASE.items()}, gain=-0.7, **options)
+    assert get_weight_factor(update, train_peers(4, gain=0.1, **options)) > 0
+
+
 def test_weight_decay_is_not_rejected_as_random_weights_without_a_gain():
     start = {name: 0.3 * array for name, array in BASE.items()}
     peers = train_peers(4, step=STEP / 2, importance="diagonal")

@@ -9,7 +9,7 @@ import torch
 from fedmerge import Update
 from fedmerge.client.blinding import blind_update, compute_max_explained_share
 from fedmerge.rounds.in_memory import merge_round
-from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, check_seed
+from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, check_seed, measure_permutation
 from tests.properties.federation import Federation
 from tests.properties.plan import ROUND_COUNT, MemberPlan, draw_plan
 
@@ -50,6 +50,26 @@ def test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_
 
 def test_the_only_member_with_several_classes_and_weight_decay_is_not_rejected():
     assert check_seed(5049)[1]["rejection"] == []
+
+
+@pytest.mark.parametrize("seed", [90478, 90824])
+def test_a_poor_model_whose_base_has_decayed_is_not_rejected_as_random_weights(seed):
+    federation = Federation(draw_plan(seed))
+    for _ in range(2):
+        merged = federation.merge_updates(federation.train_members())
+        assert not any(report.rejection_code for report in merged.reports.values())
+        federation.publish_round(merged)
+
+
+def test_the_only_member_that_trains_the_first_adapter_may_have_large_activations():
+    federation = Federation(draw_plan(91659))
+    reports = federation.merge_updates(federation.train_members()).reports
+    assert not any(report.rejection_code for report in reports.values())
+
+
+def test_a_reordered_frozen_layer_beside_adapters_that_moved_far_keeps_the_predictions():
+    federation = Federation(draw_plan(70040))
+    assert measure_permutation(federation, federation.train_members(), 0) <= MAX_CHANGED_PREDICTION_FRACTION
 
 
 def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():

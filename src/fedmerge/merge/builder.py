@@ -20,6 +20,7 @@ from fedmerge.merge.averaging.components import Component, list_component_reads,
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX, list_classifier_parts
 from fedmerge.merge.classifier.coverage import build_coverage_tasks
+from fedmerge.merge.classifier.late_statistics import build_late_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
@@ -49,7 +50,12 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         alignment = build_alignment(plan, shares, rules.alignment_parameters)
     tasks = [*alignment.tasks, *build_outlier_tasks(plan, alignment, rules.outlier_parameters)]
     tasks += build_coverage_tasks(plan, tasks[-1], rules.classifier_parameters)
-    outlier_key, objective_keys, output_tasks = tasks[-1].key, [], []
+    outliers, measurement = tasks[-1], None
+    if list_measured_inputs(plan) and any(supports_discriminant(plan, c) for c in list_components(plan.spec)):
+        measurement = Measurement(plan, outliers.key, rules.reference_parameters)
+    late_tasks = build_late_tasks(plan, outliers, measurement, rules)
+    tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
+    outlier_key, objective_keys, output_tasks = (outliers, *late_tasks)[-1].key, [], []
     output_keys: dict[str, str] = {}
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
     candidate_keys: dict[str, Sequence[str]] = {}
@@ -60,8 +66,8 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         is_omitted = component.layers and is_omitted_by_all(plan, component.tensor_names)
         if not is_omitted or plan.scored_indices:
             reference_tasks = []
-            if supports_discriminant(plan, component) and list_measured_inputs(plan):
-                reference_tasks = _build_reference_tasks(plan, rules, outlier_key, candidate_keys)
+            if supports_discriminant(plan, component) and measurement:
+                reference_tasks = _build_reference_tasks(measurement, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
             preparer = InputPreparer(plan, rules.parameters, alignment, outlier_key, component, other_names)
             tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
@@ -92,12 +98,11 @@ def _list_model_reads(indices: Sequence[int], component: Component) -> tuple[Ten
 
 
 def _build_reference_tasks(
-    plan: MergePlan, rules: MergeRules, outlier_key: str, candidate_keys: Mapping[str, Sequence[str]]
+    measurement: Measurement, candidate_keys: Mapping[str, Sequence[str]]
 ) -> list[Task]:
     """``candidate_keys`` has the unaligned and any aligned candidate of each merged hidden tensor."""
-    measurement = Measurement(plan, outlier_key, rules.reference_parameters)
     unaligned = {name: keys[:1] for name, keys in candidate_keys.items()}
-    tasks = [*measurement.tasks, *measurement.build_candidate_tasks("unaligned", unaligned)]
+    tasks = measurement.build_candidate_tasks("unaligned", unaligned)
     if unaligned != (aligned := {name: keys[::-1] for name, keys in candidate_keys.items()}):
         tasks += measurement.build_candidate_tasks("aligned", aligned, MOVED_KEY)
     return tasks

@@ -13,13 +13,32 @@ from fedmerge.merge.averaging.late_inputs import rebase_late_inputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.averaging.substituted_rows import SubstitutedRowContext
 from fedmerge.merge.classifier.layer import supports_discriminant
-from fedmerge.merge.graph import MergePlan, TaskContext
+from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.outliers.exclusive_classes import hide_unusable_rows
 from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
 from fedmerge.merge.rare_changes import hide_rare_changes
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 from fedmerge.merge.step import scale_changes
 from fedmerge.merge.subset import SubsetContext, select_inputs
+
+STABLE_FEATURES_KEY = "has_stable_features"
+
+
+def read_accepted_inputs(
+    plan: MergePlan, parameters: AveragingParameters, outliers: Arrays, context: TaskContext
+) -> AlignedInputs:
+    """Return the inputs that the result ``outliers`` accepts, with their shares, as they are stored."""
+    indices = np.flatnonzero(outliers["weight_factors"]).tolist()
+    factors, plan = outliers["weight_factors"][indices].tolist(), select_inputs(plan, indices)
+    return AlignedInputs(
+        SubsetContext(hide_unusable_rows(context, outliers), indices),
+        plan,
+        parameters,
+        normalize_weights([w * f for w, f in zip(compute_size_weights(plan), factors, strict=True)]),
+        [{}] * len(indices),
+        step=float(outliers["step"]),
+        has_stable_features=bool(outliers.get(STABLE_FEATURES_KEY, False)),
+    )
 
 
 class InputPreparer:
@@ -61,19 +80,15 @@ class InputPreparer:
         the base's order if most inputs share another one.
         """
         outliers, indices = context.get_result(self.outlier_key), self._list_accepted_inputs(context)
-        factors, plan = outliers["weight_factors"][indices].tolist(), select_inputs(self.plan, indices)
-        stored = AlignedInputs(
-            SubsetContext(hide_unusable_rows(context, outliers), indices),
-            plan,
-            self._parameters,
-            normalize_weights([w * f for w, f in zip(compute_size_weights(plan), factors, strict=True)]),
-            [self._alignment.read_permutations(context, index, self._groups) for index in indices],
-            step=float(outliers["step"]),
+        factors = outliers["weight_factors"][indices].tolist()
+        stored = replace(
+            read_accepted_inputs(self.plan, self._parameters, outliers, context),
+            permutations=[self._alignment.read_permutations(context, i, self._groups) for i in indices],
         )
         inputs = self._define_term(self._resolve_bases(stored, factors), factors)
         if is_aligned or not any(inputs.permutations):
             return inputs
-        common = find_common_permutations(inputs.permutations) if plan.has_base else {}
+        common = find_common_permutations(inputs.permutations) if self.plan.has_base else {}
         inputs = replace(inputs, context=stored.context, permutations=[common] * len(indices))
         return self._hide_changes(self._resolve_bases(inputs, factors))
 

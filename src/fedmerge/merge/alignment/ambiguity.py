@@ -10,7 +10,12 @@ import numpy as np
 
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_margins
-from fedmerge.merge.alignment.pinning import get_movable_key, get_own_base_index
+from fedmerge.merge.alignment.pinning import (
+    are_units_distinct,
+    get_classes_key,
+    get_movable_key,
+    get_own_base_index,
+)
 from fedmerge.merge.alignment.tasks import AMBIGUITY_KEY, MOVABLE_KEY, Locations, read_permutations
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import gather_units
@@ -24,8 +29,10 @@ def find_ambiguous_units(
     """Return bool ``is_ambiguous`` (inputs, units), for evenly spaced units of the base."""
     units = np.arange(0, step.size, -(-step.size // _SAMPLED_UNIT_COUNT))
     is_ambiguous = np.zeros((len(plan.inputs), units.size), np.bool_)
-    is_movable = context.get_result(MOVABLE_KEY).get(get_movable_key(step.group), ())
-    for index in np.flatnonzero(is_movable).tolist():
+    movable = context.get_result(MOVABLE_KEY)
+    if (key := get_classes_key(step.group)) in movable and are_units_distinct(movable[key]):
+        return {"is_ambiguous": is_ambiguous}
+    for index in np.flatnonzero(movable.get(get_movable_key(step.group), ())).tolist():
         reader, base = (InputReader(context, plan, i) for i in (index, get_own_base_index(plan, index)))
         permutations = read_permutations(context, inputs[index])
         sources = permutations[step.group][units].astype(np.int64)

@@ -73,12 +73,17 @@ def match_group(
     reader: InputReader,
     get_reference: Callable[[str], FlatTensor],
     permutations: Permutations,
-    classes: Array | None = None,
+    classes: tuple[Array, Array] | None = None,
 ) -> Array:
     """Return the permutation of ``step.group`` that minimises Σ (1 + F̂) (w - r)², with the others held.
 
-    With ``classes`` (units,), a unit moves only to the index of a unit of its own class.
+    ``classes`` are those of the input's units and of the reference's. A unit is matched within its class.
     """
+    columns = _invert(permutations.get(step.group, create_identity(step.size)))
+    if classes and not np.array_equal(classes[0], classes[1][columns]):
+        columns[np.argsort(classes[0], kind="stable")] = np.argsort(classes[1], kind="stable")
+    if classes and np.bincount(classes[1]).max() == 1:
+        return _invert(columns)
     terms = []
     for attachment in step.attachments:
         name, stride = attachment.tensor.name, attachment.unit_stride
@@ -99,13 +104,12 @@ def match_group(
             )
         )
     costs = quantize_costs(_compute_costs(step, step.size, terms), step.size)
-    columns = _invert(permutations.get(step.group, create_identity(step.size)))
     if classes is None:
         return _invert(solve_assignment(costs, columns))
-    for number in np.flatnonzero(np.bincount(classes) > 1):
-        units = np.flatnonzero(classes == number)
-        current = np.searchsorted(units, columns[units]).astype(np.int32)
-        columns[units] = units[solve_assignment(costs[np.ix_(units, units)], current)]
+    for number in np.flatnonzero(np.bincount(classes[1]) > 1):
+        units, targets = (np.flatnonzero(item == number) for item in classes)
+        current = np.searchsorted(targets, columns[units]).astype(np.int32)
+        columns[units] = targets[solve_assignment(costs[np.ix_(units, targets)], current)]
     return _invert(columns)
 
 

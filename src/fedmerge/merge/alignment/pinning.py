@@ -1,8 +1,12 @@
 """Decides, before any matching, which inputs keep the order of a group.
 
 A tensor that is identical in every input must be published bit for bit, but matching could
-swap two nearly dead units to suit the next layer. So every input keeps the order of its groups. With
-``align_equal_units``, units whose frozen slices are equal form a class, within which they may still move.
+swap two nearly dead units to suit the next layer. So units whose frozen slices are equal form a class,
+and a unit moves only to an index of its class. That also restores the anchor's order in a frozen tensor
+that a member has reordered, however far the other tensors have moved.
+
+A group's *classes* are an integer array (1, units) if every input has the frozen tensors in one order.
+Otherwise they are (inputs + 1, units), with the anchor in the last row.
 
 The same pass measures the distances that ``separation.py`` needs.
 """
@@ -43,22 +47,18 @@ def get_own_base_index(plan: MergePlan, input_index: int) -> int:
 
 
 def inspect_tensors(plan: MergePlan, tensors: Iterable[TensorSpec], context: TaskContext) -> Arrays:
-    """Return ``classes/<group>`` as (units,), ``trained/<group>``, and ``distances/<group>`` (inputs, units).
+    """Return ``classes/<group>``, ``trained/<group>``, and ``distances/<group>`` (inputs, units).
 
     Units of different classes must not be exchanged. A group is trained if a parameter of it is not frozen.
     The distances are the part that ``tensors`` contribute to each unit's squared distance from the anchor.
     """
     result: Arrays = {}
     for tensor in tensors:
-        is_unchanged = is_omitted_by_all(plan, [tensor.name])
-        is_frozen = is_unchanged or (
-            _is_frozen(plan, tensor, context) and not _is_reordered(plan, tensor, context)
-        )
+        arrays = _read_frozen_arrays(plan, tensor, context)
         for axis, segment in _list_segments(tensor):
             size, key = plan.spec.group_sizes[segment.group], get_classes_key(segment.group)
-            if is_frozen:
-                array = context.read_tensor(BASE_INDEX if is_unchanged else 0, WEIGHT_PREFIX + tensor.name)
-                classes = _classify_units(array, axis, segment, size)
+            if arrays:
+                classes = _classify_units(arrays, axis, segment, size)
                 if classes.any():
                     result[key] = _intersect_classes([classes, result.get(key, classes)])
             elif tensor.has_importance:
@@ -75,8 +75,27 @@ def find_restrictions(step: Step, inspections: Sequence[Arrays]) -> Arrays | Non
     if not partitions:
         return {}
     classes = _intersect_classes(partitions)
+    # Tensors that disagree on an input's order were not reordered by one permutation of this group.
+    classes[(np.sort(classes) != np.sort(classes[-1])).any(axis=1)] = classes[-1]
+    if find_reordered_inputs(classes).any():
+        return {key: classes}
     is_trained = any(f"trained/{step.group}" in inspection for inspection in inspections)
-    return {key: classes} if is_trained and classes.max() < step.size - 1 else None
+    return {key: classes[-1:]} if is_trained and not are_units_distinct(classes) else None
+
+
+def find_reordered_inputs(classes: Array) -> Array:
+    """Return bool (inputs,), or (1,) for all: whether an input's classes are not in the anchor's order."""
+    return np.asarray((classes[: max(len(classes) - 1, 1)] != classes[-1]).any(axis=1))
+
+
+def are_units_distinct(classes: Array) -> bool:
+    """Return whether each unit has its own class, so that the classes determine every permutation."""
+    return bool(np.unique(classes[-1]).size == classes.shape[1])
+
+
+def select_classes(classes: Array, input_index: int) -> tuple[Array, Array]:
+    """Return the class of each unit of an input, and that of each unit of the anchor."""
+    return classes[min(input_index, len(classes) - 1)], classes[-1]
 
 
 def _list_segments(tensor: TensorSpec) -> list[tuple[int, Segment]]:
@@ -112,20 +131,31 @@ def _add_distances(plan: MergePlan, tensor: TensorSpec, context: TaskContext, re
     map_in_parallel(add_input_distances, range(len(plan.inputs)), tensor.element_count)
 
 
-def _is_frozen(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
-    """Return whether all inputs hold the same tensor. A single input is compared with the anchor."""
-    indices = range(len(plan.inputs)) if len(plan.inputs) > 1 else (0, get_anchor_index(plan))
-    arrays = (context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in indices)
-    first = next(arrays)
-    return all(_is_equal(first, array) for array in arrays)
+def _read_frozen_arrays(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> list[Array]:
+    """Return one array for each row of the classes of ``tensor``, or none if it is trained.
+
+    It is frozen if all inputs hold the anchor's values in any order, or several inputs hold the same tensor.
+    """
+
+    def read_array(index: int) -> Array:
+        return context.read_tensor(index, WEIGHT_PREFIX + tensor.name)
+
+    indices, anchor = range(len(plan.inputs)), read_array(get_anchor_index(plan))
+    if is_omitted_by_all(plan, [tensor.name]) or all(_is_equal(anchor, read_array(i)) for i in indices):
+        return [anchor]
+    checksum = _sum_bits(anchor)
+    if all(_sum_bits(read_array(index)) == checksum for index in indices):
+        arrays, values = list(map(read_array, indices)), np.sort(anchor, None)
+        if all(_is_equal(anchor, array) or np.array_equal(np.sort(array, None), values) for array in arrays):
+            return [*arrays, anchor]
+    first = read_array(0)
+    return [first] if len(indices) > 1 and all(_is_equal(first, read_array(i)) for i in indices[1:]) else []
 
 
-def _is_reordered(plan: MergePlan, tensor: TensorSpec, context: TaskContext) -> bool:
-    """Return whether the first input holds the anchor's values in another order."""
-    first, anchor = [
-        context.read_tensor(index, WEIGHT_PREFIX + tensor.name) for index in (0, get_anchor_index(plan))
-    ]
-    return not _is_equal(first, anchor) and np.array_equal(np.sort(first, None), np.sort(anchor, None))
+def _sum_bits(array: Array) -> int:
+    """Return a checksum that does not depend on the order of the elements."""
+    dtype = np.dtype(f"u{array.itemsize}")
+    return int(array.view(dtype).sum(dtype=dtype))
 
 
 def _is_equal(first: Array, second: Array) -> bool:
@@ -133,16 +163,23 @@ def _is_equal(first: Array, second: Array) -> bool:
     return is_prefix_equal and np.array_equal(first, second)
 
 
-def _classify_units(array: Array, axis: int, segment: Segment, unit_count: int) -> Array:
-    """Return (units,) class numbers from 0, which are equal for units with equal slices."""
-    slices = np.moveaxis(array, axis, 0)[segment.offset : segment.offset + unit_count * segment.block_size]
-    units = slices.reshape(unit_count, -1)
+def _classify_units(arrays: Sequence[Array], axis: int, segment: Segment, unit_count: int) -> Array:
+    """Return (arrays, units) class numbers from 0, which are equal for units with equal slices.
+
+    The other axes of several ``arrays`` may be reordered too, so their slices are compared as sorted values.
+    """
+    indices = slice(segment.offset, segment.offset + unit_count * segment.block_size)
+    matrices = (np.moveaxis(array, axis, 0)[indices].reshape(unit_count, -1) for array in arrays)
+    if len(arrays) > 1:
+        return _number_keys(unit for matrix in matrices for unit in np.sort(matrix)).reshape(-1, unit_count)
+    units = next(matrices)
     classes = _number_keys(unit[:_PREFIX_LENGTH] for unit in units)
-    return classes if classes.max() == unit_count - 1 else _number_keys(units)
+    return (classes if classes.max() == unit_count - 1 else _number_keys(units))[None]
 
 
 def _intersect_classes(partitions: Sequence[Array]) -> Array:
-    return _number_keys(np.column_stack(partitions))
+    keys = np.stack(np.broadcast_arrays(*partitions), axis=-1)
+    return _number_keys(keys.reshape(-1, len(partitions))).reshape(keys.shape[:2])
 
 
 def _number_keys(keys: Iterable[Array]) -> Array:

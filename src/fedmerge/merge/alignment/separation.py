@@ -21,6 +21,8 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import InputReader, compute_margins
 from fedmerge.merge.alignment.pinning import (
+    are_units_distinct,
+    find_reordered_inputs,
     find_restrictions,
     get_anchor_index,
     get_classes_key,
@@ -57,6 +59,10 @@ def find_uncertain_units(
     restrictions = find_restrictions(step, inspections)
     if restrictions is None:
         return {}
+    classes = restrictions.get(get_classes_key(step.group))
+    is_reordered = np.zeros(1, np.bool_) if classes is None else find_reordered_inputs(classes)
+    if classes is not None and are_units_distinct(classes):
+        return {"is_movable": is_reordered, **restrictions}
     if step.feature_count < MIN_FEATURE_COUNT:
         return {"is_movable": np.ones(len(plan.inputs), np.bool_), **restrictions}
     distances = np.asarray(sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections))
@@ -65,12 +71,12 @@ def find_uncertain_units(
     )
     is_uncertain = 4 * distances >= separations["squared_separations"]
     counts = is_uncertain.sum(axis=1)
-    is_movable = counts > MAX_UNCERTAIN_FRACTION * step.size
+    is_movable = (counts > MAX_UNCERTAIN_FRACTION * step.size) | is_reordered
     units = {
         f"units/{index}": np.flatnonzero(is_uncertain[index]).astype(np.int32)
         for index in np.flatnonzero((counts > 0) & ~is_movable)
     }
-    return {"is_movable": is_movable, **units, **restrictions} if counts.any() else {}
+    return {"is_movable": is_movable, **units, **restrictions} if units or is_movable.any() else {}
 
 
 def _list_uncertain_units(result: Arrays) -> dict[int, Array]:

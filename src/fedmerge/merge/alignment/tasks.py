@@ -11,7 +11,12 @@ from fedmerge.formats.spec import LayerSpec, TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment.attachments import Step
 from fedmerge.merge.alignment.matching import BaseReader, InputReader, compute_references, match_group
-from fedmerge.merge.alignment.pinning import get_classes_key, get_movable_key, get_own_base_index
+from fedmerge.merge.alignment.pinning import (
+    get_classes_key,
+    get_movable_key,
+    get_own_base_index,
+    select_classes,
+)
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import FlatTensor, flatten_tensor
 from fedmerge.merge.permutation import Permutations, create_identity, is_identity
@@ -87,7 +92,8 @@ class MatchInputs:
                 is_movable = movable.get(get_movable_key(step.group))
                 if is_movable is not None and is_movable[input_index]:
                     classes = context.get_result(self.movable_key).get(get_classes_key(step.group))
-                    permutations[step.group] = match_group(step, reader, get_reference, permutations, classes)
+                    pair = None if classes is None else select_classes(classes, input_index)
+                    permutations[step.group] = match_group(step, reader, get_reference, permutations, pair)
                 if step.group in permutations:
                     result[step.group][row] = permutations[step.group]
         return result

@@ -63,7 +63,7 @@ class AlignedInputs:
     ``part_keys`` name the tasks of the component's parts. With ``has_frozen_weight``, the weight of the
     component's first layer is the same in all matched inputs, and no BatchNorm is folded into it. ``step`` is
     the fraction of every input's change that the merge applies. ``withheld_rows`` marks the rows that keep
-    the base's value, by tensor name.
+    the base's value, by tensor name. With ``has_stable_features``, late inputs' class statistics are current.
     """
 
     context: TaskContext
@@ -76,6 +76,7 @@ class AlignedInputs:
     has_frozen_weight: bool = False
     step: float = 1.0
     withheld_rows: Mapping[str, Array] = field(default_factory=dict)
+    has_stable_features: bool = False
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""

@@ -27,6 +27,7 @@ from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.measurement import (
     MeasuredInput,
     map_base_classes,
+    map_late_statistics,
     map_own_statistics,
     read_measured_inputs,
 )
@@ -42,8 +43,6 @@ from fedmerge.merge.classifier.training_scale import apply_training_scale, compu
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.classifier.unit_rows import fit_unit_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
-
-_MIN_CURRENT_INPUT_COUNT = 3
 
 
 def supports_discriminant(plan: MergePlan, component: Component) -> bool:
@@ -77,10 +76,17 @@ def group_statistics(
     if inputs.has_frozen_weight:
         return []
     members, weight = read_statistics(inputs, layer, parameters), inputs.get_tensor_spec(str(layer.weight))
-    groups = _group_by_features(members)
-    if groups and 4 * sum(member.has_feature_map for member in members) >= 3 * len(members):
+    if inputs.has_stable_features:
+        members = [member._replace(age=0) for member in members]
+    groups = _group_by_features(map_late_statistics(inputs, layer, members))
+    if groups and 4 * sum(item.has_feature_map for item in chain.from_iterable(groups)) >= 3 * len(members):
         return groups
     return _group_by_features([mix_statistics(inputs, weight, member) for member in members])
+
+
+def can_fit_classes(members: list[InputStatistics]) -> bool:
+    """Return whether enough of ``members`` are current to map the statistics of the late ones."""
+    return bool(_group_by_features([member._replace(has_feature_map=True) for member in members]))
 
 
 def _group_by_features(members: list[InputStatistics]) -> list[list[InputStatistics]]:
@@ -98,8 +104,7 @@ def _count_classes(members: list[InputStatistics]) -> int:
 
 def _can_map_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:
     """The ``current`` ones among ``members`` alone give the covariance and the regression for the others."""
-    min_count = min(_MIN_CURRENT_INPUT_COUNT, len(members) - len(current))
-    return len(current) >= min_count and _count_classes(current) >= max(_count_classes(members) / 2, 2)
+    return 2 * len(current) >= len(members) and _count_classes(current) >= max(_count_classes(members) / 2, 2)
 
 
 def correct_classifier(

@@ -19,7 +19,7 @@ from fedmerge.merge.classifier.pooling import InputStatistics, average_means, co
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all
 from fedmerge.merge.reference.regression import Regression
-from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, decode_regressions
+from fedmerge.merge.reference.tasks import LATE_SUFFIX, REGRESSIONS_PREFIX, decode_regressions
 from fedmerge.merge.shares import normalize_weights
 
 _ROOT_DAMPING = 0.001
@@ -38,8 +38,12 @@ def read_measured_inputs(inputs: AlignedInputs, members: Sequence[InputStatistic
 
 
 def map_own_statistics(inputs: AlignedInputs, layer: LayerSpec, measured: MeasuredInput) -> InputStatistics:
-    """Return, in the merged features, the statistics that an input without a base has of its own."""
+    """Return an input's statistics in the features that its regression predicts.
+
+    The regression's sources are the features of those statistics, and then any residuals of a feature map.
+    """
     member, (matrix, offset, residual_covariance) = measured
+    matrix, residuals = matrix[: len(offset)], _map_residuals(inputs, member, matrix[len(offset) :])
     stored = replace(inputs, permutations=[{}] * len(inputs.shares))
     statistics = read_class_statistics(stored, layer, member.input_index)
     roots = [
@@ -50,7 +54,8 @@ def map_own_statistics(inputs: AlignedInputs, layer: LayerSpec, measured: Measur
     factor = Factor(Whitening.from_covariance(covariance, _ROOT_DAMPING).root, np.zeros(len(offset)))
 
     def read_means(selection: slice | Array) -> Array:
-        return np.asarray(multiply_matrices(statistics.read_means(selection), matrix) + offset)
+        shifts = residuals.statistics.read_means(selection)
+        return np.asarray(multiply_matrices(statistics.read_means(selection), matrix) + offset + shifts)
 
     return member._replace(statistics=statistics._replace(read_means=read_means, covariance=factor))
 
@@ -89,17 +94,40 @@ def map_base_classes(
 
 
 def _map_residuals(inputs: AlignedInputs, member: InputStatistics, matrix: Array) -> InputStatistics:
-    """Return the residuals of a member's feature map times ``matrix``, as its class statistics."""
-    index, size, keys = member.input_index, len(matrix), FEATURE_MAP_KEYS
-    # The view applies the step to the residuals, but the regression has measured its effect already.
-    scales = inputs.context.read_tensor(index, keys.residual_scales).astype(np.float32) / inputs.step
+    """Return the residuals of a member's feature map times ``matrix``, as its class statistics.
+
+    ``matrix`` (S, D) has no rows if the member's regression does not use the residuals.
+    """
+    index, size, keys = member.input_index, matrix.shape[1], FEATURE_MAP_KEYS
 
     def read_means(selection: slice | Array) -> Array:
         rows = member.statistics.stored_rows[selection]
+        if not matrix.size:
+            return np.zeros((rows.size, size), np.float32)
+        # The view applies the step to the residuals, but the regression has measured its effect already.
+        scales = (
+            inputs.context.read_tensor(index, keys.residual_scales, rows).astype(np.float32) / inputs.step
+        )
         codes = inputs.context.read_tensor(index, keys.residual_codes, rows)
-        return multiply_matrices(decode_residuals(codes, scales[rows], size), matrix)
+        return multiply_matrices(decode_residuals(codes, scales, size), matrix)
 
     covariance = Factor(np.zeros((0, size), np.float32), np.zeros(size))
     return member._replace(
         statistics=member.statistics._replace(read_means=read_means, covariance=covariance)
     )
+
+
+def map_late_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, members: Sequence[InputStatistics]
+) -> list[InputStatistics]:
+    """Return ``members``, in which those that are late and measured describe the features of the base."""
+    if not any(member.age for member in members) or not read_measured_inputs(inputs, members):
+        return list(members)
+    regressions = decode_regressions(inputs.read_parts(REGRESSIONS_PREFIX))
+    keys = (inputs.plan.inputs[member.input_index].digest + LATE_SUFFIX for member in members)
+    return [
+        map_own_statistics(inputs, layer, (member, regressions[key]))._replace(age=0, has_feature_map=True)
+        if key in regressions
+        else member
+        for member, key in zip(members, keys, strict=True)
+    ]

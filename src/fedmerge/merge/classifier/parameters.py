@@ -23,6 +23,13 @@ class ClassifierParameters:
     missing_class_cost: float = 0.02
     """The accuracy that classes without samples may cost the measured ones, relative to the plain mean."""
 
+    max_stable_squared_move: float = 0.1
+    """Features are stable if training moves the class means by at most this fraction of their variance."""
+    late_majority_step: float = 1 / 2
+    """The step of a round in which late inputs have half of the shares, unless the features are stable."""
+    unmapped_step: float = 1 / 16
+    """The step of a round that fits no classifier because its late inputs' statistics cannot be mapped."""
+
     residual_weight: float = 0.5
     residual_variance_weight: float = 2.0
 

@@ -74,8 +74,9 @@ def estimate_absence_error(
     measured classes as features, because those then keep every feature in use.
     """
     key, root = FEATURE_MAP_KEYS.residual_diagonal, base.whitening.root
-    sums = [sum_floats(inputs.context.read_tensor(member.input_index, key)) for member in members]
-    variance = float(np.median(sums)) * len(root) / dot_all(root, root)
+    indices = [item.input_index for item in members if key in inputs.plan.inputs[item.input_index].keys]
+    sums = [sum_floats(inputs.context.read_tensor(index, key)) for index in indices]
+    variance = float(np.median(sums or [0.0])) * len(root) / dot_all(root, root)
     fraction = min(max(2 - base.measured_classes.size / len(root), 0), 1)
     return parameters.absence_error_weight * fraction * variance
 

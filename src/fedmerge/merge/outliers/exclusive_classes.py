@@ -42,7 +42,7 @@ def find_usable_rows(inputs: AlignedInputs, layer: LayerSpec, indices: Collectio
         rows = np.flatnonzero(~is_described[statistics.classes])
         if rows.size:
             rows = rows[
-                _agrees_with_base(inputs, layer, statistics.classes[rows], statistics.read_means(rows))
+                agrees_with_base(inputs, layer, statistics.classes[rows], statistics.read_means(rows))
             ]
         mask = np.zeros(len(inputs.context.read_tensor(index, CLASS_STATISTIC_KEYS.counts)), bool)
         mask[statistics.stored_rows[rows]] = True
@@ -50,7 +50,7 @@ def find_usable_rows(inputs: AlignedInputs, layer: LayerSpec, indices: Collectio
     return masks
 
 
-def _agrees_with_base(inputs: AlignedInputs, layer: LayerSpec, classes: Array, means: Array) -> Array:
+def agrees_with_base(inputs: AlignedInputs, layer: LayerSpec, classes: Array, means: Array) -> Array:
     """Return whether each of ``classes`` is new to the base, or has the highest logit at its mean."""
 
     def read_rows(name: str) -> Array:

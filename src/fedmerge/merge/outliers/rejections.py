@@ -86,5 +86,7 @@ def find_unrelated_inputs(
         has_failed = is_foreign & _find_collapsed_inputs(measured, parameters)
         return np.asarray(measured.relation.is_absent & is_initialized & (is_untrained | has_failed))
     is_untrained &= measured.relation.orthogonal_norms > ratio * comparison.limits
+    # Weight decay can leave a small multiple of the base and a poor model, but no unrelated weights.
     has_failed = (comparison.has_other_start | is_initialized) & comparison.has_failed
+    has_failed &= ~measured.relation.is_significant
     return np.asarray(comparison.lacks_base & (is_untrained | has_failed | (measured.norms == 0)))

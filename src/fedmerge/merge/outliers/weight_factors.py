@@ -38,7 +38,9 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     typical_magnitudes = _compute_typical_magnitudes(~is_exploded, measured, parameters)
     max_ratios = parameters.max_magnitude_ratio * compute_length_factors(~is_exploded, measured)
     # Honest inputs differ by any ratio in a layer that starts at 0 or is nearly dead.
-    is_exploded |= (measured.magnitudes > max_ratios * np.maximum(typical_magnitudes, 1)).any(axis=0)
+    limits = max_ratios * np.maximum(typical_magnitudes, 1)
+    limits[measured.is_activation] *= _compute_layer_growth(measured, typical_magnitudes)
+    is_exploded |= (measured.magnitudes > limits).any(axis=0)
     is_diverged = find_diverged_inputs(measured, parameters)
     has_label_conflict = (measured.label_excesses > 2) & ~measured.is_unfamiliar
     is_valid = ~(is_exploded | is_diverged | (has_label_conflict & measured.has_matching_classes))
@@ -49,7 +51,8 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     is_replaced = find_replaced_bases(measured, parameters)
     # A classifier's norm follows the scale of its inputs, so only hidden matrices can be replaced.
     is_replaced &= (change_excesses > parameters.fault_ratio) & (measured.standard_norm > 0)
-    is_valid &= ~(is_unrelated | (is_replaced & comparison.has_failed))
+    is_replaced &= comparison.has_failed
+    is_valid &= ~(is_unrelated | is_replaced)
 
     kinds = np.array(
         [Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS, Fault.DIVERGENCE, Fault.INPUTS]
@@ -73,7 +76,7 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
             is_exploded | measured.has_scaled_means,
             has_label_conflict,
             is_unrelated,
-            is_diverged,
+            is_diverged | is_replaced,
             is_unfamiliar,
         ],
         [Fault.NONE, Fault.INPUTS, Fault.NORM, Fault.LABELS, Fault.RANDOM, Fault.DIVERGENCE, Fault.IMAGES],
@@ -177,6 +180,16 @@ def _compute_typical_magnitudes(
         comparable = np.minimum(comparable, parameters.max_magnitude_ratio * np.fmax(medians, 1))
         typical[:, has_age] = np.fmax(typical[:, has_age], comparable)
     return typical
+
+
+def _compute_layer_growth(measured: Measurements, typical_magnitudes: Array) -> Array:
+    """Return each input's largest ratio of a layer's parameters to their typical size, and at least 1.
+
+    A layer that only this input trained enlarges the later activations by as much.
+    """
+    is_layer = ~measured.is_activation & np.isfinite(measured.magnitude_floors)
+    ratios = divide_or_default(measured.magnitudes[is_layer], typical_magnitudes[is_layer], 1.0)
+    return np.asarray(ratios.max(axis=0, initial=1))
 
 
 def _compute_damage_excesses(measured: Measurements, parameters: OutlierParameters) -> Array:

@@ -14,6 +14,8 @@ from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_ma
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 
 _MAX_TESTED_CLASS_COUNT = 1024
+_ROUNDING_ERROR = 2.0**-32
+"""Relative to the squared norm. Features that a member only reordered differ by float32 rounding."""
 
 TEST_KEYS = (CLASS_STATISTIC_KEYS.counts, CLASS_STATISTIC_KEYS.means, *FEATURE_MAP_KEYS)
 """The tensors of an input that this module reads."""
@@ -47,7 +49,7 @@ def fit_regression(sources: Array, targets: Array, ridge: float) -> Regression:
     return Regression(matrix, offset, multiply_by_transpose(residuals) / np.float32(len(residuals)))
 
 
-def _read_feature_map(read_tensor: Callable[..., Array]) -> tuple[Array, Array]:
+def read_feature_map(read_tensor: Callable[..., Array]) -> tuple[Array, Array]:
     """Return float32 T (D, D) and t (D,), with which an input's features are about the base's · T + t."""
     slopes, input_basis, output_basis, offset = (
         read_tensor(key).astype(np.float32) for key in FEATURE_MAP_KEYS[1:5]
@@ -62,7 +64,7 @@ def substitute_feature_map(read_tensor: Callable[..., Array], regression: Regres
 
     The covariance then includes the contribution of e.
     """
-    (matrix, offset), (base_rows, own_rows) = _read_feature_map(read_tensor), np.split(regression.matrix, 2)
+    (matrix, offset), (base_rows, own_rows) = read_feature_map(read_tensor), np.split(regression.matrix, 2)
     root = np.sqrt(read_tensor(FEATURE_MAP_KEYS.residual_diagonal))[:, None] * own_rows
     return Regression(
         np.concatenate([base_rows + multiply_matrices(matrix, own_rows), own_rows]),
@@ -93,7 +95,7 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
     counts, base_means, scales = (
         read_tensor(key, rows).astype(np.float32) for key in (*TEST_KEYS[:2], keys.residual_scales)
     )
-    matrix, offset = _read_feature_map(read_tensor)
+    matrix, offset = read_feature_map(read_tensor)
     size, means = len(offset), multiply_matrices(base_means, matrix) + offset
     means += decode_residuals(read_tensor(keys.residual_codes, rows), scales, size)
 
@@ -105,4 +107,6 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
     center = multiply_matrices(counts[None] / np.float32(sum_floats(counts)), means)
     unchanged = base_means.take(read_tensor(keys.base_units), 1)  # In the input's unit order.
     trivial = [unchanged, center] if np.count_nonzero(counts) > 1 else [unchanged]
-    return 1 - error / (min(map(measure_error, trivial)) or math.nan)
+    trivial_error = min(map(measure_error, trivial))
+    is_exact = trivial_error <= _ROUNDING_ERROR * measure_error(np.zeros_like(center))
+    return math.nan if is_exact else 1 - error / trivial_error

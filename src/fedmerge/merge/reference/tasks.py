@@ -31,13 +31,15 @@ from fedmerge.merge.reference.regression import (
 )
 
 REGRESSIONS_PREFIX = "reference/regressions/"
+LATE_SUFFIX = "-late"
+"""After a late input's digest, it names the regression of the base's features on those of that input."""
 _DECISION_KEY = "reference/decision"
 _SECONDS_PER_PRODUCT = 2e-11
 _TASK_SECONDS = 0.1
 
 
 def list_measured_inputs(plan: MergePlan) -> list[int]:
-    """Return the inputs that get a regression: at least three quarters of the current ones, or none."""
+    """Return the inputs that get a regression; none unless three quarters of the current ones do."""
     backbone = plan.spec.backbone
     if (
         not backbone
@@ -45,17 +47,20 @@ def list_measured_inputs(plan: MergePlan) -> list[int]:
         or is_omitted_by_all(plan, backbone.tensor_names)
     ):
         return []
-    current = [
-        i for i, item in enumerate(plan.inputs) if not item.age and CLASS_STATISTIC_KEYS.means in item.keys
+    described = [
+        index
+        for index, item in enumerate(plan.inputs)
+        if CLASS_STATISTIC_KEYS.means in item.keys and (plan.has_base or not item.age)
     ]
     uploaded_key = _get_uploaded_key(plan)
     indices = [
         index
-        for index in current
-        if (FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys) == plan.has_base
+        for index in described
+        if (FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys) == (plan.get_base_index(index) is not None)
         and (uploaded_key is None or uploaded_key in plan.inputs[index].keys)
     ]
-    return indices if 4 * len(indices) >= 3 * len(current) else []
+    measured_count, count = (sum(not plan.inputs[i].age for i in items) for items in (indices, described))
+    return indices if 4 * measured_count >= 3 * count else []
 
 
 def _get_uploaded_key(plan: MergePlan) -> str | None:
@@ -74,23 +79,31 @@ def decode_regressions(results: Iterable[Arrays]) -> dict[str, Regression]:
 
 
 class Measurement:
-    """``plan`` must have measured inputs. ``tasks`` are those that all candidates share."""
+    """``plan`` must have measured inputs. ``tasks`` are those that all candidates share.
+
+    ``decision_key`` is None if no input has a base, so that nothing can test the reference.
+    """
 
     def __init__(self, plan: MergePlan, outlier_key: str, parameters: ReferenceParameters) -> None:
         assert plan.spec.backbone is not None
         self._plan, self._parameters = plan, parameters
         self._tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, _get_uploaded_key(plan)
         self._indices, self._passes = list_measured_inputs(plan), ForwardPasses(plan, outlier_key)
-        self.tasks, self._condition_key = self._passes.build_shared_tasks(), None
-        probes = []
-        if plan.has_base:
-            probes = [part[0] for part in split_evenly(self._indices, parameters.probe_count)]
-            self.tasks += self._passes.build_tasks(self._list_models([BASE_INDEX, *probes]), None)
+        self.tasks, self.decision_key = self._passes.build_shared_tasks(), None
+        current = [index for index in self._indices if not plan.inputs[index].age]
+        self._base_source = current[0] if self._uploaded_key and current else None
+        testable = [index for index in self._indices if plan.get_base_index(index) is not None]
+        if probes := [part[0] for part in split_evenly(testable, parameters.probe_count)]:
+            self._add_passes([] if self._uploaded_key else self._list_models(probes))
             reads, keys = self._list_feature_sources(probes)
             self.tasks.append(Task(_DECISION_KEY, partial(self._test_reference, probes), reads, keys))
-            self._condition_key = _DECISION_KEY
-        others = self._list_models(index for index in self._indices if index not in probes)
-        self.tasks += self._passes.build_tasks(others, self._condition_key)
+            self.decision_key = _DECISION_KEY
+        models = [BASE_INDEX] if plan.has_base and self._base_source is None else []
+        self._add_passes(models if self._uploaded_key else [*models, *self._list_models(self._indices)])
+
+    def is_accepted(self, context: TaskContext) -> bool:
+        """Return whether the candidates are measured, in a task that depends on any ``decision_key``."""
+        return self.decision_key is None or bool(context.get_result(self.decision_key))
 
     def build_candidate_tasks(
         self, name: str, tensor_keys: Mapping[str, Sequence[str]], condition_key: str | None = None
@@ -99,7 +112,7 @@ class Measurement:
 
         A tensor is that of the first result of its ``tensor_keys`` that is not empty, or else the base's.
         """
-        tasks, conditions = [], tuple(filter(None, [condition_key, self._condition_key]))
+        tasks, conditions = [], tuple(filter(None, [condition_key, self.decision_key]))
         if len(conditions) > 1:
             function = partial(_combine_conditions, conditions)
             tasks.append(
@@ -113,6 +126,9 @@ class Measurement:
         groups = split_evenly(self._indices, round(len(self._indices) * seconds / _TASK_SECONDS))
         for indices in groups:
             reads, keys = self._list_feature_sources(indices)
+            if any(self._plan.inputs[index].age for index in indices):
+                base_reads, base_keys = self._list_base_sources()
+                reads, keys = tuple(dict.fromkeys(reads + base_reads)), tuple(dict.fromkeys(keys + base_keys))
             tasks.append(
                 Task(
                     f"{REGRESSIONS_PREFIX}{name}/{indices[0]}",
@@ -126,26 +142,58 @@ class Measurement:
             )
         return tasks
 
-    def _list_models(self, indices: Iterable[int]) -> dict[str, TensorSources]:
-        return {} if self._uploaded_key else {str(i): dict.fromkeys(self._tensor_names, i) for i in indices}
+    def _list_models(self, indices: Sequence[int]) -> list[int]:
+        """Return the bases that the inputs ``indices`` were trained from, and then ``indices``."""
+        bases = dict.fromkeys(map(self._plan.get_base_index, indices))
+        return [*(index for index in bases if index is not None), *indices]
+
+    def _add_passes(self, indices: Iterable[int]) -> None:
+        """Add a pass for each of the models ``indices`` that has none yet."""
+        models: dict[str, TensorSources] = {
+            str(index): dict.fromkeys(self._tensor_names, index)
+            for index in indices
+            if str(index) not in self._passes.task_keys
+        }
+        self.tasks += self._passes.build_tasks(models, self.decision_key)
+
+    def _list_base_sources(self) -> tuple[tuple[TensorReference, ...], tuple[str, ...]]:
+        """Return the reads and the dependencies of ``_read_base_features``."""
+        if self._base_source is None:
+            return (), tuple(self._passes.task_keys[str(BASE_INDEX)])
+        return (TensorReference(self._base_source, str(self._uploaded_key)),), ()
+
+    def _read_base_features(self, context: TaskContext) -> Array:
+        if self._base_source is None:
+            return self._passes.read_features(context, str(BASE_INDEX))
+        return self._read_features(context, self._base_source)[:, : self._plan.spec.feature_count]
 
     def _list_feature_sources(
         self, indices: Sequence[int]
     ) -> tuple[tuple[TensorReference, ...], tuple[str, ...]]:
         """Return the reads and the dependencies for the features and the feature maps of inputs."""
-        tensor_keys = (*filter(None, [self._uploaded_key]), *(TEST_KEYS if self._plan.has_base else ()))
-        reads = tuple(TensorReference(index, key) for index in indices for key in tensor_keys)
-        blinded = filter(self._may_be_blinded, indices)
-        reads += tuple(
-            TensorReference(i, key) for i in blinded for key in (NOISE_VARIANCE_KEY, *COVARIANCE_KEYS)
+        reads = tuple(
+            TensorReference(index, key)
+            for index in indices
+            for key in (self._uploaded_key, *(TEST_KEYS if self._has_own_base(index) else ()))
+            if key
         )
-        keys = (key for index in (BASE_INDEX, *indices) for key in self._passes.task_keys.get(str(index), ()))
-        return reads, tuple(dict.fromkeys(keys))
+        reads += tuple(TensorReference(i, NOISE_VARIANCE_KEY) for i in filter(self._may_be_blinded, indices))
+        covered = (index for index in indices if self._may_be_blinded(index) or self._is_late_pass(index))
+        reads += tuple(TensorReference(index, key) for index in covered for key in COVARIANCE_KEYS)
+        models = () if self._uploaded_key else self._list_models(indices)
+        return reads, tuple(dict.fromkeys(key for i in models for key in self._passes.task_keys[str(i)]))
+
+    def _has_own_base(self, index: int) -> bool:
+        return self._plan.get_base_index(index) is not None
+
+    def _is_late_pass(self, index: int) -> bool:
+        """Return whether nodes run this input's model, and its base is older than the round's."""
+        return self._plan.inputs[index].age > 0 and not self._uploaded_key
 
     def _may_be_blinded(self, index: int) -> bool:
         """A member computes the features that it uploads before it adds noise."""
         has_noise = NOISE_VARIANCE_KEY in self._plan.inputs[index].keys
-        return has_noise and self._plan.has_base and not self._uploaded_key
+        return has_noise and self._has_own_base(index) and not self._uploaded_key
 
     def _is_blinded(self, context: TaskContext, index: int) -> bool:
         max_variance = self._parameters.max_noise_variance
@@ -155,17 +203,16 @@ class Measurement:
         )
 
     def _read_features(self, context: TaskContext, index: int) -> Array:
-        """Return the float32 features of the base, if there is one, beside those of input ``index``."""
+        """Return the float32 features of input ``index``, after those of its own base if it has one."""
         if self._uploaded_key:
             return context.read_tensor(index, self._uploaded_key).astype(np.float32)
-        indices = [BASE_INDEX, index] if self._plan.has_base else [index]
-        return np.hstack([self._passes.read_features(context, str(item)) for item in indices])
+        return np.hstack([self._passes.read_features(context, str(i)) for i in self._list_models([index])])
 
     def _score_probe(self, context: TaskContext, index: int) -> float:
-        """No feature map describes the effect of blinding noise, so any plausible reference is better."""
+        """No feature map describes blinding noise or a newer base, so any plausible reference is better."""
         read_tensor, features = partial(context.read_tensor, index), self._read_features(context, index)
-        base_features = features[:, : features.shape[1] // 2]
-        if self._is_blinded(context, index) and covers_class_statistics(read_tensor, base_features):
+        needs_reference = self._is_blinded(context, index) or self._is_late_pass(index)
+        if needs_reference and covers_class_statistics(read_tensor, features[:, : features.shape[1] // 2]):
             return 1.0
         return measure_explained_variance(read_tensor, features, self._parameters.ridge)
 
@@ -186,17 +233,32 @@ class Measurement:
         if condition_key and not context.get_result(condition_key):
             return {}
         targets, arrays = self._passes.read_features(context, name), Arrays()
-        ridge = self._parameters.ridge if self._plan.has_base else self._parameters.independent_ridge
         for index in indices:
-            regression = fit_regression(self._read_features(context, index), targets, ridge)
-            weight = self._parameters.residual_variance_weight
-            regression = regression._replace(covariance=weight * regression.covariance)
-            if self._plan.has_base:
-                regression = substitute_feature_map(partial(context.read_tensor, index), regression)
-            if all(np.isfinite(array).all() for array in regression) and regression.matrix.any():
-                digest = self._plan.inputs[index].digest
-                arrays |= {f"{digest}/{field}": array for field, array in regression._asdict().items()}
+            digest = self._plan.inputs[index].digest
+            if self._plan.inputs[index].age:
+                base_features = self._read_base_features(context)
+                regressions = {
+                    digest: self._fit_regression(base_features, targets, self._parameters.ridge),
+                    digest + LATE_SUFFIX: self._fit_input_regression(context, index, base_features),
+                }
+            else:
+                regressions = {digest: self._fit_input_regression(context, index, targets)}
+            if all(all(np.isfinite(a).all() for a in r) and r.matrix.any() for r in regressions.values()):
+                arrays |= {f"{k}/{f}": a for k, r in regressions.items() for f, a in r._asdict().items()}
         return arrays
+
+    def _fit_regression(self, sources: Array, targets: Array, ridge: float) -> Regression:
+        regression = fit_regression(sources, targets, ridge)
+        weight = self._parameters.residual_variance_weight
+        return regression._replace(covariance=weight * regression.covariance)
+
+    def _fit_input_regression(self, context: TaskContext, index: int, targets: Array) -> Regression:
+        """Return a regression on the features of the input's statistics, and on its map's residuals."""
+        features, parameters = self._read_features(context, index), self._parameters
+        if not self._has_own_base(index):
+            return self._fit_regression(features, targets, parameters.independent_ridge)
+        regression = self._fit_regression(features, targets, parameters.ridge)
+        return substitute_feature_map(partial(context.read_tensor, index), regression)
 
 
 def _combine_conditions(keys: Sequence[str], context: TaskContext) -> Arrays:
