@@ -189,6 +189,24 @@ def test_threshold_rejects_the_requested_share_of_new_samples():
     assert (saturated.false_rejection_rate, saturated.false_acceptance_rate) == (0, 0.5)
 
 
+def test_calls_in_the_body_of_the_loop_outlast_an_outage(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    alliance, model = Alliance(partial(start_federation, cluster, tmp_path), tmp_path), create_model()
+    client = fedmerge.Client(alliance.paths[0], retry_timeout_seconds=0.1)
+    member = Member(client, model, create_batches(0), validation_loader=create_batches(5))
+    for _ in member.iterate_rounds(round_count=1):
+        train_model(member, model, create_batches(0))
+        for call in (
+            partial(member.export_model, tmp_path / "store"),
+            member.compare_versions,
+            member.finish_round,
+        ):
+            cluster.kill(*cluster.nodes)
+            cluster.start(*cluster.nodes)  # A start takes longer than the retry timeout.
+            call()
+    assert alliance.operator.get_status().accepted_members == ("member-00",)
+
+
 def test_cached_version_loads_while_the_cluster_is_down(start_cluster, tmp_path, monkeypatch, caplog):
     cluster = start_cluster(node_count=2)
     (attachment := tmp_path / "camera.txt").write_text("gain 2")

@@ -1,6 +1,7 @@
 """A member's whole part in a federation, around its own training loop."""
 
 import logging
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator
 from copy import deepcopy
@@ -9,7 +10,7 @@ from functools import partial
 from itertools import count, islice
 from operator import length_hint
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn, Self
+from typing import Any, NamedTuple, NoReturn, Self, TypeVar
 
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
@@ -57,6 +58,8 @@ from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.unknown_threshold import DEFAULT_REJECTION_RATE
 
 logger = logging.getLogger("fedmerge")
+
+Result = TypeVar("Result")
 
 
 class _PreparedRound(NamedTuple):
@@ -156,6 +159,7 @@ class Member:
         self._base_version: Version | None = None
         self._has_unfinished_round = False
         self._on_metrics = on_metrics
+        self._loop_timeout: float | None = None  # Set while the body of iterate_rounds runs.
         self._instructions: Instructions | None = None
         self._offline_versions = OfflineVersions(self.client)
 
@@ -229,9 +233,14 @@ class Member:
         """
         for _ in islice(count(), round_count):
             # An error of optimizer.step() would end the loop, so a withdrawal shows only in the upload.
-            yield from wait_for_result(
+            (version,) = wait_for_result(
                 lambda _: [self._start_round(restart=False, monitors_base=False)], timeout, "the next round"
             )
+            self._loop_timeout = math.inf if timeout is None else timeout
+            try:
+                yield version
+            finally:
+                self._loop_timeout = None
             if not self._training.is_in_round:
                 continue
             self._save_round({})
@@ -241,6 +250,12 @@ class Member:
                 if error.code not in ("already_uploaded", "base_version_too_old"):
                     raise
                 logger.warning("The round's update was refused (%s): %s", error.code, error)
+
+    def _run_on_first_rank(self, function: Callable[[], Result], subject: str) -> Result:
+        """In the body of ``iterate_rounds``, ``function`` outlasts outages as the loop does."""
+        if (timeout := self._loop_timeout) is None:
+            return self._ranks.run_on_first_rank(function)
+        return wait_for_result(lambda _: [self._ranks.run_on_first_rank(function)], timeout, subject)[0]
 
     def _start_round(self, restart: bool, monitors_base: bool) -> Version | None:
         self._training.refuse_destroyed_group()
@@ -333,7 +348,7 @@ class Member:
 
     def _upload_round(self) -> Receipt:
         try:
-            return self._ranks.run_on_first_rank(self._upload_update)
+            return self._run_on_first_rank(self._upload_update, "the upload")
         finally:
             self._release_idle_directory()
 
@@ -423,7 +438,7 @@ class Member:
             )
             if is_reporting:
                 self._inspect_data()
-            return self._ranks.run_on_first_rank(partial(export_version, is_reporting))
+            return self._run_on_first_rank(partial(export_version, is_reporting), "the export")
 
     def compare_versions(self, versions: Iterable[Version | int] | None = None) -> VersionComparison:
         """Score ``baseline_model`` and ``versions`` on ``validation_loader``, in total and by class.
@@ -434,7 +449,7 @@ class Member:
         with unshard_model(self._model):
             if not self._training.is_in_round:
                 self._inspect_data()
-            return self._ranks.run_on_first_rank(partial(self._reviewer.compare_versions, versions))
+            return self._run_on_first_rank(partial(self._reviewer.compare_versions, versions), "the versions")
 
     def _inspect_data(self, spec: ModelSpec | None = None) -> None:
         self._training.inspect_data(*self._ranks.run_on_first_rank(partial(self._fetch_data_context, spec)))
