@@ -22,7 +22,7 @@ import torch
 
 from benchmarks.quality import training
 from benchmarks.quality.datasets import Samples
-from benchmarks.quality.merging import MergeStrategy, convert_to_arrays
+from benchmarks.quality.merging import MergeStrategy, ProductMember, convert_to_arrays
 from benchmarks.quality.settings import REPORTING_SEEDS, create_tuned_run
 from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import TASKS
@@ -104,32 +104,35 @@ class AccidentFederation(Federation):
     def iterate_rounds(self, numbers, names):
         """Yield each of the rounds' number, base model, honest updates, and updates by scenario name."""
         for number in range(1, max(numbers) + 1):
-            states = [member.trainer.state for member in self.members]
+            # The scenarios copy the members' state from before this round.
+            scenarios = {name: self.run_scenario(SCENARIOS[name]) for name in names if number in numbers}
             updates = [self.train_member(index, number - 1) for index in range(len(self.members))]
             if number in numbers:
-                scenarios = {name: self.run_scenario(SCENARIOS[name], states) for name in names}
                 yield number, convert_to_arrays(self.versions[number - 1].state), updates, scenarios
             self.publish_version(number, dict(enumerate(updates)))
 
-    def run_scenario(self, scenario, states):
+    def run_scenario(self, scenario):
         """Return the scenario's updates; none if it does not apply, or if the member cannot create one."""
         if not any(name.endswith(scenario.scaled_suffix) for name in self.initial_state):
             return []
         if scenario.classes:
             return [self.create_update(scenario, self.new_members[scenario.classes], None)]
         try:
-            return [self.create_update(scenario, self.data.members[i], states[i]) for i in scenario.indices]
+            return [
+                self.create_update(scenario, self.data.members[i], self.members[i]) for i in scenario.indices
+            ]
         except InvalidInputError as error:
             if error.code != "non_finite_value":
                 raise
             return []
 
-    def create_update(self, scenario, samples, state):
+    def create_update(self, scenario, samples, previous):
         """Train a new member object, so that the honest member's state stays unchanged."""
         if scenario.has_reversed_labels:
             samples = Samples(samples.inputs, self.data.class_count - 1 - samples.labels)
-        member = MergeStrategy(self.run, replace(self.data, members=[samples]), self.model).create_member(0)
-        member.trainer.state = state or member.trainer.state
+        member = ProductMember(
+            self.strategy, previous.index if previous else len(self.members), samples, previous
+        )
         member.start_round(self.model, self.versions, max(self.versions))
         if scenario.start != "base":
             self.model.load_state_dict(self.initial_state)
@@ -152,7 +155,9 @@ def score_merge(federation, base_model, updates, has_outlier_stage=True):
     disable_outlier_stage = patch("fedmerge.merge.outliers.tasks._weigh_inputs", return_value=undiscounted)
     try:
         with nullcontext() if has_outlier_stage else disable_outlier_stage:
-            result = merge_updates(federation.strategy.spec, updates, base_model=base_model, thread_count=1)
+            result = merge_updates(
+                federation.strategy.federation.spec, updates, base_model=base_model, thread_count=1
+            )
     except InvalidInputError as error:
         if error.code == ALL_REJECTED_CODE:
             return score_model(federation, base_model), [0.0] * len(updates)

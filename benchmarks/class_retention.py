@@ -12,7 +12,7 @@ from torch import nn
 from benchmarks.quality import metrics
 from benchmarks.quality.datasets import FederatedData, Samples
 from benchmarks.quality.deployment import select_fedmerge_models
-from benchmarks.quality.merging import MergeStrategy
+from benchmarks.quality.merging import MergeStrategy, ProductMember
 from benchmarks.quality.settings import REPORTING_SEEDS, create_tuned_run, use_adamw
 from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import TASKS, Task
@@ -26,8 +26,9 @@ class SeasonalFederation(Federation):
             is_kept = samples.labels % 11 > 0
             labels, owners = samples.labels[is_kept], samples.inputs.owners[is_kept]
             self.data.members[index] = Samples(replace(samples.inputs, labels=labels, owners=owners), labels)
-            state, self.members[index] = self.members[index].trainer.state, self.strategy.create_member(index)
-            self.members[index].trainer.state = state
+            self.members[index] = ProductMember(
+                self.strategy, index, self.data.members[index], self.members[index]
+            )
         return super().execute_round(round_index)
 
     def compute_metrics(self, state):

@@ -60,7 +60,7 @@ def iterate_reports(seed, has_schedule=True):
             training.train_model(run, task, model, member, samples, step_count, generator.getrandbits(32))
             update = member.create_update(model)
             updates[index] = update if has_schedule else remove_schedule(update)
-        yield from federation.publish_version(number + 1, updates).server_state.reports.values()
+        yield from federation.publish_version(number + 1, updates).server_state.outcome.reports.values()
 
 
 def main():

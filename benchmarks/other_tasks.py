@@ -9,18 +9,19 @@ and FedAvg also its best round momentum. The report uses other seeds, which sele
 import argparse
 import copy
 import itertools
+import tempfile
 from functools import cache
+from pathlib import Path
 
 import numpy as np
 import torch
 
 import fedmerge.torch
 from benchmarks.quality.baselines import average_states
-from benchmarks.quality.merging import convert_to_arrays
 from examples.other_tasks import TASKS, train_model
-from fedmerge.member.recipe import LARGE_DISCOUNT
-from fedmerge.rounds.in_memory import MergedRound, merge_round
-from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
+from fedmerge.torch.model.state import copy_model_arrays
+from fedmerge.torch.simulation.client import SimulatedClient
+from fedmerge.torch.simulation.federation import SimulatedFederation
 
 MEMBER_COUNT = 6
 ROUND_COUNT = 4
@@ -66,23 +67,20 @@ def run_fedavg(task, model, loaders, learning_rate, momentum):
 def run_fedmerge(task, model, loaders, learning_rate):
     """Leave the last version in ``model``. This is ``Member`` and a cluster's merge, without the network."""
     spec = fedmerge.torch.derive_spec(model, next(iter(loaders[0])), loss_function=task.loss_function)
-    trainers = [RoundTrainer(model, loader, None, loss_function=task.loss_function) for loader in loaders]
-    versions, outcome = {0: convert_to_arrays(copy.deepcopy(model.state_dict()))}, MergedRound()
-    for number in range(ROUND_COUNT):
-        mean_step, updates = outcome.result and outcome.result.mean_step, {}
-        for index, trainer in enumerate(trainers):
-            if trainer.state.pending_digest:
-                is_merged = outcome.reports[index].weight_factor > LARGE_DISCOUNT
-                trainer.state = trainer.state.add_mean_step(mean_step if is_merged else None)
-            trainer.start_round(StartingPoint(spec, number, versions[number], mean_step))
-            optimizer = torch.optim.AdamW(model.parameters(), learning_rate)
-            trainer.attach_optimizer(optimizer)
-            torch.manual_seed(number * MEMBER_COUNT + index)
-            train_model(model, trainer.loader, task.loss_function, optimizer)
-            updates[index] = trainer.finish_round()
-        outcome = merge_round(spec, updates, number, versions, outcome.merged_updates, thread_count=1)
-        versions[number + 1] = outcome.result.tensors
-    fedmerge.torch.load_model(model, versions[ROUND_COUNT])
+    federation = SimulatedFederation(spec, thread_count=1)
+    federation.publish_version(federation.create_version(copy_model_arrays(model)))
+    with tempfile.TemporaryDirectory() as directory:
+        for number in range(ROUND_COUNT):
+            for index, loader in enumerate(loaders):
+                client = SimulatedClient(federation, index, Path(directory, str(index)))
+                member = fedmerge.torch.Member(client, model, loader, loss_function=task.loss_function)
+                member.start_round()
+                member.attach_optimizer(optimizer := torch.optim.AdamW(model.parameters(), learning_rate))
+                torch.manual_seed(number * MEMBER_COUNT + index)
+                train_model(model, loader, task.loss_function, optimizer)
+                member.finish_round()
+            federation.publish_version(federation.merge_updates(federation.uploads))
+    fedmerge.torch.load_model(model, federation.versions[ROUND_COUNT].model)
 
 
 def measure_method(run_method, task_name, seed, settings):

@@ -68,11 +68,13 @@ def measure_alone(run, task, test):
 def measure_member(federation, state, test, alone_accuracy):
     model, samples = federation.model, federation.data.members[test.index]
     loader = DataLoader(samples, federation.task.batch_size, shuffle=True, collate_fn=tuple)
-    compute_log_prior = federation.members[test.index].trainer.compute_log_prior
+    compute_log_prior = federation.members[test.index].member._trainer.compute_log_prior
     model.load_state_dict(state)
     result = {f"{kind} before": share for kind, share in test.measure_confident_shares(model).items()}
     result["prior only"] = test.measure_accuracy(model, compute_log_prior(None, test.data.class_count))
-    arrays = personalize_model(model, federation.strategy.spec, loader, None, None, None, compute_log_prior)
+    arrays = personalize_model(
+        model, federation.strategy.federation.spec, loader, None, None, None, compute_log_prior
+    )
     fedmerge.torch.load_model(model, arrays)
     result["personalised"] = test.measure_accuracy(model)
     return result | {"gain": result["personalised"] > alone_accuracy} | test.measure_confident_shares(model)

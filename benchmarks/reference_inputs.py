@@ -20,7 +20,7 @@ from fedmerge.merge.compilation import compile_kernels
 def compare_merges(federation, number):
     """Train the members from version ``number``, publish the next one, and return the round's figures."""
     task, data, strategy = federation.task, federation.data, federation.strategy
-    updates, accuracies, figures, spec = {}, [], {"version": number + 1}, strategy.spec
+    updates, accuracies, figures, spec = {}, [], {"version": number + 1}, strategy.federation.spec
     for index in range(len(data.members)):
         if not federation.versions:
             start = training.create_model(task, data.class_count, 1000 * federation.run.seed + index + 1)
@@ -29,7 +29,10 @@ def compare_merges(federation, number):
         if not federation.versions:
             accuracies.append(federation.compute_accuracy(training.copy_state(federation.model)))
     for name, backbone in (("predicted", None), ("measured", spec.backbone)):
-        strategy.spec, start_time = spec.model_copy(update={"backbone": backbone}), time.process_time()
+        strategy.federation.spec, start_time = (
+            spec.model_copy(update={"backbone": backbone}),
+            time.process_time(),
+        )
         version = strategy.aggregate_updates(updates, federation.versions)
         figures[name] = {"cpu_seconds": round(time.process_time() - start_time, 1)}
         metrics = federation.compute_metrics(version.state)

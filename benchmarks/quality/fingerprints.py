@@ -16,7 +16,7 @@ import fedmerge
 
 FOLLOWED_PACKAGES = ("benchmarks.", "fedmerge.demo", "fedmerge.errors", "fedmerge.torch.augmentation")
 PRODUCT_PATTERNS = (
-    *(f"{name}/**/*.py" for name in ("formats", "importance", "merge", "torch")),
+    *(f"{name}/**/*.py" for name in ("formats", "importance", "member", "merge", "torch")),
     "rounds/in_memory.py",
 )
 

@@ -1,17 +1,22 @@
-"""The fedmerge rows: the product's recipe, ``create_update``, and ``merge_round``."""
+"""The fedmerge rows: ``Member`` and the merge, on the federation that ``simulate_federation`` runs too."""
+
+import shutil
+import tempfile
+from functools import partial
+from pathlib import Path
+from unittest.mock import patch
+from weakref import finalize
 
 import torch
 from torch.utils.data import DataLoader
 
-import fedmerge
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
 from benchmarks.quality.training import count_drawn_labels
-from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
-from fedmerge.rounds.in_memory import MergedRound, merge_round
-from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.recipe import Recipe
+from fedmerge.torch.simulation.client import SimulatedClient
+from fedmerge.torch.simulation.federation import SimulatedFederation
 
 LOADER_BATCH_SIZE = 128
 
@@ -49,80 +54,74 @@ class CrossEntropyMember:
         )
 
 
-class ProductMember(CrossEntropyMember):
-    """Runs the ``RoundTrainer`` of ``fedmerge.torch.Member``, on versions in memory."""
+class ProductMember:
+    """A ``fedmerge.torch.Member``. Its state directory starts as a copy of that of ``previous``, if any."""
 
-    def __init__(self, run, samples, spec, model):
-        super().__init__(run, samples)
+    def __init__(self, strategy, index, samples, previous=None):
+        self.strategy, self.index, self.directory = strategy, index, Path(tempfile.mkdtemp(prefix="member-"))
+        finalize(self, shutil.rmtree, self.directory)
+        if previous is not None:
+            shutil.copytree(previous.directory, self.directory, dirs_exist_ok=True)
+        self.loader, run = DataLoader(samples, LOADER_BATCH_SIZE, collate_fn=tuple), strategy.run
         overrides = (item.split(":") for item in run.recipe.split(",") if item)
-        recipe = Recipe(**{name: float(value) for name, value in overrides})
-        self.spec = spec
-        self.trainer = RoundTrainer(
-            model, self.loader, count_drawn_labels(run, samples).cpu().numpy, recipe=recipe
-        )
-        self.attach_optimizer, self.compute_loss = self.trainer.attach_optimizer, self.trainer.compute_loss
+        create_recipe = partial(Recipe, **{name: float(value) for name, value in overrides})
+        with patch("fedmerge.torch.member.trainer.Recipe", create_recipe):
+            self.member = fedmerge.torch.Member(
+                SimulatedClient(strategy.federation, index, self.directory),
+                strategy.model,
+                self.loader,
+                class_counts=count_drawn_labels(run, samples),
+            )
+        self.attach_optimizer, self.compute_loss = self.member.attach_optimizer, self.member.compute_loss
 
     def start_round(self, model, versions, base_number):
-        self.versions, self.base_number = versions, base_number
-        base_model, previous_model = (
-            convert_to_arrays(versions[number].state) if number in versions else None
-            for number in (base_number, base_number - 1)
-        )
-        state = (base_number in versions and versions[base_number].server_state) or MergedRound()
-        if digest := self.trainer.state.pending_digest:
-            mean_steps = {
-                item.update.digest: item.mean_step
-                for item in state.merged_updates.values()
-                if item.weight_factor > LARGE_DISCOUNT
-            }
-            self.trainer.state = self.trainer.state.add_mean_step(mean_steps.get(digest))
-        mean_step = state.result and state.result.mean_step
-        self.trainer.start_round(StartingPoint(self.spec, base_number, base_model, mean_step, previous_model))
+        """A late member starts as if ``base_number`` were the latest version."""
+        self.strategy.publish_versions(versions)
+        self.member.client.max_version = base_number
+        self.member.start_round(restart=True)
+        self.member.client.max_version = None
 
     def create_update(self, model):
-        number, newer = max(self.versions, default=0), None
-        if number > self.base_number:
-            newer = NewerVersion(
-                number, convert_to_arrays(self.versions[number].state), number - self.base_number
-            )
-        return self.trainer.finish_round(newer, **self.update_options)
+        self.member.finish_round(noise_seed=1000 * self.strategy.run.seed + self.index)
+        return self.strategy.federation.uploads.pop(self.index)
 
 
 class MergeStrategy:
-    """Merges as a cluster does. A version's ``server_state`` is a ``MergedRound``."""
+    """Merges as a cluster does. A version's ``server_state`` is a ``SimulatedVersion``."""
 
     def __init__(self, run, data, model):
         self.run, self.data, self.model = run, data, model
-        self.spec = fedmerge.torch.derive_spec(model, data.test.inputs[:2])
+        self.federation = SimulatedFederation(
+            fedmerge.torch.derive_spec(model, data.test.inputs[:2]),
+            run.importance or SimulatedFederation.importance,
+            run.algorithm_version or NEWEST_ALGORITHM_VERSION,
+            thread_count=torch.get_num_threads(),
+        )
 
     def create_member(self, index):
         if self.run.is_logit_adjusted:
-            return ProductMember(self.run, self.data.members[index], self.spec, self.model)
+            return ProductMember(self, index, self.data.members[index])
         return CrossEntropyMember(self.run, self.data.members[index])
 
-    def aggregate_updates(self, updates, versions):
-        number = max(versions, default=0)
-        previous = (versions and versions[number].server_state) or MergedRound()
-        outcome = merge_round(
-            self.spec,
-            updates,
-            number,
-            {key: convert_to_arrays(version.state) for key, version in versions.items()},
-            previous.merged_updates,
-            algorithm_version=self.run.algorithm_version or NEWEST_ALGORITHM_VERSION,
-            thread_count=torch.get_num_threads(),
-        )
-        if outcome.result is None:
-            raise RuntimeError(f"The merge rejected every update of round {number + 1}: {outcome.reports}")
-        state, refitted_state = self.convert_to_state(outcome.result.tensors), None
-        if classifier := outcome.result.refitted_classifier:
-            refitted_state = self.convert_to_state(
-                classifier.apply_to(convert_to_arrays(versions[number].state))
+    def publish_versions(self, versions):
+        """Give the federation the versions that the run has chosen since the last call."""
+        for number in sorted(versions.keys() - self.federation.versions.keys()):
+            version = versions[number]
+            self.federation.publish_version(
+                version.server_state or self.federation.create_version(convert_to_arrays(version.state))
             )
+
+    def aggregate_updates(self, updates, versions):
+        self.publish_versions(versions)
+        merged = self.federation.merge_updates(updates)
+        state, refitted_state = self.convert_to_state(merged.model), None
+        if classifier := merged.outcome.result.refitted_classifier:
+            base_model = convert_to_arrays(versions[max(versions)].state)
+            refitted_state = self.convert_to_state(classifier.apply_to(base_model))
         update_size = max(
             sum(array.nbytes for array in update.arrays.values()) for update in updates.values()
         )
-        reports = outcome.reports.items()
+        reports = merged.outcome.reports.items()
         details = {
             "rejected_members": sorted(index for index, report in reports if report.rejection_code),
             "weight_factors": {
@@ -130,7 +129,7 @@ class MergeStrategy:
             },
             "update_size_ratio": update_size / sum(tensor.nbytes for tensor in state.values()),
         }
-        return Version(state, outcome, details, refitted_state)
+        return Version(state, merged, details, refitted_state)
 
     def convert_to_state(self, arrays):
         return {
