@@ -14,6 +14,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from fedmerge.node.config import NodeConfig
 
 SPEC = fedmerge.create_mlp_spec((*[1024] * 17, 10))
 UPDATE_COUNT = 6
+WAITER_COUNT = 20  # Each waits on a random node, so almost always some wait on the faulty one.
 HOSTS = [f"10.77.0.{index}" for index in range(1, 6)]
 # Whether the faulty node is the coordinator, and whether it is etcd's leader.
 ROLES = {
@@ -107,7 +109,7 @@ def create_inputs():
 
 
 def time_publication(base, updates, role, fault, log_directory):
-    """Return the seconds from the fault and the round's deadline to the version, and its digest."""
+    """Return the seconds from the fault until all waiters have the version, and its digest."""
     with tempfile.TemporaryDirectory() as root, ExitStack() as cleanup:
         start_nodes(directory := Path(root, "cluster"), cleanup)
         if log_directory:
@@ -128,7 +130,10 @@ def time_publication(base, updates, role, fault, log_directory):
             initial_model=directory / "initial",
         )
         for path, update in zip(paths.values(), updates, strict=False):
-            receipt = (client := fedmerge.Client(path, state_directory=f"{path}.state")).upload(update)
+            receipt = fedmerge.Client(path, state_directory=f"{path}.state").upload(update)
+        waiters = [fedmerge.Client(path, state_directory=f"{root}/waiter-{i}") for i in range(WAITER_COUNT)]
+        for waiter in waiters:
+            waiter.get_upload(receipt)  # Opens its connection.
         coordinator = operator.get_cluster_status().coordinator
         is_coordinator, is_leader = ROLES[role]
         host = next(host for host in HOSTS if (host == coordinator) == is_coordinator)
@@ -142,7 +147,8 @@ def time_publication(base, updates, role, fault, log_directory):
         elif fault != "none":
             change_queues(host, "add", f"tbf rate {fault} burst 32k latency 100ms")
             cleanup.callback(change_queues, host, "delete")
-        digest = client.wait_for_version(receipt, 180).model_digest
+        with ThreadPoolExecutor(WAITER_COUNT) as pool:
+            [digest] = set(pool.map(lambda item: item.wait_for_version(receipt, 180).model_digest, waiters))
         return time.monotonic() - start_time, digest
 
 
@@ -155,9 +161,9 @@ def run_benchmark():
     create_network()
     base, updates = create_inputs()
     expected_digest = fedmerge.merge_updates(SPEC, updates, base_model=base).model_digest
-    for role, fault in itertools.product(arguments.roles, arguments.faults):
+    for index, (role, fault) in enumerate(itertools.product(arguments.roles, arguments.faults)):
         try:
-            log_directory = arguments.log_directory and arguments.log_directory / f"{role}-{fault}"
+            log_directory = arguments.log_directory and arguments.log_directory / f"{index}-{role}-{fault}"
             seconds, digest = time_publication(base, updates, role, fault, log_directory)
         except fedmerge.UnavailableError as error:
             print(f"{role}, {fault}: {error}", flush=True)

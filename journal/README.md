@@ -94,6 +94,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 ## Metadata and recovery
 
 - [Detecting dead nodes](design/liveness.md)
+- [The lease's timeout, and who may end a merge](design/lease-timeout.md)
 - [Failover of metadata requests](design/etcd-failover.md)
 - [etcd's quota](design/etcd-quota.md)
 - [Safe return of an etcd voter](design/etcd-safe-return.md)

@@ -20,7 +20,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | --- | --- | --- | --- | --- | --- |
 | K1 | A frozen layer failed every merge | Fixed | `tests/end_to_end/test_mean_step.py::test_round_publishes_although_a_layer_has_no_mean_step` | [k1-frozen-layer-stalls-round](k1-frozen-layer-stalls-round.md) | |
 | K2 | One lost or overflowing input stalled a round | Fixed | `tests/node/test_coordinator_faults.py::test_input_without_an_intact_replica_is_rejected_if_the_others_make_a_quorum`<br>`tests/end_to_end/test_merge_overflow.py::test_input_that_alone_causes_an_overflow_is_rejected_if_the_others_make_a_quorum` | [k2-one-input-stalls-round](k2-one-input-stalls-round.md) | The round still waits while an unreachable disk may have a replica. |
-| K3 | Hundreds of uploaders on starved CPUs time out | Open | None | [ingest-concurrency](../design/ingest-concurrency.md) | Faster accepting made it worse. Probes now adapt to load, but the failing setup has no recorded rerun. |
+| K3 | Hundreds of uploaders on starved CPUs time out | Fixed | `tests/node/test_job_loading.py` covers the pacing; the burst is a benchmark | [lease-timeout](../design/lease-timeout.md) | 600 members and three nodes on four cores finished without a retry warning. |
 | K4 | A busy coordinator lost its lease, and the merge restarted | Partly fixed | `tests/node/test_executor_equivalence.py::test_successor_finishes_an_interrupted_merge_with_the_same_result` | [k4-takeover-restarts-merge](k4-takeover-restarts-merge.md) | A successor resumes the merge. A holder that does not renew for 4 s still loses the lease, by design; no xfail test. |
 | K5 | The memory estimate was too low | Fixed | `tests/node/test_merge_memory.py::test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory`<br>`tests/test_system.py::test_memory_high_counts_as_a_limit`<br>`tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` | [k5-memory-estimate](k5-memory-estimate.md), [nodes-share-machine-memory](nodes-share-machine-memory.md) | |
 | K6 | A node paused in a SQLite commit blocks all writes | A limit | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_delays_only_writes` | None | Only its holder releases SQLite's write lock. A separate writer process could be paused just the same. etcd avoids the problem. |

@@ -94,7 +94,7 @@ The first of these was then built: a node's probe interval, abort threshold and 
 duration of its last answered probes, and a connection's read buffer went from 1 MiB to 256 KiB. With both, the same
 600 members on 4 separate nodes finished: 54 s to the last receipt, and 3.0 GB on the fullest node. The failing
 set-up (3 nodes on one overloaded machine) differs, so this does not show that the change was the cure. Nodes still
-have no limit on open connections.
+have no limit on open connections. [lease-timeout.md](lease-timeout.md) later found the cause.
 
 ## Memory
 

@@ -72,3 +72,24 @@ With three nodes pinned to one core, the detector marked the coordinator, whose 
 are late by 50 ms on average now says so in its heartbeat, and is not marked.
 
 Not built: pausing any leader whose commits are slow. On starved CPUs or slow disks every leader is, and elections would never end.
+
+## The remaining seconds
+
+With logs, and with 20 waiting members instead of one, these causes showed:
+
+1. A marked coordinator went on fetching results, and its worker chunks, until it read that it had lost the lease. That read needed the same link.
+   It now cancels its work and aborts its transfers at once, and a resignation has no timeout.
+2. Only the reporter repeated a mark, and only one fast voter moved etcd's leadership, by a call over the slow link. Every node now repeats
+   marks, and the slow leader hands over by a local call.
+3. A saturated node counted as unreachable, so nobody measured it, while it still led etcd. Nodes that were live within 10 s are now measured.
+4. A slow leader delayed the seal by 5 s without a late heartbeat. A late metadata read now starts a measurement too.
+5. Members that waited on the slow node learned of the version 4 s late. They are now sent away once.
+
+Seconds until all 20 had the version, at a load of 40 to 90:
+
+| Faulty node | Dead | 1 Mbit/s | With only the first two changes, one run |
+| --- | --- | --- | --- |
+| The coordinator | 6.6, 6.3, 4.4 | 10.5, 17.1, 7.4 | 12.0 |
+| Also etcd's leader | 5.8, 6.2, 6.7 | 11.3, 10.4, 11.3 | 15.4 |
+
+In the run of 17.1 s, the load was 86, and the mark came 15 s after the fault. The probable cause is the exemption of nodes whose loop is late.

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any, Self, TypeVar
+from weakref import WeakValueDictionary
 
 from fedmerge.errors import UnavailableError
 
@@ -16,6 +17,8 @@ _Item = TypeVar("_Item")
 _MIN_THREADED_BYTES = 256 * 1024
 _FAILURE_RETRY_SECONDS = 1.0
 
+_pacing_locks: WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Lock] = WeakValueDictionary()
+
 
 async def run_computation(
     function: Callable[[], _Item], byte_count: int, pool: Executor | None = None
@@ -24,6 +27,16 @@ async def run_computation(
     if byte_count < _MIN_THREADED_BYTES:
         return function()
     return await asyncio.get_running_loop().run_in_executor(pool, function)
+
+
+async def run_paced_computation(function: Callable[[], _Item]) -> _Item:
+    """Run a function that holds the GIL for milliseconds, at most one per iteration of the event loop.
+
+    Hundreds of them in one iteration would delay heartbeats, health probes and the lease by seconds.
+    """
+    async with _pacing_locks.setdefault(asyncio.get_running_loop(), asyncio.Lock()):
+        await asyncio.sleep(0)
+        return function()
 
 
 class BoundedThreadPool:

@@ -123,6 +123,29 @@ async def test_slow_mark_reaches_a_node_that_was_silent_when_it_was_reported(sta
     assert not second.membership.is_link_slow("second")
 
 
+async def test_slow_mark_reaches_a_node_that_only_a_third_one_answers(start_node):
+    first, second, _ = [await start_node(name) for name in ("first", "second", "third")]
+    first.ignored_names.add("second")
+    await wait_until_async(lambda: not second.membership.is_live("first"))
+    first.membership.report_slow_nodes(["first"])
+    end_time = time.monotonic() + first.peers.transfers.get_slow_seconds()["first"]
+    await wait_until_async(lambda: second.membership.is_link_slow("first"))
+    assert time.monotonic() + second.peers.transfers.get_slow_seconds()["first"] <= end_time + 1
+
+
+async def test_node_with_a_slow_mark_aborts_its_own_transfers(start_node):
+    first, second = await start_node("first"), await start_node("second")
+    await first.membership.refresh()
+    request = first.peers.request_bytes(second.record, "POST", "/body", data=b"1", is_transfer=True)
+    transfer = asyncio.create_task(request)
+    await second.has_request.wait()
+    first.membership.report_slow_nodes(["first"])
+    await asyncio.sleep(0.1)  # The abort is due at once, so its timer precedes this one.
+    second.may_read.set()
+    with pytest.raises(PeerUnreachableError):
+        await transfer
+
+
 async def test_node_whose_event_loop_is_late_reports_an_overload(start_node):
     second, first = await start_node("second"), await start_node("first")
 

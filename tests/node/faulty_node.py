@@ -14,6 +14,7 @@ Besides the machine faults of ``instrumented_node``, these files in ``CONTROL_DI
 ``NODE.no-memory``  the node's own process runs out of memory when it assembles a merge's result
 ``NODE.no-check``   the node's check of its disk blocks
 ``NODE.follower``   the node never takes the lease
+``no-load``         a node that starts while this exists measures no load, whatever the machine does
 ``slow-lease``      each read of the lease takes 1.1 s
 ``read-fault``      ``stall`` or ``error``, and the id of the object whose replicas have that fault
 ``no-timeout``      data counts as unavailable at once, on a node that starts while this exists
@@ -37,8 +38,9 @@ def install_coordinator_faults(directory, node_name):
     from fedmerge.errors import UnavailableError
     from fedmerge.membership.peers import PeerClient, PeerUnreachableError
     from fedmerge.metadata.batching import BatchingStore
-    from fedmerge.node.coordinator import attempts
+    from fedmerge.node.coordinator import attempts, election
     from fedmerge.node.coordinator.election import Election
+    from fedmerge.node.coordinator.lease_timeout import LoadMeter
     from fedmerge.node.executor import ClusterExecutor
     from fedmerge.node.executor.process_pool import ProcessPool
 
@@ -78,6 +80,8 @@ def install_coordinator_faults(directory, node_name):
     start_process, ProcessPool._start_process = ProcessPool._start_process, start_process_unless_faulty
     commit, BatchingStore._commit = BatchingStore._commit, commit_unless_faulty
     read_lease, Election._read_lease = Election._read_lease, read_lease_slowly
+    if (directory / "no-load").exists():
+        election.LoadMeter = lambda: LoadMeter(get_runnable_seconds=lambda: 0.0)
     attempts.RETRY_DELAYS_SECONDS = (0, 3600)  # A second counted crash outlasts the test.
     is_eligible = Election._is_eligible
     Election._is_eligible = lambda self: (

@@ -2,13 +2,15 @@
 
 import asyncio
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import pytest
 
 from fedmerge import create_mlp_spec, merge_updates
 from fedmerge.formats.tensor_file import write_model_file
-from tests.api.federation import Federation, create_tensors, create_update
+from tests.api.federation import Federation, create_tensors, create_update, get_error
 from tests.node.test_coordinator_faults import ControlledCluster, wait_for_version
 from tests.support.etcd import find_leader
 from tests.support.links import Link
@@ -31,6 +33,12 @@ class HeldRound:
     def choose_node(self, role):
         coordinator = self.cluster.wait_for_held_merge()
         return coordinator if role == "coordinator" else min(self.cluster.nodes.keys() - {coordinator})
+
+    def wait_on_node(self, name):
+        """Long-poll for a version, and return the first response that is not a success."""
+        index, query = list(self.cluster.nodes).index(name), "?newer_than=0&wait=5"
+        send_poll = partial(self._federation.send, "get_latest_version", "a", node=index, query=query)
+        return wait_until(lambda: [response] if (response := send_poll()).status != 200 else None)[0]
 
     def release_and_check(self):
         self._hold_path.unlink()
@@ -79,6 +87,14 @@ def slow_down_link(cluster, name):
 def test_node_with_a_slow_link_stalls_no_round(held_round, role):
     with slow_down_link(held_round.cluster, held_round.choose_node(role)):
         held_round.release_and_check()
+
+
+def test_node_with_a_slow_link_sends_its_waiting_members_away(held_round):
+    name = held_round.choose_node("coordinator")
+    with ThreadPoolExecutor(1) as pool:
+        response = pool.submit(held_round.wait_on_node, name)
+        with slow_down_link(held_round.cluster, name):
+            assert get_error(response.result()) == (503, "slow_link")
 
 
 def test_etcd_leader_with_a_slow_link_is_replaced(tmp_path):

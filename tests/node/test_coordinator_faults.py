@@ -1,5 +1,6 @@
 """A coordinator's own faults neither stall a round nor change its inputs or its times."""
 
+import asyncio
 import os
 import shutil
 import subprocess
@@ -15,6 +16,8 @@ import urllib3
 from fedmerge import UploadRejectedError
 from fedmerge.node.boot_record import BOOT_RECORD_NAME
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.coordinator.election import read_lease
+from fedmerge.rounds.repository import Repository
 from tests.api.federation import Federation
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.support.cluster import FaultCluster
@@ -79,6 +82,25 @@ def test_pauses_of_the_coordinator_are_no_crashes(start_cluster, tmp_path):
         coordinator = cluster.wait_for_held_merge()
     hold_path.unlink()
     assert wait_for_version(federation, receipts).number == 1
+
+
+def test_lost_lease_does_not_delay_the_next_takeover(start_cluster, tmp_path):
+    async def read_stored_lease():
+        async with cluster.nodes[paused].config.create_store() as store:
+            return await read_lease(Repository(store, time.time))
+
+    cluster = start_cluster()
+    cluster.write_control("no-load")
+    cluster.restart(*cluster.nodes)
+    federation, _ = Federation(cluster, tmp_path), cluster.write_control("hold")
+    federation.upload("abc")
+    cluster.pause(paused := cluster.wait_for_held_merge())
+    wait_until(lambda: asyncio.run(read_stored_lease()).node != paused, "a takeover")
+    cluster.resume(paused)
+    for name in cluster.nodes.keys() - {paused}:
+        cluster.write_control(f"{name}.follower")
+    wait_until(lambda: asyncio.run(read_stored_lease()).node == paused, "the return of the lease")
+    assert asyncio.run(read_stored_lease()).timeout_factor == 1
 
 
 def test_rolling_restart_delays_no_merge_and_fails_no_replay(start_cluster, tmp_path):

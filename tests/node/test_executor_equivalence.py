@@ -4,12 +4,14 @@ import asyncio
 import hashlib
 import logging
 import random
+import threading
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
+from fedmerge.errors import UnavailableError
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
@@ -21,6 +23,7 @@ from fedmerge.node.executor import ClusterExecutor, MergeJob, worker_run
 from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
 from tests.storage.storage_cluster import StorageCluster
 from tests.support.federations import SMALL_SPEC
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.anyio
 
@@ -176,3 +179,28 @@ async def test_only_a_successor_keeps_finished_results(executors, monkeypatch, o
     await interrupt_merge(executors["node0"], 0.5)
     await executors["node1"].run_merge(JOB, **options)
     assert len(calls) == expected_call_count
+
+
+@pytest.mark.parametrize("may_resume", [False, True])
+async def test_former_coordinator_cannot_end_the_run_of_its_successor(executors, monkeypatch, may_resume):
+    has_started, may_finish = threading.Event(), threading.Event()
+
+    def wait_for_release(context):
+        has_started.set()
+        may_finish.wait()
+        return {"first": np.zeros(1, np.uint8)}
+
+    summary = Task("summary", partial(compute_summary, ["first"]), dependencies=("first",))
+    first = Task("first", wait_for_release, cost_seconds=1000)
+    graph = TaskGraph({"first": first, "summary": summary}, "summary", {"first": "first"})
+    monkeypatch.setattr(worker_run, "build_task_graph", lambda plan: graph)
+    executors["node0"].coordinator_term, executors["node1"].coordinator_term = 1, 2
+    merge = asyncio.create_task(executors["node1"].run_merge(JOB, store_files=True))
+    try:
+        await asyncio.to_thread(has_started.wait, DEFAULT_TIMEOUT_SECONDS)
+        with pytest.raises(UnavailableError, match="a later attempt has taken the merge over"):
+            async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+                await executors["node0"].run_merge(JOB, store_files=True, may_resume=may_resume)
+    finally:
+        may_finish.set()
+    assert (await merge).files.keys() == {"model"}

@@ -131,7 +131,7 @@ def test_merge_continues_without_a_worker_whose_channel_stalls(start_cluster, tm
     name = min(cluster.nodes.keys() - {wait_for_coordinator(early_round.federation)})
     cluster.write_control(f"{name}.no-reports")
     cluster.write_control(f"{name}.follower")
-    message = f"Node {name} is unreachable: Timeout on reading"
+    message = f"without node {name}: the channel was silent"
     wait_until(lambda: message in read_logs(cluster), "the channel's timeout")
     early_round.federation.members["c"].upload(early_round.updates["c"])
     early_round.check_version()

@@ -3,12 +3,12 @@
 import hashlib
 import os
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Literal, Self
 
 from pydantic import Field, model_validator
 
-from fedmerge.formats.entries import MAX_TENSOR_COUNT, TensorEntry
+from fedmerge.formats.entries import MAX_TENSOR_COUNT, DtypeName, TensorEntry
 from fedmerge.formats.schema import Digest, Schema, encode_canonical_json
 
 BLOCK_BYTES = 16 * 2**20
@@ -23,6 +23,12 @@ def get_block_offsets(byte_count: int) -> range:
 def compute_chunk_digest(block_digests: Iterable[str]) -> str:
     """Return the SHA-256 of the blocks' concatenated binary digests."""
     return hashlib.sha256(bytes.fromhex("".join(block_digests))).hexdigest()
+
+
+@lru_cache(8 * MAX_TENSOR_COUNT)
+def _get_shared_entry(key: str, dtype: DtypeName, shape: tuple[int, ...]) -> TensorEntry:
+    """Updates share their equal entries, whose memory would otherwise grow with members x tensors."""
+    return TensorEntry(key=key, dtype=dtype, shape=shape)
 
 
 class TensorDescriptor(TensorEntry):
@@ -59,7 +65,7 @@ class UpdateDescriptor(Schema):
     def entries(self) -> tuple[TensorEntry, ...]:
         """The tensor entries, sorted by key. Updates of one federation usually have equal entries."""
         return tuple(
-            TensorEntry(key=tensor.key, dtype=tensor.dtype, shape=tensor.shape)
+            _get_shared_entry(tensor.key, tensor.dtype, tensor.shape)
             for tensor in sorted(self.tensors, key=lambda tensor: tensor.key)
         )
 

@@ -39,11 +39,13 @@ class LinkMeasurement(Schema):
 
     ``probe_rate`` is that of its fastest probe, or 0 if none finished. ``transfer_rates`` are those of its
     requests, by peer. ``waiting_names`` are the peers of the requests that lasted for the whole window.
+    ``answering_names`` are the nodes that answered any of its requests.
     """
 
     probe_rate: float
     transfer_rates: dict[str, float]
     waiting_names: frozenset[str]
+    answering_names: frozenset[str] = frozenset()
 
 
 def find_slow_nodes(measurements: Mapping[str, LinkMeasurement]) -> set[str]:
@@ -62,7 +64,7 @@ def find_slow_nodes(measurements: Mapping[str, LinkMeasurement]) -> set[str]:
     rates = {
         name: max(item.probe_rate, transfer_rates[name], timeout_rate) for name, item in measurements.items()
     }
-    reference_rate = min(statistics.median_high(rates.values()), _MAX_REFERENCE_BYTES_PER_SECOND)
+    reference_rate = min(statistics.median_high(rates.values() or [0.0]), _MAX_REFERENCE_BYTES_PER_SECOND)
     return {name for name in delayed_names & rates.keys() if _SLOWDOWN_FACTOR * rates[name] < reference_rate}
 
 
@@ -83,25 +85,21 @@ class LinkMonitor:
         if self._detection_lock.locked():
             return
         async with self._detection_lock:
-            nodes = self._list_unmarked_nodes()
-            if not (names := await self._measure_links(nodes)):
+            nodes = self._membership.list_measurable_nodes()
+            # Two nodes have no other link.
+            if len(nodes) <= 2 or not (names := find_slow_nodes(await self._measure_links(nodes))):
                 return
-            response_counts = self._peers.response_counts.copy()
-            names &= await self._measure_links(nodes)
-            # A saturated link also loses heartbeats, but only a stopped node answers nothing.
-            names &= (self._peers.response_counts - response_counts).keys()
-            if names := {name for name in names if not self._is_overloaded(name)}:
+            names &= find_slow_nodes(measurements := await self._measure_links(nodes))
+            # A saturated link also loses heartbeats, but only a stopped node answers nobody.
+            names &= {name for item in measurements.values() for name in item.answering_names}
+            # The work that overloads a coordinator would overload its successor too.
+            if names := {name for name in names if not self._membership.is_overloaded(name)}:
                 # A slow coordinator misses the answers of nodes whose links are fast.
                 names = names & {self._membership.local_node.name} or names
                 logger.warning("Transfers avoid the nodes with slow links: %s", ", ".join(sorted(names)))
                 self._membership.report_slow_nodes(names)
 
-    def _is_overloaded(self, name: str) -> bool:
-        """The work that overloads a coordinator would overload its successor too."""
-        heartbeat = self._membership.get_heartbeat(name)
-        return heartbeat is not None and heartbeat.is_overloaded
-
-    async def _measure_links(self, nodes: Sequence[NodeRecord]) -> set[str]:
+    async def _measure_links(self, nodes: Sequence[NodeRecord]) -> dict[str, LinkMeasurement]:
         measurements: dict[str, LinkMeasurement] = {}
 
         async def request_measurement(node: NodeRecord) -> None:
@@ -117,21 +115,12 @@ class LinkMonitor:
                         probe_rate=0.0, transfer_rates={}, waiting_names=frozenset()
                     )
 
-        if len(nodes) > 2:  # Two nodes have no other link.
-            await asyncio.gather(*map(request_measurement, nodes))
-        return find_slow_nodes(measurements) if measurements else set()
-
-    def _list_unmarked_nodes(self) -> list[NodeRecord]:
-        """A probe would saturate a slow link again. The node is measured once its mark has expired."""
-        return [
-            node
-            for node in self._membership.list_live_nodes()
-            if not self._peers.transfers.is_slow(node.name)
-        ]
+        await asyncio.gather(*map(request_measurement, nodes))
+        return measurements
 
     async def _measure_probe_rate(self) -> float:
         local_name, start_time = self._membership.local_node.name, time.monotonic()
-        peers = [node for node in self._list_unmarked_nodes() if node.name != local_name]
+        peers = [node for node in self._membership.list_measurable_nodes() if node.name != local_name]
         probes = [
             asyncio.create_task(
                 self._peers.request_bytes(
@@ -152,10 +141,15 @@ class LinkMonitor:
         return web.Response(body=await request.read())
 
     async def _handle_measurement(self, request: web.Request) -> web.Response:
+        response_counts = self._peers.response_counts.copy()
         probe_rate, (transfer_rates, waiting_names) = await asyncio.gather(
             self._measure_probe_rate(), self._peers.transfers.measure_rates(_WINDOW_SECONDS)
         )
+        answering_names = {self._membership.local_node.name, *(self._peers.response_counts - response_counts)}
         measurement = LinkMeasurement(
-            probe_rate=probe_rate, transfer_rates=transfer_rates, waiting_names=waiting_names
+            probe_rate=probe_rate,
+            transfer_rates=transfer_rates,
+            waiting_names=waiting_names,
+            answering_names=frozenset(answering_names),
         )
         return web.json_response(text=measurement.model_dump_json())

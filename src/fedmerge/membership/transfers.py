@@ -45,6 +45,11 @@ class TransferTracker:
         """Such a node runs no tasks, and is the last choice for reading or writing a replica."""
         return time.monotonic() < self._slow_until.get(node_name, 0.0)
 
+    def get_slow_seconds(self) -> dict[str, float]:
+        """Return the remaining time of each mark, by node."""
+        now = time.monotonic()
+        return {name: end_time - now for name, end_time in self._slow_until.items() if end_time > now}
+
     @contextmanager
     def track_transfer(self, node_name: str) -> Iterator[Transfer]:
         self._transfers.add(transfer := Transfer(node_name))

@@ -6,12 +6,13 @@ Liveness uses only local timeouts, so clocks need not agree.
 
 import asyncio
 import logging
+import math
 import os
 import statistics
 import time
 import uuid
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
@@ -47,6 +48,8 @@ _ABORT_AFTER_FAILURE_COUNT = 2
 _REFRESH_INTERVAL_SECONDS = 1.0
 _SLOW_MARK_SECONDS = 30.0
 _LATE_HEARTBEAT_SECONDS = 0.5
+_LATE_REFRESH_SECONDS = 0.25  # A slow etcd leader delays the seal before it delays a heartbeat.
+_RECENTLY_LIVE_SECONDS = 10.0
 _LOOP_DELAY_SAMPLE_COUNT = 8
 _MAX_MEAN_LOOP_DELAY_SECONDS = 0.05
 _LATE_HEARTBEAT_WINDOW_SECONDS = 3.0
@@ -64,7 +67,7 @@ class Heartbeat(BaseModel):
     certificate_expires_at: datetime | None = None
     collected_revision: int = 0  # The disk holds no object whose tombstone has this revision or a lower one.
     wall_time: float | None = None
-    slow_seconds: dict[str, float] = {}  # The remaining time of each mark that this node has reported.
+    slow_seconds: dict[str, float] = {}  # The remaining time of each mark that this node knows.
     is_overloaded: bool = False  # Its event loop is late, so that even a fast link measures as slow.
     is_voter_failing: bool = False
     is_disk_failing: bool = False
@@ -94,6 +97,7 @@ class Membership:
         self.is_voter_failing = False
         self.is_disk_failing = False
         self.is_disk_stalled = False
+        self.on_local_slow_mark: Callable[[], None] = lambda: None
         self._memory_bytes = get_memory_limit()
         self._store = store
         self._peers = peers
@@ -104,8 +108,10 @@ class Membership:
         self._revision = 0
         self._heartbeats: dict[str, Heartbeat] = {}
         self._clock_offsets: dict[str, float] = {}  # A peer's wall time minus the local monotonic time.
-        self._reported_slow_until: dict[str, float] = {}
         self._late_heartbeat_times: dict[str, float] = {}
+        self._late_refresh_time = -math.inf
+        self._live_times: dict[str, float] = {}  # When each node was last live.
+        self._overload_flags: dict[str, bool] = {}
         self._loop_delays: deque[float] = deque([0.0], maxlen=_LOOP_DELAY_SAMPLE_COUNT)
         self._monitors: dict[str, asyncio.Task[None]] = {}
         self._refresher: asyncio.Task[None] | None = None
@@ -177,25 +183,43 @@ class Membership:
     def is_link_slow(self, name: str) -> bool:
         return self._peers.transfers.is_slow(name)
 
-    def has_late_heartbeats(self) -> bool:
-        """Whether a live node without a slow mark has recently answered late, or not at all."""
+    def has_late_answers(self) -> bool:
+        """Whether the store, or a recently live node without a slow mark, has recently answered late."""
         horizon = time.monotonic() - _LATE_HEARTBEAT_WINDOW_SECONDS
-        return any(
-            late_time > horizon and self.is_live(name) and not self.is_link_slow(name)
-            for name, late_time in self._late_heartbeat_times.items()
-        )
+        late_times = (self._late_heartbeat_times.get(n.name, horizon) for n in self.list_measurable_nodes())
+        return max([self._late_refresh_time, *late_times]) > horizon
+
+    def list_measurable_nodes(self) -> list[NodeRecord]:
+        """The recently live nodes without a slow mark. A saturated link loses most heartbeats.
+
+        A probe would saturate a marked link again, so that is measured once its mark has expired.
+        """
+        horizon = time.monotonic() - _RECENTLY_LIVE_SECONDS
+        return [
+            node
+            for name, node in self._nodes.items()
+            if self._live_times.get(name, horizon) > horizon and not self.is_link_slow(name)
+        ]
+
+    def is_overloaded(self, name: str) -> bool:
+        """Whether the node's last heartbeat reported a late event loop. The node need not be live."""
+        return self._overload_flags.get(name, False)
 
     def report_slow_nodes(self, names: Iterable[str]) -> None:
-        """Mark the nodes. Each heartbeat repeats the mark, because a saturated link loses single messages."""
-        slow_seconds = dict.fromkeys(names, _SLOW_MARK_SECONDS)
-        self._reported_slow_until |= dict.fromkeys(slow_seconds, time.monotonic() + _SLOW_MARK_SECONDS)
-        self._mark_slow_nodes(slow_seconds)
+        """Mark the nodes. All nodes repeat it in their heartbeats, because a saturated link loses many."""
+        self._mark_slow_nodes(dict.fromkeys(names, _SLOW_MARK_SECONDS), time.monotonic())
 
-    def _mark_slow_nodes(self, slow_seconds: Mapping[str, float]) -> None:
-        for name, seconds in slow_seconds.items():
+    def _mark_slow_nodes(self, slow_seconds: Mapping[str, float], start_time: float) -> None:
+        """``start_time`` precedes the report, so that repeating a mark cannot extend it."""
+        for name, reported_seconds in slow_seconds.items():
+            if (seconds := start_time + reported_seconds - time.monotonic()) <= 0:
+                continue
             # A transfer that began after an earlier mark had no other node to choose.
             if not self.is_link_slow(name):
-                self._peers.abort_transfers(name)
+                for peer_name in self._nodes if name == self._local_node.name else [name]:
+                    self._peers.abort_transfers(peer_name)
+                if name == self._local_node.name:
+                    self.on_local_slow_mark()
             self._peers.transfers.mark_slow(name, seconds)
 
     def get_heartbeat(self, name: str) -> Heartbeat | None:
@@ -238,7 +262,10 @@ class Membership:
 
     async def refresh(self) -> None:
         """Bring the records up to date with a linearizable read, for example after a guard failed."""
+        start_time = time.monotonic()
         listing = await self._store.list_prefix(NODE_PREFIX)
+        if time.monotonic() - start_time > _LATE_REFRESH_SECONDS:
+            self._late_refresh_time = time.monotonic()
         if listing.revision <= self._revision:
             return
         self._revision = listing.revision
@@ -302,9 +329,12 @@ class Membership:
             self._heartbeats.pop(node.name, None)
         else:
             self._heartbeats[node.name] = heartbeat
-            self._mark_slow_nodes(heartbeat.slow_seconds)
+            self._mark_slow_nodes(heartbeat.slow_seconds, start_time)
             if heartbeat.wall_time is not None and node.name != self._local_node.name:
                 self._clock_offsets[node.name] = heartbeat.wall_time - time.monotonic()
+        if heartbeat is not None and self.is_live(node.name):
+            self._live_times[node.name] = time.monotonic()
+            self._overload_flags[node.name] = heartbeat.is_overloaded
         if self.is_live(node.name) != was_live:
             logger.info("Node %s is %s", node.name, "unreachable" if was_live else "live")
         return heartbeat is not None
@@ -338,7 +368,6 @@ class Membership:
 
     def _create_heartbeat(self) -> Heartbeat:
         usage, data_usage = read_volume_usages(self._data_directory)
-        now = time.monotonic()
         return Heartbeat(
             disk_id=self._local_node.disk_id,
             pid=os.getpid(),
@@ -353,7 +382,7 @@ class Membership:
             logged_revision=self.logged_revision,
             commit_log_error=self.commit_log_error,
             wall_time=time.time(),
-            slow_seconds={name: end - now for name, end in self._reported_slow_until.items() if end > now},
+            slow_seconds=self._peers.transfers.get_slow_seconds(),
             is_overloaded=statistics.fmean(self._loop_delays) > _MAX_MEAN_LOOP_DELAY_SECONDS,
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,

@@ -256,15 +256,18 @@ class EtcdGateway:
         errors = await asyncio.gather(*map(self.confirm_current, urls), return_exceptions=True)
         return [url for url, error in zip(urls, errors, strict=True) if error is None]
 
-    async def transfer_leadership(self, url: str, successor_url: str) -> None:
-        """If the member at ``url`` leads, ask it to hand over. That spares the others an election."""
-        status = await self.call_member(successor_url, "/v3/maintenance/status", {})
-        members = (await self.call_member(successor_url, "/v3/cluster/member/list", {}))["members"]
-        if (status.get("leader"), derive_member_name(url)) in (
-            (item["ID"], item.get("name")) for item in members
-        ):
+    async def transfer_leadership(self, url: str, successor_url: str, status_url: str | None = None) -> None:
+        """If the member at ``url`` leads, ask it to hand over. That spares the others an election.
+
+        The member at ``status_url``, by default the successor, says who leads.
+        """
+        status = await self.call_member(status_url or successor_url, "/v3/maintenance/status", {})
+        listing = await self.call_member(status_url or successor_url, "/v3/cluster/member/list", {})
+        member_ids = {item.get("name"): item["ID"] for item in listing["members"]}
+        successor_id = member_ids.get(derive_member_name(successor_url))
+        if successor_id and status.get("leader", "") == member_ids.get(derive_member_name(url)):
             with suppress(FedmergeError):
-                request = {"targetID": status["header"]["member_id"]}
+                request = {"targetID": successor_id}
                 await self.call_member(url, "/v3/maintenance/transfer-leadership", request)
 
     async def list_member_urls(self) -> list[str]:

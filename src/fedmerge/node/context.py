@@ -7,6 +7,7 @@ from weakref import WeakValueDictionary
 
 from async_lru import alru_cache
 
+from fedmerge.concurrency import run_paced_computation
 from fedmerge.errors import NotFoundError
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.side_outputs import FileKind, describe_kind
@@ -161,6 +162,5 @@ class NodeContext:
             # A plan keeps its spec in memory, beyond the limit of the specs' cache.
             self._plan_cache.evict_entries(lambda key: key[0] == federation_name)
         spec = await self.get_spec(federation_name, federation.get_upload_spec_digest(upload))
-        return plan_upload(
-            upload_id, spec, descriptor, placement_seed=federation_name, member_index=upload.member_index
-        )
+        create_plan = partial(plan_upload, placement_seed=federation_name, member_index=upload.member_index)
+        return await run_paced_computation(partial(create_plan, upload_id, spec, descriptor))

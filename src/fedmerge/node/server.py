@@ -78,6 +78,7 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
         node = NodeContext(config, store, peers)
         node.repository.events.add_observer(log_event)
         node.repository.events.add_observer(node.counters.count_event)
+        node.membership.on_local_slow_mark = node.watcher.redirect_waiters
         shutil.rmtree(node.spool_directory, ignore_errors=True)
         node.spool_directory.mkdir()
 

@@ -44,6 +44,12 @@ class FederationWatcher:
         if self.is_closed:
             raise UnavailableError("node_stopping", "The node is shutting down.", 0)
 
+    def redirect_waiters(self) -> None:
+        """Send the waiting clients to other nodes. One that returns may wait here again."""
+        for name in self._waiters:
+            for future in self._list_pending(name):
+                future.set_exception(UnavailableError("slow_link", "The node's link is slow.", 0))
+
     def close(self) -> None:
         self.is_closed = True
         for name, poller in self._pollers.items():

@@ -6,10 +6,12 @@ import hmac
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar, TypeVarTuple, cast
 
 from aiohttp import web
 
+from fedmerge.concurrency import run_paced_computation
 from fedmerge.errors import (
     REFUSAL_TYPES,
     AuthenticationError,
@@ -158,7 +160,8 @@ class Call:
 
     async def read_document(self, schema: type[Document], max_bytes: int = MAX_DOCUMENT_BYTES) -> Document:
         body = b"".join([piece async for piece in iterate_body(self.request, max_bytes)])
-        document = self._body = schema.parse_document(body, "invalid_request", "The request body")
+        parse_body = partial(schema.parse_document, body, "invalid_request", "The request body")
+        document = self._body = await run_paced_computation(parse_body)
         self.body_digest = hashlib.sha256(body).hexdigest()
         return document
 

@@ -2,6 +2,8 @@
 
 import json
 import math
+from collections.abc import Callable
+from functools import wraps
 
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import BLOCK_BYTES
@@ -25,6 +27,20 @@ _DESCRIPTOR_BYTES_PER_TENSOR = 2048
 _DESCRIPTOR_BYTES_PER_BLOCK = 128
 
 
+def _cache_by_digest(compute_limit: Callable[[ModelSpec], int]) -> Callable[[ModelSpec], int]:
+    """Each upload needs a limit, which takes time in proportion to the spec's tensors."""
+    limits: dict[str, int] = {}
+
+    @wraps(compute_limit)
+    def get_limit(spec: ModelSpec) -> int:
+        if spec.digest not in limits:
+            limits[spec.digest] = compute_limit(spec)
+        return limits[spec.digest]
+
+    return get_limit
+
+
+@_cache_by_digest
 def compute_update_limit(spec: ModelSpec) -> int:
     """Count the tensors of both importance kinds, each at the highest rank and in its widest dtype."""
     tensors = list_expected_tensors(spec, "diagonal") | list_expected_tensors(spec, "kronecker")
@@ -44,6 +60,7 @@ def compute_update_limit(spec: ModelSpec) -> int:
     )
 
 
+@_cache_by_digest
 def compute_descriptor_limit(spec: ModelSpec) -> int:
     block_count = compute_update_limit(spec) // BLOCK_BYTES
     keys = list_expected_tensors(spec, "diagonal") | list_expected_tensors(spec, "kronecker")

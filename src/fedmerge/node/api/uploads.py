@@ -8,7 +8,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from fedmerge.concurrency import run_computation
+from fedmerge.concurrency import run_computation, run_paced_computation
 from fedmerge.errors import (
     ConflictError,
     InvalidInputError,
@@ -217,7 +217,9 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
         receipt_key = FederationKeys(federation.name).get_receipt_key(call.get_member(), descriptor.digest)
         if await call.node.repository.read_record(receipt_key) is None:
             require_class_names(spec, descriptor.tensors_by_key)
-    validate_descriptor(spec, federation.settings.importance, descriptor)
+    await run_paced_computation(
+        partial(validate_descriptor, spec, federation.settings.importance, descriptor)
+    )
     if find_omitted_names(descriptor.tensors_by_key):
         version = select_algorithm_version(call.node.membership.list_nodes())
         if not get_algorithm(version).accepts_reduced_updates:
@@ -229,7 +231,7 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
     if (rank_factor := compute_rank_factor(descriptor.entries)) > 1:
         importance, member_count = federation.settings.importance, len(federation.members)
         check_merge_fits(call.node.membership, spec, importance, member_count, rank_factor=rank_factor)
-    call.body_digest = descriptor.digest
+    call.body_digest = await run_paced_computation(lambda: descriptor.digest)
     results: dict[str, tuple[UploadStatus, bool]] = {}
 
     async def write_upload(transaction: Transaction, name: str) -> str:

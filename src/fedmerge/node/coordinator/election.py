@@ -8,7 +8,6 @@ import asyncio
 import logging
 import time
 import uuid
-from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 
@@ -21,6 +20,7 @@ from fedmerge.metadata.store import KeyUnchanged, Put
 from fedmerge.metadata.transactions import StoreReader
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_graceful_stop
+from fedmerge.node.coordinator.lease_timeout import LoadMeter
 from fedmerge.rounds.records import MergeActivity
 
 logger = logging.getLogger(__name__)
@@ -32,11 +32,9 @@ _STOP_TIMEOUT_SECONDS = 3.0
 _UNREACHABLE_HOLDER_TIMEOUT_SECONDS = 1.5
 _LIVE_HOLDER_TIMEOUT_SECONDS = 4.0
 _MAX_CONFIRMING_LEASE_AGE_SECONDS = 120.0
-_MAX_DOUBLING_COUNT = 4
-_DOUBLING_WINDOW_SECONDS = 120.0
 _RESIGNATION_WINDOW_SECONDS = 600.0
 _INHERITED_ERROR_LIFETIME_SECONDS = 600.0
-_RESIGNED_NODE_TIMEOUT_SECONDS = 2 * _LIVE_HOLDER_TIMEOUT_SECONDS
+_LAST_CANDIDATE_TIMEOUT_SECONDS = 2 * _LIVE_HOLDER_TIMEOUT_SECONDS
 
 Activities = dict[str, MergeActivity]
 ResignLease = Callable[[str], bool]
@@ -118,14 +116,15 @@ class Election:
         self._revision = 0
         self._poll_time = float("-inf")
         self._unchanged_seconds = 0.0
-        self._lease_loss_times: deque[float] = deque(maxlen=_MAX_DOUBLING_COUNT)
+        self._load = LoadMeter()
         self._resignation_times: dict[str, float] = {}  # By activity id.
-        self._is_resigning = False
+        self._final_activities: Activities | None = None  # From a resignation until the lease is lost.
         self._is_clock_synchronized = False
 
     async def run_election(self) -> None:
         try:
             while True:
+                self._load.record_poll()
                 with suppress(UnavailableError):
                     await self._poll_lease()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -139,17 +138,19 @@ class Election:
                         await self._release_lease()
 
     def _resign_lease(self, activity_id: str) -> bool:
-        """Let the lease expire, so that another node tries a failing activity. Return whether it will.
+        """Cancel all work, so that another node tries a failing activity. Return whether it will.
 
         A process does so once per activity and window, because the activity may fail on every node.
         """
-        if activity_id in self._resignation_times or not self._is_eligible():
+        has_successor = self._is_eligible() or self._is_link_slow()  # A saturated link loses heartbeats.
+        if activity_id in self._resignation_times or not has_successor or self._work is None:
             return False
         logger.warning(
             "Node %s resigns, because activity %s keeps failing", self._node.config.name, activity_id
         )
         self._resignation_times[activity_id] = time.monotonic()
-        self._is_resigning = True
+        self._final_activities = dict(self._activities)
+        self._work.cancel()  # Its transfers would delay the last renewal on a slow link.
         return True
 
     async def _poll_lease(self) -> None:
@@ -169,21 +170,23 @@ class Election:
         self._is_clock_synchronized |= is_holder
         _update_clock(self._node, lease, self._is_clock_synchronized)
         self._revision = revision
-        if not is_holder and self._work is not None:
-            self._lease_loss_times.append(time.monotonic())
+        if not is_holder:
             await self._stop_work()
         if self._is_eligible() and (is_holder or self._is_expired(lease)):
             self._inherit_errors(lease, is_holder)
+            final_activities = self._final_activities
             renewed = Lease(
                 node=self._node.config.name,
                 # A last renewal passes the errors to the successor. The next poll then sees another holder.
-                process_id="" if self._is_resigning else self._process_id,
+                process_id=self._process_id if final_activities is None else "",
                 time=self._node.clock.get_time(),
-                timeout_factor=self._compute_timeout_factor(),
-                activities=self._activities,
+                timeout_factor=self._load.compute_timeout_factor(),
+                activities=self._activities if final_activities is None else final_activities,
             )
-            if await self._write_lease(renewed, revision) and (self._work is None or self._work.done()):
+            term = await self._write_lease(renewed, revision)
+            if term and self._final_activities is None and (self._work is None or self._work.done()):
                 logger.info("Node %s is the coordinator", renewed.node)
+                self._node.executor.coordinator_term = term
                 self._work = asyncio.create_task(self._coordinate(self._activities, self._resign_lease))
 
     def _inherit_errors(self, lease: Lease, is_holder: bool) -> None:
@@ -203,42 +206,35 @@ class Election:
                 if self._activities.get(key) is activity:
                     del self._activities[key]
 
-    def _compute_timeout_factor(self) -> int:
-        """Double the timeout for each lease that this process lost recently although it was running.
-
-        Each takeover interrupts the merge, so overloaded nodes would otherwise take turns and never finish.
-        """
-        horizon = time.monotonic() - _DOUBLING_WINDOW_SECONDS
-        return 1 << sum(loss_time > horizon for loss_time in self._lease_loss_times)
-
     def _is_eligible(self) -> bool:
         """A node that reaches no peer cannot store a model, so it lets its lease expire."""
         membership = self._node.membership
         return membership.local_node.is_member and len(membership.list_live_nodes()) > 1
 
+    def _is_link_slow(self) -> bool:
+        return self._node.membership.is_link_slow(self._node.config.name)
+
     def _is_expired(self, lease: Lease) -> bool:
-        if self._resignation_times:  # The other nodes go first.
-            return self._unchanged_seconds >= lease.timeout_factor * _RESIGNED_NODE_TIMEOUT_SECONDS
-        if lease.node is None:
+        if self._resignation_times or self._is_link_slow():  # The other nodes go first.
+            return self._unchanged_seconds >= lease.timeout_factor * _LAST_CANDIDATE_TIMEOUT_SECONDS
+        if lease.node is None or not lease.process_id:  # The holder has stopped or resigned.
             return True
-        has_resigned = not lease.process_id
         is_live = lease.node != self._node.config.name and self._node.membership.is_live(lease.node)
         return self._unchanged_seconds >= lease.timeout_factor * (
-            _LIVE_HOLDER_TIMEOUT_SECONDS
-            if is_live and not has_resigned
-            else _UNREACHABLE_HOLDER_TIMEOUT_SECONDS
+            _LIVE_HOLDER_TIMEOUT_SECONDS if is_live else _UNREACHABLE_HOLDER_TIMEOUT_SECONDS
         )
 
     async def _read_lease(self) -> tuple[Lease, int]:
-        entry = await self._node.repository.store.get(_LEASE_KEY.path)
+        # ``get`` would wait for the node's other reads, such as those of a merge's inputs.
+        [entry] = await self._node.repository.store.get_many([_LEASE_KEY.path])
         return (_LEASE_KEY.decode_record(entry.value), entry.revision) if entry else (Lease(), 0)
 
-    async def _write_lease(self, lease: Lease, revision: int) -> bool:
+    async def _write_lease(self, lease: Lease, revision: int) -> int | None:
         guard, write = (
             KeyUnchanged(_LEASE_KEY.path, revision),
             Put(_LEASE_KEY.path, _LEASE_KEY.encode_record(lease)),
         )
-        return await self._node.repository.store.commit([guard], [write]) is not None
+        return await self._node.repository.store.commit([guard], [write])
 
     async def _release_lease(self) -> None:
         lease, revision = await self._read_lease()
@@ -252,5 +248,5 @@ class Election:
             work, self._work = self._work, None
             work.cancel()
             await asyncio.wait([work])
-            self._is_resigning = False
+            self._final_activities = None
             self._activities.clear()

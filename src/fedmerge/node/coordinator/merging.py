@@ -4,8 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable, Container
 from functools import partial
 
-from fedmerge.errors import FedmergeError
+from fedmerge.concurrency import run_paced_computation
+from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.graph import REFERENCE_INDEX
 from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.merge.request import compute_order_digest
@@ -15,8 +18,11 @@ from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.executor import JobInput, MergeJob, MergeOutput
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.administration.reference_inputs import read_object_id
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.storage.records import StoredObject
+
+_INPUT_BATCH_COUNT = 40  # Bounds the decoded descriptors in memory, and the wait of the node's other reads.
 
 
 def describe_error(error: Exception) -> ErrorDetail:
@@ -33,25 +39,37 @@ async def read_object(
     return await node.storage.get_object(str(reference.upload_id))
 
 
+def _create_input(
+    spec: ModelSpec, descriptor: UpdateDescriptor, stored_object: StoredObject, is_pending: bool = False
+) -> JobInput:
+    order_digest = compute_order_digest(spec, descriptor)
+    return JobInput(descriptor.sample_count, descriptor.entries, order_digest, stored_object, is_pending)
+
+
 async def load_job(
     node: NodeContext, federation_name: str, request: MergeRequest, pending_ids: Container[str] = ()
 ) -> MergeJob:
     """``pending_ids`` are the uploads of ``request`` that are not accepted yet."""
 
     async def load_input(item: RequestInput) -> JobInput:
-        if is_pending := item.upload_id in pending_ids:
-            plan = await node.get_upload_plan(federation_name, str(item.upload_id))
-            descriptor, stored_object = plan.descriptor, node.storage.predict_object(plan)
-        else:
-            descriptor, stored_object = await asyncio.gather(
-                node.read_descriptor(federation_name, str(item.upload_id)),
-                read_object(node, federation_name, item),
-            )
-        order_digest = compute_order_digest(specs[item.spec_digest], descriptor)
-        return JobInput(descriptor.sample_count, descriptor.entries, order_digest, stored_object, is_pending)
+        spec, upload_id = specs[item.spec_digest], str(item.upload_id)
+        if item.upload_id in pending_ids:
+            plan = await node.get_upload_plan(federation_name, upload_id)
+            return _create_input(spec, plan.descriptor, node.storage.predict_object(plan), is_pending=True)
+        key = FederationKeys(federation_name).get_descriptor_key(upload_id)
+        entry, stored_object = await asyncio.gather(
+            node.repository.read_entry(key.path), read_object(node, federation_name, item)
+        )
+        if entry is None:
+            raise NotFoundError("object_deleted", f"The data of upload {upload_id} was deleted.")
+        return await run_paced_computation(
+            lambda: _create_input(spec, key.decode_record(entry.value), stored_object)
+        )
 
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
-    inputs = await asyncio.gather(*map(load_input, request.inputs))
+    inputs: list[JobInput] = []
+    for start in range(0, len(request.inputs), _INPUT_BATCH_COUNT):
+        inputs += await asyncio.gather(*map(load_input, request.inputs[start : start + _INPUT_BATCH_COUNT]))
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     if request.reference_inputs:
         object_id = await read_object_id(node.repository, federation_name, request.reference_inputs.digest)

@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 METADATA_ERROR_CODES = ("metadata_unavailable", "outcome_unknown")
 _RESIGNATION_TIMEOUT_SECONDS = 10.0
 _LINK_CHECK_INTERVAL_SECONDS = 1.0
+_MARK_POLL_INTERVAL_SECONDS = 0.1
 
 
 class ResignationTimer:
@@ -63,6 +64,11 @@ async def resign_on_stall(
     def get_progress() -> MergeProgress | None:
         return activities.get(activity_id, MergeActivity()).progress
 
+    def is_running() -> bool:
+        """Return False while the activity waits for its next attempt."""
+        activity = activities.get(activity_id, MergeActivity())
+        return bool(activity.progress or not activity.error)
+
     def report_and_resign(message: str) -> None:
         logger.warning("Merge %s is delayed: %s", activity_id, message)
         error = ErrorDetail(code="transfers_stalled", message=message)
@@ -72,11 +78,16 @@ async def resign_on_stall(
     async def check_links() -> None:
         while True:
             await asyncio.sleep(_LINK_CHECK_INTERVAL_SECONDS)
-            activity = activities.get(activity_id, MergeActivity())
-            if activity.progress or not activity.error:  # Otherwise it waits for its next attempt.
+            if is_running():
                 await node.executor.link_monitor.detect_slow_nodes()
-                if node.peers.transfers.is_slow(node.config.name):
-                    report_and_resign(f"The link of node {node.config.name} is much slower than the others'.")
+
+    async def report_slow_link() -> None:
+        """Another node's mark can arrive while this node's own measurement still waits."""
+        while True:
+            await asyncio.sleep(_MARK_POLL_INTERVAL_SECONDS)
+            if is_running() and node.membership.is_link_slow(node.config.name):
+                report_and_resign(f"The link of node {node.config.name} is much slower than the others'.")
+                await asyncio.sleep(_LINK_CHECK_INTERVAL_SECONDS)
 
     async def report_stalls() -> None:
         while True:
@@ -86,7 +97,7 @@ async def resign_on_stall(
                 f"{STALL_TIMEOUT_SECONDS} s."
             )
 
-    tasks = [asyncio.create_task(report_stalls()), asyncio.create_task(check_links())]
+    tasks = [asyncio.create_task(run()) for run in (report_stalls, check_links, report_slow_link)]
     try:
         yield
     finally:

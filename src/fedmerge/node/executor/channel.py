@@ -1,7 +1,9 @@
 """The framing of a message on a stream: a length, a JSON header, and the bytes of the named arrays."""
 
+import asyncio
 import math
 from collections.abc import Iterator
+from typing import Self
 
 import numpy as np
 from aiohttp import StreamReader
@@ -55,3 +57,40 @@ async def read_message(stream: StreamReader) -> tuple[Message, Arrays]:
             remaining = remaining[len(data) :]
         arrays[name] = array.reshape(shape)
     return message, arrays
+
+
+class ChannelReader:
+    """Reads messages from a peer that sends keepalives. Every end of the stream is an ``EOFError``.
+
+    Silence is counted in timer steps, so that a pause or an overload of this process is one step.
+    """
+
+    def __init__(self, stream: StreamReader, timeout_seconds: float) -> None:
+        self._stream = stream
+        self._timeout_seconds = timeout_seconds
+        self._is_reading = False
+
+    def __enter__(self) -> Self:
+        self._watchdog = asyncio.create_task(self._detect_silence())
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._watchdog.cancel()
+
+    async def read_message(self) -> tuple[Message, Arrays]:
+        self._is_reading = True
+        try:
+            return await read_message(self._stream)
+        except asyncio.IncompleteReadError:
+            raise EOFError("the channel has ended") from None
+        finally:
+            self._is_reading = False
+
+    async def _detect_silence(self) -> None:
+        silent_seconds = 0.0
+        while silent_seconds < self._timeout_seconds:
+            byte_count = self._stream.total_bytes
+            await asyncio.sleep(KEEPALIVE_INTERVAL_SECONDS)
+            is_silent = self._is_reading and self._stream.total_bytes == byte_count
+            silent_seconds = silent_seconds + KEEPALIVE_INTERVAL_SECONDS if is_silent else 0.0
+        self._stream.set_exception(EOFError(f"the channel was silent for {self._timeout_seconds:g} s"))

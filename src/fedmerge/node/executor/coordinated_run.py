@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Iterator, Mapping
@@ -56,11 +57,6 @@ def _create_run_error(node_name: str, reason: str, code: str | None = None) -> F
 
 
 @dataclass(frozen=True)
-class _ChannelClosed:
-    reason: str
-
-
-@dataclass(frozen=True)
 class _TimerFired:
     pass
 
@@ -70,7 +66,7 @@ class _InputsAccepted:
     pass
 
 
-_Event = messages.Message | _ChannelClosed | _TimerFired | _InputsAccepted
+_Event = messages.Message | _TimerFired | _InputsAccepted
 
 
 @dataclass
@@ -283,7 +279,7 @@ class CoordinatedRun:
             async with asyncio.timeout(None) as timeout:
                 while self._connections.keys() - reports.keys():
                     name, event, arrays = await self._events.get()
-                    if isinstance(event, _ChannelClosed):
+                    if isinstance(event, messages.ChannelClosed):
                         if name == self._node_name:
                             raise _create_run_error(name, event.reason)
                         self._disconnect_worker(name, event.reason)
@@ -329,7 +325,7 @@ class CoordinatedRun:
                     self._remove_worker(name if holder is None or is_holder_working else holder, reason, code)
             case messages.JobRefused(code, reason):
                 raise InvalidInputError(code, reason)
-            case _ChannelClosed(reason):
+            case messages.ChannelClosed(reason):
                 self._remove_worker(name, reason)
             case _TimerFired():
                 for slow_name in list(filter(self._peers.transfers.is_slow, self._connections)):
@@ -381,21 +377,22 @@ class CoordinatedRun:
     async def _receive_messages(self, node: NodeRecord, connection: _Connection) -> None:
         path, body = channel.CHANNEL_PATH.format(run_id=self.run_id), connection.iterate_body()
         # No network lies between this node and its own worker, so that one is only silent under load.
-        timeout_seconds = channel.READ_TIMEOUT_SECONDS * (2 if node.name == self._node_name else 1)
+        timeout_seconds = math.inf if node.name == self._node_name else channel.READ_TIMEOUT_SECONDS
         try:
-            async with self._peers.request(
-                node, "POST", path, data=body, read_timeout_seconds=timeout_seconds
-            ) as response:
-                while True:
-                    report, arrays = await channel.read_message(response.content)
-                    if not isinstance(report, messages.Keepalive):
-                        self._events.put_nowait((node.name, report, arrays))
+            async with self._peers.request(node, "POST", path, data=body) as response:
+                with channel.ChannelReader(response.content, timeout_seconds) as reader:
+                    while True:
+                        report, arrays = await reader.read_message()
+                        if not isinstance(report, messages.Keepalive):
+                            self._events.put_nowait((node.name, report, arrays))
+                        if isinstance(report, messages.ChannelClosed):
+                            return
         except (FedmergeError, EOFError, OSError, ValidationError) as error:
-            self._events.put_nowait((node.name, _ChannelClosed(str(error)), {}))
+            self._events.put_nowait((node.name, messages.ChannelClosed(str(error)), {}))
 
     async def _send_keepalives(self) -> None:
         while True:
             await asyncio.sleep(channel.KEEPALIVE_INTERVAL_SECONDS)
-            for connection in self._connections.values():
+            for connection in (*self._connections.values(), *self._late_connections.values()):
                 connection.send_message(messages.Keepalive())
             self._events.put_nowait((self._node_name, _TimerFired(), {}))

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import logging
 import threading
 import uuid
@@ -55,6 +56,8 @@ class ClusterExecutor:
         self._peers = peers
         self._storage = storage
         self._worker = Worker(membership, peers, storage, thread_count, spill_directory)
+        self._run_counter = itertools.count()
+        self.coordinator_term = 0  # The revision at which this node last took the lease.
         self.link_monitor = LinkMonitor(membership, peers)
 
     def add_routes(self, internal_app: web.Application) -> None:
@@ -85,10 +88,11 @@ class ClusterExecutor:
         ``may_resume`` it uses the results that workers have of an interrupted run with that name. A job
         with pending inputs needs ``seal``, which is set once all are accepted. Nothing is stored before that.
         """
+        attempt = (self.coordinator_term, next(self._run_counter))
         offsets = await asyncio.gather(*(read_model_offsets(self._storage, m) for m in job.models.values()))
         model_offsets = dict(zip(job.models, offsets, strict=True))
         document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
-        command = messages.StartJob(document.model_dump_json(), may_resume)
+        command = messages.StartJob(document.model_dump_json(), may_resume, attempt)
         run_id = job.request.digest if store_files else uuid.uuid4().hex
         run = CoordinatedRun(
             run_id, self._node_name, self._membership, self._peers, self._worker, on_progress

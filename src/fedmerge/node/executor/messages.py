@@ -16,10 +16,12 @@ class StartJob:
     """The first command. ``document`` is a ``JobDocument`` as JSON, which the worker parses on a thread.
 
     With ``may_resume``, a worker that already has a run with the channel's id continues that one.
+    ``attempt`` is the coordinator's term and its count of runs. A lower one never replaces a higher one.
     """
 
     document: str
     may_resume: bool = False
+    attempt: tuple[int, int] = (0, 0)
     type: Literal["job"] = "job"
 
 
@@ -107,6 +109,14 @@ class JobRefused:
 
 
 @dataclass(frozen=True)
+class ChannelClosed:
+    """The last report of a worker that ends the channel itself."""
+
+    reason: str
+    type: Literal["closed"] = "closed"
+
+
+@dataclass(frozen=True)
 class ResultRange:
     """The bytes [start, stop) of array ``name`` in the result of task ``key``, which ``holder`` has."""
 
@@ -130,5 +140,5 @@ class ChunkStored(Schema):
 
 
 Command = StartJob | RunTask | TaskResult | PrefetchBase | ReleaseResult | Keepalive
-Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused | Keepalive
+Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused | ChannelClosed | Keepalive
 Message = Annotated[Command | Report, Field(discriminator="type")]

@@ -44,6 +44,7 @@ class Worker:
             storage, thread_count, spill_directory, task_memory, self.fork_server, self.fetch_result
         )
         self._runs: dict[str, WorkerRun] = {}
+        self._latest_attempts: dict[str, tuple[int, int]] = {}  # For each run.
         self._expirations: dict[str, asyncio.Task[None]] = {}  # For the runs without a channel.
         self._command_streams: set[StreamReader] = set()
         self._memory_release: asyncio.TimerHandle | None = None
@@ -55,7 +56,7 @@ class Worker:
 
     def close_channels(self) -> None:
         for stream in self._command_streams:
-            stream.set_exception(EOFError("The node is stopping."))
+            stream.set_exception(EOFError("the node is stopping"))
         for run_id in list(self._expirations):
             self._close_run(run_id)
 
@@ -120,25 +121,20 @@ class Worker:
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
         """The end of the request's body ends the run. After a lost connection, it awaits a successor."""
         run_id, response, run = request.match_info["run_id"], web.StreamResponse(), None
-        is_connection_lost = False
+        is_connection_lost, reason = False, "a later attempt has taken the merge over"
         self._command_streams.add(request.content)
         try:
-            command, _ = await _read_command(request.content)
-            assert isinstance(command, messages.StartJob)
-            await response.prepare(request)
-            run = self._open_run(run_id, command)
-            # Commands wait in the stream meanwhile, so that the slowest node does not delay the others.
-            await run.attach_channel(response)
-            while run.response is response:
-                command, arrays = await _read_command(request.content)
-                if not isinstance(command, messages.Keepalive):
-                    await run.wait_for_graph()
-                    if run.response is response:  # Otherwise another coordinator has taken the run over.
-                        run.handle_command(command, arrays)
+            with channel.ChannelReader(request.content, _COORDINATOR_TIMEOUT_SECONDS) as reader:
+                command, _ = await reader.read_message()
+                assert isinstance(command, messages.StartJob)
+                await response.prepare(request)
+                if command.attempt >= self._latest_attempts.get(run_id, command.attempt):
+                    run = self._open_run(run_id, command)
+                    await _relay_commands(reader, run, response)
         except (ConnectionError, ClientError):
             is_connection_lost = True
-        except (EOFError, TimeoutError):
-            pass
+        except EOFError as error:
+            reason = str(error)
         finally:
             self._command_streams.remove(request.content)
             if run is not None and run.response is response:
@@ -147,6 +143,10 @@ class Worker:
                     self._expirations[run_id] = asyncio.create_task(self._expire_run(run_id))
                 else:
                     self._close_run(run_id)
+        if not is_connection_lost:
+            with suppress(ConnectionError):
+                await response.prepare(request)
+                await response.write(b"".join(channel.encode_message(messages.ChannelClosed(reason))))
         return response
 
     def _open_run(self, run_id: str, command: messages.StartJob) -> WorkerRun:
@@ -160,6 +160,7 @@ class Worker:
         if run_id not in self._runs:
             self._resources.task_memory.capacity_bytes = self._get_task_memory_bytes()
             self._runs[run_id] = WorkerRun(self._resources, run_id, command.document)
+        self._latest_attempts[run_id] = command.attempt
         return self._runs[run_id]
 
     def _get_task_memory_bytes(self) -> int:
@@ -167,9 +168,11 @@ class Worker:
         return compute_task_budget(self._membership.get_memory_share())
 
     async def _expire_run(self, run_id: str) -> None:
+        """No successor uses a worker with a slow link, whose tasks would keep that link saturated."""
+        run, name = self._runs[run_id], self._membership.local_node.name
         with suppress(TimeoutError):
             async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
-                while not self._runs[run_id].has_deleted_input:
+                while not (run.has_deleted_input or self._membership.is_link_slow(name)):
                     await asyncio.sleep(_DETACHED_POLL_SECONDS)
         self._close_run(run_id)
 
@@ -177,6 +180,7 @@ class Worker:
         if expiration := self._expirations.pop(run_id, None):
             expiration.cancel()
         self._runs.pop(run_id).close()
+        del self._latest_attempts[run_id]
         if self._memory_release is not None:  # A collection blocks the event loop, so runs share one.
             self._memory_release.cancel()
         loop = asyncio.get_running_loop()
@@ -190,6 +194,15 @@ def _start_memory_release() -> None:
         threading.Thread(target=trim_heap, args=(0,), daemon=True).start()
 
 
-async def _read_command(stream: StreamReader) -> tuple[messages.Message, Arrays]:
-    async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
-        return await channel.read_message(stream)
+async def _relay_commands(
+    reader: channel.ChannelReader, run: WorkerRun, response: web.StreamResponse
+) -> None:
+    """Return once another channel has taken ``run`` over."""
+    await run.attach_channel(response)
+    while run.response is response:
+        command, arrays = await reader.read_message()
+        if not isinstance(command, messages.Keepalive):
+            # Commands wait in the stream meanwhile, so that the slowest node does not delay the others.
+            await run.wait_for_graph()
+            if run.response is response:
+                run.handle_command(command, arrays)
