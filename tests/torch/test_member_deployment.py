@@ -199,11 +199,12 @@ def test_calls_in_the_body_of_the_loop_outlast_an_outage(start_cluster, tmp_path
         for call in (
             partial(member.export_model, tmp_path / "store"),
             member.compare_versions,
-            member.finish_round,
         ):
             cluster.kill(*cluster.nodes)
             cluster.start(*cluster.nodes)  # A start takes longer than the retry timeout.
             call()
+        cluster.kill(*cluster.nodes)  # The loop uploads next.
+        cluster.start(*cluster.nodes)
     assert alliance.operator.get_status().accepted_members == ("member-00",)
 
 

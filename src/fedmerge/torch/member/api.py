@@ -17,7 +17,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.client import Client, Version
-from fedmerge.client.transport import wait_for_result
+from fedmerge.client.transport import RetryTimeoutError, wait_for_result
 from fedmerge.client.versions import is_base_revoked
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
@@ -159,7 +159,7 @@ class Member:
         self._base_version: Version | None = None
         self._has_unfinished_round = False
         self._on_metrics = on_metrics
-        self._loop_timeout: float | None = None  # Set while the body of iterate_rounds runs.
+        self._loop_timeout: float | None = None  # Set while iterate_rounds runs.
         self._instructions: Instructions | None = None
         self._offline_versions = OfflineVersions(self.client)
 
@@ -233,36 +233,43 @@ class Member:
         """
         for _ in islice(count(), round_count):
             # An error of optimizer.step() would end the loop, so a withdrawal shows only in the upload.
-            (version,) = wait_for_result(
-                lambda _: [self._start_round(restart=False, monitors_base=False)], timeout, "the next round"
-            )
             self._loop_timeout = math.inf if timeout is None else timeout
             try:
-                yield version
+                yield self._start_round(restart=False, monitors_base=False)
+                if self._training.is_in_round:
+                    self._finish_unattended_round()
             finally:
                 self._loop_timeout = None
-            if not self._training.is_in_round:
-                continue
-            self._save_round({})
-            try:
-                wait_for_result(lambda _: self._upload_round(), timeout, "the upload")
-            except FedmergeError as error:
-                if error.code not in ("already_uploaded", "base_version_too_old"):
-                    raise
-                logger.warning("The round's update was refused (%s): %s", error.code, error)
 
-    def _run_on_first_rank(self, function: Callable[[], Result], subject: str) -> Result:
-        """In the body of ``iterate_rounds``, ``function`` outlasts outages as the loop does."""
+    def _finish_unattended_round(self) -> None:
+        self._save_round({})
+        try:
+            self._upload_round()
+        except FedmergeError as error:
+            if error.code not in ("already_uploaded", "base_version_too_old"):
+                raise
+            logger.warning("The round's update was refused (%s): %s", error.code, error)
+
+    def _call_cluster(self, function: Callable[[], Result], subject: str) -> Result:
+        """Call ``function`` on rank 0. Within ``iterate_rounds``, it is repeated until an outage ends."""
+
+        def attempt_call(_deadline: float) -> list[Result] | None:
+            try:
+                return [function()]
+            except RetryTimeoutError as error:  # A transfer has a timeout of its own.
+                logger.warning("Still waiting for %s: %s", subject, error)
+                return None
+
         if (timeout := self._loop_timeout) is None:
             return self._ranks.run_on_first_rank(function)
-        return wait_for_result(lambda _: [self._ranks.run_on_first_rank(function)], timeout, subject)[0]
+        return self._ranks.run_on_first_rank(lambda: wait_for_result(attempt_call, timeout, subject)[0])
 
     def _start_round(self, restart: bool, monitors_base: bool) -> Version | None:
         self._training.refuse_destroyed_group()
         self._ranks.run_on_first_rank(self._state.acquire_ownership)
         try:
             version = self._load_round(restart, monitors_base)
-            self._ranks.run_on_first_rank(partial(self._report_start, version))
+            self._call_cluster(partial(self._report_start, version), "the scores")
             return version
         finally:
             self._release_idle_directory()
@@ -282,7 +289,7 @@ class Member:
         restart, self._created_update = restart or self._has_unfinished_round, None
         with unshard_model(self._model):
             self._inspect_data()
-            prepared = self._ranks.run_on_first_rank(partial(self._prepare_round, restart))
+            prepared = self._call_cluster(partial(self._prepare_round, restart), "the next round")
             self._base_version, self._trainer.state = prepared.version, prepared.drift
             self._instructions = prepared.instructions
             settings = RoundSettings(
@@ -348,7 +355,7 @@ class Member:
 
     def _upload_round(self) -> Receipt:
         try:
-            return self._run_on_first_rank(self._upload_update, "the upload")
+            return self._call_cluster(self._upload_update, "the upload")
         finally:
             self._release_idle_directory()
 
@@ -438,7 +445,7 @@ class Member:
             )
             if is_reporting:
                 self._inspect_data()
-            return self._run_on_first_rank(partial(export_version, is_reporting), "the export")
+            return self._call_cluster(partial(export_version, is_reporting), "the export")
 
     def compare_versions(self, versions: Iterable[Version | int] | None = None) -> VersionComparison:
         """Score ``baseline_model`` and ``versions`` on ``validation_loader``, in total and by class.
@@ -449,10 +456,10 @@ class Member:
         with unshard_model(self._model):
             if not self._training.is_in_round:
                 self._inspect_data()
-            return self._run_on_first_rank(partial(self._reviewer.compare_versions, versions), "the versions")
+            return self._call_cluster(partial(self._reviewer.compare_versions, versions), "the versions")
 
     def _inspect_data(self, spec: ModelSpec | None = None) -> None:
-        self._training.inspect_data(*self._ranks.run_on_first_rank(partial(self._fetch_data_context, spec)))
+        self._training.inspect_data(*self._call_cluster(partial(self._fetch_data_context, spec), "the spec"))
         self._ranks.run_on_first_rank(self._check_validation_inputs)
 
     def _check_validation_inputs(self) -> None:
