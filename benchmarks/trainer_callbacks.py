@@ -51,8 +51,8 @@ def create_optimizer(model):
     return optimizer, torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, STEP_COUNT)
 
 
-def train_plain_loop(config, model, dataset, class_names, smoothing, seed):
-    loader = DataLoader(dataset, BATCH_SIZE, shuffle=True, drop_last=True)
+def train_plain_loop(config, model, dataset, class_names, smoothing, shuffles, seed):
+    loader = DataLoader(dataset, BATCH_SIZE, shuffle=shuffles, drop_last=True)
     member = fedmerge.torch.Member(config, model, loader, class_names=class_names)
     member.start_round()
     optimizer, scheduler = create_optimizer(model.train())
@@ -68,11 +68,12 @@ def train_plain_loop(config, model, dataset, class_names, smoothing, seed):
     member.finish_round()
 
 
-def train_with_transformers(config, model, dataset, class_names, smoothing, seed):
+def train_with_transformers(config, model, dataset, class_names, smoothing, shuffles, seed):
     arguments = transformers.TrainingArguments(
         config.parent / "trainer",
         per_device_train_batch_size=BATCH_SIZE,
         dataloader_drop_last=True,
+        train_sampling_strategy="random" if shuffles else "sequential",
         max_steps=STEP_COUNT,
         max_grad_norm=0,
         label_smoothing_factor=smoothing,
@@ -103,7 +104,7 @@ class Module(lightning.LightningModule):
         return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
 
 
-def train_with_lightning(config, model, dataset, class_names, smoothing, seed):
+def train_with_lightning(config, model, dataset, class_names, smoothing, shuffles, seed):
     trainer = lightning.Trainer(
         accelerator="cpu",
         max_steps=STEP_COUNT,
@@ -113,7 +114,7 @@ def train_with_lightning(config, model, dataset, class_names, smoothing, seed):
         enable_model_summary=False,
         callbacks=[lightning_integration.MemberCallback(config, class_names=class_names)],
     )
-    trainer.fit(Module(model, smoothing), DataLoader(dataset, BATCH_SIZE, shuffle=True, drop_last=True))
+    trainer.fit(Module(model, smoothing), DataLoader(dataset, BATCH_SIZE, shuffle=shuffles, drop_last=True))
 
 
 STACKS = {
@@ -140,11 +141,10 @@ def run_federation(operator, directory, train_member, seed):
     for number in range(ROUND_COUNT):
         for index, (config, (images, labels)) in enumerate(zip(config_paths.values(), members, strict=True)):
             classes, own_labels = (-labels).unique(return_inverse=True)  # Against the catalog's order.
-            dataset, class_names = (
-                StackDataset(pixel_values=images, labels=own_labels),
-                [CATALOG[-i] for i in classes],
-            )
+            class_names = [CATALOG[-label] for label in classes]
             torch.manual_seed(member_seed := 1000 * seed + 10 * number + index)
+            order = torch.randperm(len(labels))
+            dataset = StackDataset(pixel_values=images[order], labels=own_labels[order])
             train_member(config, create_model(len(class_names)), dataset, class_names, seed=member_seed)
         fedmerge.torch.load_model(model, operator.download_model(operator.wait_for_newer_version(number)))
         with torch.no_grad():
@@ -156,6 +156,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[100, 101, 102])
     parser.add_argument("--stacks", nargs="+", choices=STACKS, default=list(STACKS))
     parser.add_argument("--label-smoothing", type=float, default=0.0)
+    parser.add_argument("--same-batches", action="store_true", help="Give all stacks one order of samples.")
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     warnings.simplefilter("ignore")
@@ -167,7 +168,9 @@ def main():
         for seed in arguments.seeds:
             for name in arguments.stacks:
                 (directory := Path(root, f"{name}-{seed}")).mkdir()
-                train_member = partial(STACKS[name], smoothing=arguments.label_smoothing)
+                train_member = partial(
+                    STACKS[name], smoothing=arguments.label_smoothing, shuffles=not arguments.same_batches
+                )
                 accuracies = run_federation(
                     OperatorClient(cluster.operator_config_path), directory, train_member, seed
                 )

@@ -52,11 +52,13 @@ class ImageFederation(CatalogFederation):
             optimizer.step()
         return member
 
-    def publish_round(self):
+    def publish_round(self, is_first_member_absent=False):
         """Let the other members upload after the first, with different weights."""
         for index in (1, 2, 3):
             member = self.train_plain_loop(index, label_smoothing=index / 100)
             receipt = member.finish_round()
+        if is_first_member_absent:
+            self.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
         return member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
 
 

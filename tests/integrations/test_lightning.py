@@ -9,9 +9,10 @@ import pytorch_lightning
 import torch
 from lightning.pytorch.callbacks import EMAWeightAveraging, ModelCheckpoint
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+from lightning.pytorch.tuner import Tuner
 from torch import nn
 from torch.nn import functional
-from torch.utils.data import DataLoader, TensorDataset
+from torch.utils.data import DataLoader, Subset, TensorDataset
 
 import fedmerge
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, SCALES_LOGITS_KEY
@@ -29,7 +30,7 @@ from tests.integrations.scripts import (
     create_optimizer,
     mix_batch,
 )
-from tests.torch.stream_training import read_update, run_ranks
+from tests.torch.stream_training import read_update, run_ranks, train_batches
 
 DATASET = TensorDataset(IMAGES, LABELS)
 LOADER = DataLoader(DATASET, BATCH_SIZE)
@@ -144,6 +145,7 @@ def test_interrupted_round_resumes_with_its_averages_and_the_next_round_starts_a
         )
         path = directory / "last.ckpt"
         trainer.fit(module := AveragingModule(**options), LOADER, ckpt_path=path if path.exists() else None)
+        assert trainer.validate(AveragingModule(), LOADER, ckpt_path="best")[0]["accuracy"] > 0.9
         return module, callback
 
     for number in (1, 2):
@@ -188,6 +190,49 @@ def test_module_itself_is_the_model_unless_it_bypasses_its_classifier(create_fed
     trainer, callback = create_trainer(tmp_path, federation.paths[0])
     trainer.fit(RootModule(), LOADER)
     assert_same_weights(callback.member, federation.train_plain_loop())
+
+
+def test_learning_rate_search_uploads_nothing_and_leaves_the_round_unchanged(federation, tmp_path):
+    trainer, callback = create_trainer(tmp_path, federation.paths[0])
+    Tuner(trainer).lr_find(module := Module(), LOADER, num_training=4, update_attr=False)
+    assert federation.operator.get_status().accepted_members == ()
+    trainer.fit(module, LOADER)
+    assert_same_weights(callback.member, federation.train_plain_loop())
+
+
+def test_callback_trains_the_rounds_of_a_simulation(tmp_path):
+    def train_model(model, loader, member):
+        module = Module()
+        module.network = model
+        trainer = lightning.Trainer(
+            default_root_dir=tmp_path, callbacks=[MemberCallback(member)], max_epochs=1, logger=False
+        )
+        trainer.fit(module, loader)
+
+    def train_plain_loop(model, loader, member):
+        member.attach_optimizer(optimizer := create_optimizer(model))
+        train_batches(member, model, optimizer, loader)
+
+    loaders = [DataLoader(Subset(DATASET, range(start, 64, 3)), 8) for start in range(3)]
+    actual, expected = (
+        fedmerge.torch.simulate_federation(create_model, loaders, train, test_loader=LOADER, round_count=2)
+        for train in (train_model, train_plain_loop)
+    )
+    for name, array in expected.model.items():
+        torch.testing.assert_close(torch.tensor(actual.model[name]), torch.tensor(array), rtol=0, atol=1e-3)
+
+
+def test_script_tests_its_checkpoint_in_a_round_that_it_has_started(federation, tmp_path):
+    module = Module()
+    member = fedmerge.torch.Member(federation.paths[0], module.network, LOADER, class_names=LABEL_NAMES)
+    for _ in member.iterate_rounds(round_count=1):
+        trainer = lightning.Trainer(
+            default_root_dir=tmp_path, callbacks=[MemberCallback(member)], max_epochs=3
+        )
+        trainer.fit(module, LOADER)
+        assert trainer.validate(module, LOADER, ckpt_path="best")[0]["accuracy"] > 0.9
+        assert federation.operator.get_status().accepted_members == ()
+    assert_same_weights(member, federation.train_plain_loop())
 
 
 def test_trial_run_and_exhausted_trainer_upload_nothing(federation, tmp_path):

@@ -165,6 +165,19 @@ def test_interrupted_round_resumes_and_the_next_round_ignores_its_checkpoints(
             federation.publish_round()
 
 
+def test_round_without_a_checkpoint_restarts_from_the_latest_version(federation, tmp_path):
+    trainer = create_trainer(tmp_path, callbacks=[Interrupter], save_strategy="no")
+    add_member(trainer, federation.paths[0])
+    with pytest.raises(Interruption):
+        trainer.train()
+    federation.publish_round(is_first_member_absent=True)
+    callback = add_member(trainer := create_trainer(tmp_path), federation.paths[0])
+    bases = []
+    trainer.model.register_forward_pre_hook(lambda *_: bases.append(callback.member.current_round))
+    trainer.train(resume_from_checkpoint=True)
+    assert bases[-1].base_name.startswith("version 1 ")
+
+
 class Averaging(transformers.TrainerCallback):
     """It keeps a module and a dictionary, which were both created before the round."""
 

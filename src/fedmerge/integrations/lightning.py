@@ -71,14 +71,21 @@ class MemberCallback(Callback):
         connector.resume_start = partial(self._start_round, trainer, pl_module)
 
     def _start_round(self, trainer: Any, module: Any, path: Any = None, **options: Any) -> None:
-        del trainer._checkpoint_connector.resume_start
+        connector = trainer._checkpoint_connector
+        connector.resume_start = partial(_read_checkpoint_file, connector, module)
         # Other callbacks, such as WeightAveraging, replace the state dictionary that this one converts.
         trainer.callbacks = [*(item for item in trainer.callbacks if item is not self), self]
         module.to(trainer.strategy.root_device)
         if not isinstance(self._round.config, Member):
             self._create_member(trainer, module)
-        self._round.start_round([module, *trainer.callbacks[:-1]], has_checkpoint=bool(path))
-        self._has_trained = self._read_checkpoint(trainer, path, options)
+        holders = [module, *trainer.callbacks[:-1]]
+        selected = self._round.start_round(
+            holders, path, partial(self._find_checkpoint, trainer, path, options)
+        )
+        if selected is None:
+            connector._loaded_checkpoint = {}
+            connector.resume_start(None)
+        self._has_trained = selected is not None
 
     def _create_member(self, trainer: Any, module: nn.Module) -> None:
         def create_loader() -> Any:
@@ -121,20 +128,15 @@ class MemberCallback(Callback):
 
         return str(max(module.named_modules(), key=compute_fit)[0])
 
-    def _read_checkpoint(self, trainer: Any, requested: Any, options: dict[str, Any]) -> bool:
-        """Make Lightning restore the requested or the last checkpoint, but only one of this round."""
+    def _find_checkpoint(self, trainer: Any, requested: Any, options: dict[str, Any]) -> Any:
+        """Make Lightning read the requested or the last checkpoint. Return the first that is this round's."""
         connector = trainer._checkpoint_connector
         for path in _iterate_checkpoint_paths(trainer, requested):
             connector.resume_start(path, **options)
             entry = connector._loaded_checkpoint.get(_CHECKPOINT_KEY, {})
             if self._round.accepts_checkpoint(entry.get("base_name")):
-                connector._loaded_checkpoint["state_dict"].update(entry["class_tensors"])
-                self._round.report_checkpoint(requested, path)
-                return True
-        connector._loaded_checkpoint = {}
-        connector.resume_start(None)
-        self._round.report_checkpoint(requested, None)
-        return False
+                return path
+        return None
 
     def on_fit_start(self, trainer: Any, pl_module: Any) -> None:
         self._round.attach_optimizers(trainer.optimizers)
@@ -147,14 +149,25 @@ class MemberCallback(Callback):
         """Save the script's own classifier, for ``load_from_checkpoint``, and the catalog's beside it."""
         if (current := self._round.current) is None:
             return
-        state, class_tensors = checkpoint["state_dict"], {}
-        for prefix, module in pl_module.named_modules():
-            if current.mapping is not None and self.member and type(module) is type(self.member.model):
-                for name, axis in list_class_axes(module).items() if has_logit_hook(module) else ():
-                    if (key := f"{prefix}.{name}".lstrip(".")) in state:
-                        class_tensors[key] = state[key]
-                        state[key] = select_label_rows(state[key], axis, current.mapping)
+        class_tensors: dict[str, dict[str, Any]] = {}
+        if current.mapping is not None:
+            axes = self._list_class_axes(pl_module)
+            # WeightAveraging saves a second state dictionary.
+            for name, state in checkpoint.items():
+                for key in axes.keys() & state.keys() if isinstance(state, dict) else ():
+                    class_tensors.setdefault(name, {})[key] = state[key]
+                    state[key] = select_label_rows(state[key], axes[key], current.mapping)
         checkpoint[_CHECKPOINT_KEY] = {"base_name": current.base_name, "class_tensors": class_tensors}
+
+    def _list_class_axes(self, pl_module: nn.Module) -> dict[str, int]:
+        """Return the class tensors of the member's model and of its copies among the submodules."""
+        assert self.member is not None
+        return {
+            f"{prefix}.{name}".lstrip("."): axis
+            for prefix, module in pl_module.named_modules()
+            if type(module) is type(self.member.model) and has_logit_hook(module)
+            for name, axis in list_class_axes(module).items()
+        }
 
     def on_fit_end(self, trainer: Any, pl_module: Any) -> None:
         """This follows each ``on_train_end``, where EMA and SWA write their weights into the model."""
@@ -173,6 +186,15 @@ class MemberCallback(Callback):
             pl_module.to(device)
 
 
+def _read_checkpoint_file(connector: Any, module: nn.Module, *args: Any, **options: Any) -> None:
+    """While the model has the catalog's rows, a checkpoint loads those, also for ``Tuner`` and ``test``."""
+    type(connector).resume_start(connector, *args, **options)
+    checkpoint = connector._loaded_checkpoint
+    if _CHECKPOINT_KEY in checkpoint and has_logit_hook(module):
+        for name, tensors in checkpoint[_CHECKPOINT_KEY]["class_tensors"].items():
+            checkpoint[name].update(tensors)
+
+
 def _select_loader(source: Any) -> Any:
     """Return None unless the source defines exactly one loader. A list may also hold the batches."""
     loader = source.dataloader() if source.is_defined() else None
@@ -183,9 +205,8 @@ def _select_loader(source: Any) -> Any:
 
 def _iterate_checkpoint_paths(trainer: Any, requested: Any) -> Iterator[Any]:
     """``ModelCheckpoint`` keeps an earlier round's last.ckpt, and names the new one last-v1.ckpt."""
-    if requested:
-        yield requested
-        with warnings.catch_warnings(action="ignore"):  # It warns if there is none.
-            last = trainer._checkpoint_connector._parse_ckpt_path(trainer.state.fn, "last", True, True)
-        if last and last != requested:
-            yield last
+    yield requested
+    with warnings.catch_warnings(action="ignore"):  # It warns if there is none.
+        last = trainer._checkpoint_connector._parse_ckpt_path(trainer.state.fn, "last", True, True)
+    if last and last != requested:
+        yield last

@@ -2,7 +2,7 @@
 
 import logging
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from torch import nn
@@ -46,8 +46,25 @@ class ScriptRound:
             config = self.config if self.member is None else self.member.client
             self.member = Member(config, model, **options, **self.options)
 
-    def start_round(self, holders: Iterable[Any], has_checkpoint: bool) -> None:
-        """``holders`` may keep copies of the model. ``has_checkpoint`` tells that the script would resume."""
+    def start_round(self, holders: Sequence[Any], requested: Any, find_checkpoint: Callable[[], Any]) -> Any:
+        """Return the checkpoint to resume from, if any. ``holders`` may keep copies of the model.
+
+        ``requested`` is the script's checkpoint, True for the latest, or None. ``find_checkpoint`` returns
+        one that ``accepts_checkpoint``. Without one, an unfinished round restarts from the latest version.
+        """
+        self._load_round(holders, bool(requested))
+        selected = find_checkpoint() if requested else None
+        if requested and selected is None and self._may_have_checkpoint and self._owns_round:
+            self._load_round(holders, has_checkpoint=False)
+        if requested not in (None, False, True, selected):
+            logger.warning(
+                "The checkpoint %s belongs to no unfinished round, so the training starts from %s.",
+                requested,
+                selected or (self.current and self.current.base_name),
+            )
+        return selected
+
+    def _load_round(self, holders: Sequence[Any], has_checkpoint: bool) -> None:
         member = self.member
         assert member is not None
         is_repeated = self._owns_round and self.current is not None and has_checkpoint
@@ -64,14 +81,6 @@ class ScriptRound:
     def accepts_checkpoint(self, base_name: str | None) -> bool:
         """Whether a checkpoint that was saved with ``CurrentRound.base_name`` belongs to this round."""
         return self._may_have_checkpoint and self.current is not None and self.current.base_name == base_name
-
-    def report_checkpoint(self, requested_path: object, selected_path: object) -> None:
-        if requested_path and requested_path != selected_path:
-            logger.warning(
-                "The checkpoint %s belongs to no unfinished round, so the training starts from %s.",
-                requested_path,
-                selected_path or (self.current and self.current.base_name),
-            )
 
     def attach_optimizers(self, optimizers: Iterable[Any]) -> None:
         assert self.member is not None

@@ -96,8 +96,10 @@ class MemberCallback(TrainerCallback):
             {"loader": trainer.get_train_dataloader, "validation_loader": self._create_validation_loader},
         )
         holders = [*(item for item in trainer.callback_handler.callbacks if item is not self), trainer]
-        self._round.start_round(holders, bool(resume_from_checkpoint))
-        checkpoint = RankGroup().run_on_first_rank(partial(self._select_checkpoint, resume_from_checkpoint))
+        requested = resume_from_checkpoint or None
+        requested = requested if requested in (None, True) else str(Path(requested))
+        find_checkpoint = partial(RankGroup().run_on_first_rank, partial(self._find_checkpoint, requested))
+        checkpoint = self._round.start_round(holders, requested, find_checkpoint)
         with _replace_method(trainer, "save_model", partial(self._save_catalog_model, trainer.save_model)):
             output = train(checkpoint, *args, **kwargs)
         self._round.finish_round()
@@ -122,10 +124,8 @@ class MemberCallback(TrainerCallback):
                 item.load_state_dict(copy.deepcopy(state))
         trainer.model_wrapped = trainer.model
 
-    def _select_checkpoint(self, requested: Any) -> str | None:
+    def _find_checkpoint(self, requested: Any) -> str | None:
         """Return the requested checkpoint if it is this round's, and otherwise the round's latest, if any."""
-        if not requested:
-            return None
         markers = Path(str(self._trainer.args.output_dir)).glob(
             f"{PREFIX_CHECKPOINT_DIR}-*/{_ROUND_FILE_NAME}"
         )
@@ -133,9 +133,7 @@ class MemberCallback(TrainerCallback):
         if requested is not True:
             candidates.insert(0, Path(requested, _ROUND_FILE_NAME))
         accepted = (p for p in candidates if p.is_file() and self._round.accepts_checkpoint(p.read_text()))
-        selected = next((path.parent for path in accepted), None)
-        self._round.report_checkpoint(requested is not True and Path(requested), selected)
-        return None if selected is None else str(selected)
+        return next((str(path.parent) for path in accepted), None)
 
     def _save_catalog_model(self, save_model: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         """During a round, the classifier has the catalog's rows, and the saved configuration names them."""
