@@ -10,6 +10,7 @@ demo: .venv/installed
 
 test: .venv/installed-dev
 	scripts/install-etcd .venv/bin
+	scripts/install-proxies .venv/bin
 	scripts/install-chromium
 	scripts/install-seaweedfs .venv/bin
 	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'

@@ -21,6 +21,9 @@ read_field() { grep -o "\"$1\":\"\?[0-9a-z_-]*" "$response_path" | sed -n '1s/.*
 federation=$(read_setting federation)
 endpoints=$(grep -o 'https://[^"/]*' <<<"$config")
 sed -n '/BEGIN CERTIFICATE/,/END CERTIFICATE/p' <<<"$config" >"$work_directory/ca.pem"
+if [ "$(read_setting tls_ca)" = system ]; then
+    cat "${SSL_CERT_FILE:-/etc/ssl/certs/ca-certificates.crt}" >>"$work_directory/ca.pem"
+fi
 # Other users can read a command line, so the token goes into a private file.
 echo "Authorization: Bearer $(read_setting token)" >"$work_directory/headers"
 

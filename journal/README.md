@@ -78,6 +78,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Version status](design/version-status.md)
 - [Alerts, metrics, webhooks and the dashboard](design/monitoring.md)
 - [Limits on connections and requests](design/request-limits.md)
+- [Named operators](design/named-operators.md)
+- [One public address](design/public-address.md)
 
 ## Storage
 

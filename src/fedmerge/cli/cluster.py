@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmerge.cli import archive, recovery, storage
+from fedmerge.cli import archive, public_address, recovery, storage
 from fedmerge.cli.connect import create_operator_client, delete_permits
 from fedmerge.cli.nodes import DEFAULT_PORT, NodeConfigOption, PortOption, commands
 from fedmerge.cli.options import ConfigOption, JsonOption, split_names
@@ -17,6 +17,7 @@ from fedmerge.errors import FedmergeError
 
 app = typer.Typer()
 cluster_app = typer.Typer(no_args_is_help=True, help="Create, inspect and change a cluster.")
+cluster_app.add_typer(public_address.commands)
 cluster_app.add_typer(commands)
 cluster_app.add_typer(storage.commands)
 cluster_app.add_typer(recovery.commands)
@@ -121,6 +122,9 @@ def initialize_cluster(
             help="Replicas before a receipt. Default: 3 from five hosts on, else 2.",
         ),
     ] = None,
+    public_url: public_address.PublicUrlOption = None,
+    public_ca: public_address.PublicCaOption = None,
+    proxy_addresses: public_address.ProxyAddressesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write one bundle per host, the certificate authority and operator.toml."""
@@ -128,7 +132,8 @@ def initialize_cluster(
     from fedmerge.node.config import NodeConfig
 
     directory = ClusterDirectory(output_directory)
-    directory.provision_hosts(split_names(hosts), port, replica_count)
+    address = public_address.parse_public_address(public_url, public_ca, proxy_addresses)
+    directory.provision_hosts(split_names(hosts), port, replica_count, address)
     configs = {path: NodeConfig.load(path) for path in directory.list_config_paths()}
     nodes = [
         {
@@ -148,4 +153,6 @@ def show_cluster_status(config_path: ConfigOption, as_json: JsonOption = False) 
     """Show the coordinator, the state of each node, and the failures that the cluster survives now."""
     status = create_operator_client(config_path).get_cluster_status()
     delete_permits(config_path)
-    print_result(status.model_dump(mode="json"), as_json)
+    print_result(
+        status.model_dump(mode="json", exclude=None if as_json else {"public_address": {"tls_ca"}}), as_json
+    )

@@ -4,12 +4,14 @@ A fixed read timeout cannot tell a paused node from one that is slow to fsync, s
 that makes no progress calls the request's ``check_stall`` periodically, which raises to abort the request.
 """
 
+import math
 import socket
 import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, TypeVar, cast
 
 import urllib3
@@ -17,6 +19,7 @@ from pydantic import ValidationError
 
 from fedmerge import errors
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
+from fedmerge.formats.credentials import SYSTEM_CA
 from fedmerge.protocol.messages import ErrorResponse
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 
@@ -26,6 +29,7 @@ StallCheck = Callable[[float], None]
 
 POLL_SECONDS = 0.25
 _POOL_SIZE = 16
+_HANDSHAKE_TIMEOUT_FACTOR = 2  # On the connect timeout. A proxy can spend one on a node that is down.
 _MIN_BULK_READ_BYTES = 2**18  # Above io.DEFAULT_BUFFER_SIZE, which is 128 KiB from Python 3.14 on.
 _MAX_ERROR_BYTES = 2**16
 _MAX_RETRY_AFTER_SECONDS = 30
@@ -43,6 +47,7 @@ _TCP_OPTIONS = {
 }
 
 _stall_check: ContextVar[StallCheck] = ContextVar("stall_check")
+_handshake_timeout_seconds: ContextVar[float] = ContextVar("handshake_timeout_seconds", default=math.inf)
 _is_upload: ContextVar[bool] = ContextVar("is_upload", default=False)
 
 
@@ -55,7 +60,9 @@ class _MonitoredSocket(ssl.SSLSocket):
 
     _user_timeout_seconds = _USER_TIMEOUT_SECONDS
 
-    def _run_monitored(self, operation: Callable[..., Result], *arguments: Any) -> Result:
+    def _run_monitored(
+        self, operation: Callable[..., Result], *arguments: Any, timeout_seconds: float = math.inf
+    ) -> Result:
         if self.gettimeout() != POLL_SECONDS:
             self.settimeout(POLL_SECONDS)
         stalled_seconds = 0.0
@@ -66,10 +73,12 @@ class _MonitoredSocket(ssl.SSLSocket):
                 if error.errno is not None:  # ETIMEDOUT from the kernel: the connection is closed.
                     raise
             stalled_seconds += POLL_SECONDS
+            if stalled_seconds >= timeout_seconds:
+                raise ConnectionAbortedError(f"no TLS handshake for {stalled_seconds:g} s")
             _stall_check.get()(stalled_seconds)
 
     def do_handshake(self, block: bool = False) -> None:
-        self._run_monitored(super().do_handshake, block)
+        self._run_monitored(super().do_handshake, block, timeout_seconds=_handshake_timeout_seconds.get())
 
     def read(self, len: int = 1024, buffer: Any = None) -> bytes:
         return self._run_monitored(super().read, len, buffer)
@@ -97,20 +106,29 @@ class _MonitoredSocket(ssl.SSLSocket):
         return self._run_monitored(super().send, data, flags)
 
 
-def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
-    """Return a context that trusts only ``ca_certificate`` and checks host names."""
+def create_tls_context(ca_certificate: str, tls_ca: str | None = None) -> ssl.SSLContext:
+    """Return a context that checks host names, and trusts only these two fields of the credentials."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.sslsocket_class = _MonitoredSocket
-    try:
-        context.load_verify_locations(cadata=ca_certificate)
-    except (ssl.SSLError, TypeError, ValueError):
-        raise errors.InvalidInputError(
-            "invalid_credentials", "ca_certificate in the credentials file is not a PEM certificate."
-        ) from None
+    certificates = {"ca_certificate": ca_certificate}
+    if tls_ca == SYSTEM_CA:
+        context.load_default_certs()
+    elif tls_ca is not None:
+        certificates["tls_ca"] = tls_ca
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # A company's issuing CA is rarely a root.
+    for field, text in certificates.items():
+        try:
+            context.load_verify_locations(cadata=text)
+        except (ssl.SSLError, TypeError, ValueError):
+            raise errors.InvalidInputError(
+                "invalid_credentials", f"{field} in the credentials file is not a PEM certificate."
+            ) from None
     return context
 
 
-def _create_pool_manager(context: ssl.SSLContext, proxy: urllib3.util.Url | None) -> urllib3.PoolManager:
+def _create_pool(
+    url: str, context: ssl.SSLContext, proxy: urllib3.util.Url | None
+) -> urllib3.HTTPConnectionPool:
     options: dict[str, Any] = {
         "ssl_context": context,
         "maxsize": _POOL_SIZE,
@@ -125,7 +143,7 @@ def _create_pool_manager(context: ssl.SSLContext, proxy: urllib3.util.Url | None
         ],
     }
     if proxy is None:
-        return urllib3.PoolManager(**options)
+        return urllib3.PoolManager(**options).connection_from_url(url)
     if (
         proxy.scheme == "https"
     ):  # The node's TLS then runs inside the proxy's, whose socket is the one to monitor.
@@ -133,17 +151,22 @@ def _create_pool_manager(context: ssl.SSLContext, proxy: urllib3.util.Url | None
         proxy_context.sslsocket_class = _MonitoredSocket
     return urllib3.ProxyManager(
         f"{proxy.scheme}://{proxy.netloc}", proxy_headers=create_proxy_headers(proxy), **options
-    )
+    ).connection_from_url(url)
 
 
 class Endpoint:
-    """The connections to one node."""
+    """The connections to one node, or with ``is_balanced`` to a proxy that selects a node for each one.
 
-    def __init__(self, url: str, context: ssl.SSLContext) -> None:
+    There, health probes cannot tell which node has failed, and only a new connection reaches another one.
+    """
+
+    def __init__(self, url: str, context: ssl.SSLContext, is_balanced: bool = False) -> None:
         self.url = url.rstrip("/")
+        self._is_balanced = is_balanced
         try:
             proxy = find_proxy(urllib3.util.parse_url(self.url))
-            self._pool = _create_pool_manager(context, proxy).connection_from_url(self.url)
+            self._create_pool = partial(_create_pool, self.url, context, proxy)
+            self._pool = self._create_pool()
         except urllib3.exceptions.LocationValueError:
             message = f"endpoints in the credentials file holds the invalid URL {url!r}."
             raise errors.InvalidInputError("invalid_credentials", message) from None
@@ -165,8 +188,12 @@ class Endpoint:
         """Send one request and yield a successful response whose body is still unread."""
         context_token = _stall_check.set(check_stall)
         upload_token = _is_upload.set(not isinstance(body, bytes | None))
+        timeout_token = _handshake_timeout_seconds.set(
+            _HANDSHAKE_TIMEOUT_FACTOR * connect_timeout_seconds if self._is_balanced else math.inf
+        )
+        pool = self._pool
         try:
-            response = self._pool.urlopen(
+            response = pool.urlopen(
                 method,
                 path,
                 body=body,  # type: ignore[arg-type]  # The socket accepts any buffer.
@@ -178,6 +205,8 @@ class Endpoint:
             self.last_response_time = time.monotonic()
             try:
                 if response.status >= 300:
+                    if response.status >= 500:
+                        self._abandon_pool(pool)
                     raise self._parse_error(response)
                 yield response
             finally:
@@ -185,13 +214,20 @@ class Endpoint:
                 response.close()
                 response.release_conn()
         except urllib3.exceptions.HTTPError as error:
+            self._abandon_pool(pool)
             raise self._translate_error(error) from None
         finally:
+            _handshake_timeout_seconds.reset(timeout_token)
             _is_upload.reset(upload_token)
             _stall_check.reset(context_token)
 
     def close(self) -> None:
         self._pool.close()
+
+    def _abandon_pool(self, pool: urllib3.HTTPConnectionPool) -> None:
+        """Other threads may still use ``pool``. urllib3 closes its connections when the last has finished."""
+        if self._is_balanced and self._pool is pool:
+            self._pool = self._create_pool()
 
     def _parse_error(self, response: urllib3.BaseHTTPResponse) -> errors.FedmergeError:
         try:
@@ -219,7 +255,7 @@ class Endpoint:
             return ConnectionFailedError(
                 "untrusted_certificate",
                 f"The certificate of {self._route} does not verify against ca_certificate in the credentials "
-                f"file: {cause.verify_message}.",
+                f"file, or against its tls_ca for a proxy that terminates TLS: {cause.verify_message}.",
             )
         reason = getattr(cause, "strerror", None) or cause
         return ConnectionFailedError(

@@ -65,8 +65,11 @@ class OperatorClient(BaseClient):
         return self.transport.fetch_document("get_cluster_status", messages.ClusterStatus)
 
     def fetch_credentials_template(self) -> Credentials:
-        """Return the operator's credentials without the retired nodes' endpoints, unless none remains."""
-        nodes, endpoints = self.get_cluster_status().nodes, self.credentials.endpoints
+        """Return these credentials with the public address, or else with the current nodes' endpoints."""
+        status = self.get_cluster_status()
+        if address := status.public_address:
+            return self.credentials.model_copy(update={"endpoints": (address.url,), "tls_ca": address.tls_ca})
+        nodes, endpoints = status.nodes, self.credentials.endpoints
         member_urls = {node.url for node in nodes if node.state not in ("lost", "removed")}
         retired_urls = {node.url for node in nodes} - member_urls
         current_endpoints = tuple(url for url in endpoints if url.rstrip("/") not in retired_urls)

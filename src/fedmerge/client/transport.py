@@ -141,7 +141,7 @@ class Transport:
     def __init__(
         self, credentials: Credentials, retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS
     ) -> None:
-        self._context = create_tls_context(credentials.ca_certificate)
+        self._context = create_tls_context(credentials.ca_certificate, credentials.tls_ca)
         self._urls = credentials.endpoints
         self.retry_timeout_seconds = retry_timeout_seconds
         self._create_selector()
@@ -285,7 +285,8 @@ class Transport:
         return RetryTimer(_MIN_FAILOVER_SECONDS, deadline)
 
     def _create_selector(self) -> None:
-        self._selector = EndpointSelector([Endpoint(url, self._context) for url in self._urls])
+        is_balanced = len(self._urls) == 1  # A cluster has at least two nodes.
+        self._selector = EndpointSelector([Endpoint(url, self._context, is_balanced) for url in self._urls])
         self._process_id = os.getpid()
 
     def _report_warnings(self, headers: Mapping[str, str]) -> None:

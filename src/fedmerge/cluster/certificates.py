@@ -91,14 +91,15 @@ class CertificateAuthority:
                 builder = builder.add_extension(extension.value, critical=True)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
-    def issue_certificate(self, name: str, address: str, directory: Path) -> TlsFiles:
-        """Write a new key and a certificate for ``address``, valid for servers and for clients."""
+    def issue_certificate(
+        self, name: str, address: str, directory: Path, public_host: str | None = None
+    ) -> TlsFiles:
+        """Write a new key and a certificate for both hosts, valid for servers and for clients."""
         key = ec.generate_private_key(ec.SECP256R1())
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-        names = [_parse_address(address)]
-        if isinstance(names[0], x509.IPAddress):
-            # Without a DNS name, OpenSSL checks the common name against the constraints for DNS names.
-            names.append(x509.DNSName(_PLACEHOLDER_NAME))
+        hosts = [address, public_host] if public_host else [address]
+        # Without a DNS name, OpenSSL checks the common name against the constraints for DNS names.
+        names = [_parse_address(host) for host in dict.fromkeys([*hosts, *map(get_dns_name, hosts)])]
         certificate = (
             _start_certificate(_create_name(name), key, self, _NODE_LIFETIME)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
@@ -133,6 +134,20 @@ class CertificateAuthority:
             )
         except VerificationError as error:
             raise InvalidInputError("invalid_authority", f"{problem}: {error}") from None
+
+
+def get_dns_name(host: str) -> str:
+    """Return a DNS name that every certificate for ``host`` has. HAProxy and nginx match no IP address."""
+    return _PLACEHOLDER_NAME if isinstance(_parse_address(host), x509.IPAddress) else host
+
+
+def read_certificates(path: Path) -> str:
+    """Return the certificates in ``path`` as PEM text, without a key or a comment that the file may hold."""
+    try:
+        certificates = x509.load_pem_x509_certificates(path.read_bytes())
+    except ValueError:
+        raise InvalidInputError("invalid_authority", f"{path} does not hold a certificate in PEM.") from None
+    return "".join(item.public_bytes(serialization.Encoding.PEM).decode() for item in certificates)
 
 
 def locate_tls_files(directory: Path) -> TlsFiles:

@@ -21,7 +21,8 @@ from fedmerge.storage.volumes import require_volume
 
 def check_node(config: NodeConfig) -> list[str]:
     """Raise if the node cannot start with ``config``, and return warnings. The node may be running."""
-    _check_certificate(config)
+    for host in config.certified_hosts:
+        _check_certificate(config, host)
     _check_bind_address(config.bind_address)
     require_volume(config.data_directory)
     _check_writable("data_directory", config.data_directory)
@@ -86,18 +87,18 @@ def _check_writable(field: str, directory: Path) -> None:
         raise InvalidInputError("invalid_config", f"{field} needs {existing} to be a writable directory.")
 
 
-def _check_certificate(config: NodeConfig) -> None:
+def _check_certificate(config: NodeConfig, host: str) -> None:
     """Make the handshake of another node with this one, in memory."""
     path, requests, responses = config.tls.identity_file, ssl.MemoryBIO(), ssl.MemoryBIO()
     try:
         context = config.tls.create_client_context()
-        client = context.wrap_bio(responses, requests, server_hostname=config.address)
+        client = context.wrap_bio(responses, requests, server_hostname=host)
         server = config.tls.create_peer_server_context().wrap_bio(requests, responses, server_side=True)
         for endpoint in (client, server) * 3:
             with suppress(ssl.SSLWantReadError):
                 endpoint.do_handshake()
     except (OSError, ValueError) as error:
-        message = f"{path} is no valid certificate of {config.tls.ca_file} for {config.address}: {error}"
+        message = f"{path} is no valid certificate of {config.tls.ca_file} for {host}: {error}"
         raise InvalidInputError("invalid_config", message) from None
     subject = x509.load_pem_x509_certificate(path.read_bytes()).subject
     if [attribute.value for attribute in subject.get_attributes_for_oid(NameOID.COMMON_NAME)] != [

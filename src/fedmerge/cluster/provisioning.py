@@ -21,6 +21,7 @@ from fedmerge.membership.topology import MIN_REPLICA_COUNT, check_replica_count,
 from fedmerge.membership.voters import choose_voters
 from fedmerge.node.config import ETCD_PORT_OFFSET, EtcdConfig, NodeConfig, SqliteConfig, format_url
 from fedmerge.protocol.node_messages import HOSTNAME_PATTERN, Serial
+from fedmerge.protocol.public_address import PublicAddress
 from fedmerge.protocol.tokens import generate_token, hash_token
 
 PORTS_PER_NODE = 5
@@ -134,7 +135,13 @@ class ClusterDirectory:
         self._save_issued_serials(name, issued)
         return issued
 
-    def provision_hosts(self, hosts: Sequence[str], port: int, replica_count: int | None = None) -> None:
+    def provision_hosts(
+        self,
+        hosts: Sequence[str],
+        port: int,
+        replica_count: int | None = None,
+        public_address: PublicAddress | None = None,
+    ) -> None:
         """Write the bundles of a cluster that survives the loss of a host."""
         locations = [locate_host(host, port) for host in hosts]
         if len({location.name for location in locations}) != len(locations):
@@ -143,13 +150,14 @@ class ClusterDirectory:
             raise InvalidInputError(
                 "too_few_hosts", f"hosts has {len(locations)} entries; expected 3 or more."
             )
-        self.provision(locations, replica_count=replica_count)
+        self.provision(locations, replica_count=replica_count, public_address=public_address)
 
     def provision(
         self,
         locations: Sequence[NodeLocation],
         sqlite: SqliteConfig | None = None,
         replica_count: int | None = None,
+        public_address: PublicAddress | None = None,
     ) -> None:
         """Create the CA and bundles. Without ``sqlite``, earlier ``locations`` are preferred as voters."""
         replicas = choose_replica_setting(len(locations), replica_count)
@@ -169,7 +177,7 @@ class ClusterDirectory:
         voter_urls = [voter.etcd_url for voter in voters]
         for location in locations:
             metadata = sqlite or _configure_etcd(location, voter_urls, is_voter=location in voters)
-            self._write_bundle(location, metadata, token, replicas)
+            self._write_bundle(location, metadata, token, public_address, replicas)
             if sqlite is None and location in voters:
                 permit.write_permit(NodeConfig.load(self.get_config_path(location.name)))
         self._write_dashboard_ca()
@@ -188,8 +196,12 @@ class ClusterDirectory:
     def add_bundle(self, location: NodeLocation, voter_urls: Sequence[str], is_voter: bool) -> NodeConfig:
         """Write the bundle of a node that joins the running cluster whose voters are ``voter_urls``."""
         credentials = Credentials.load(self.operator_config_path)
+        addresses = (NodeConfig.load(path).public_address for path in self.list_config_paths())
         config = self._write_bundle(
-            location, _configure_etcd(location, voter_urls, is_voter), credentials.token
+            location,
+            _configure_etcd(location, voter_urls, is_voter),
+            credentials.token,
+            next(filter(None, addresses), None),
         )
         self._write_dashboard_ca()
         endpoints = tuple(dict.fromkeys((*credentials.endpoints, config.url)))
@@ -201,11 +213,19 @@ class ClusterDirectory:
         authority = self._load_authority()
         configs = {path.parent: NodeConfig.load(path) for path in self.list_config_paths()}
         files = [
-            self._issue_certificate(authority, config.name, config.address, directory)
+            self._issue_certificate(authority, config.name, config.address, config.public_address, directory)
             for directory, config in configs.items()
         ]
         self._write_dashboard_ca()
         return files
+
+    def set_public_address(self, address: PublicAddress | None) -> list[Path]:
+        """Write ``address`` into every bundle, renew the certificates, and return the changed files."""
+        self._load_authority()  # Fails before a file has changed.
+        for path in self.list_config_paths():
+            NodeConfig.read_unresolved(path).model_copy(update={"public_address": address}).save(path)
+        identity_paths = [files.identity_file for files in self.renew_certificates()]
+        return [*sorted([*self.list_config_paths(), *identity_paths]), self.dashboard_ca_path]
 
     def replace_authority(self) -> list[TlsFiles]:
         """Create a new CA, which invalidates every certificate issued so far, and renew every bundle."""
@@ -241,14 +261,21 @@ class ClusterDirectory:
         return self.path / "issued_serials" / f"{name}.json"  # No host name has an underscore.
 
     def _issue_certificate(
-        self, authority: CertificateAuthority, name: str, address: str, directory: Path
+        self,
+        authority: CertificateAuthority,
+        name: str,
+        address: str,
+        public_address: PublicAddress | None,
+        directory: Path,
     ) -> TlsFiles:
         """Record the serial of the certificate that is replaced, and then that of the new one."""
         path, issued = self._get_serials_path(name), self.read_issued_serials(name)
         if not (path.exists() or (directory / "node.toml").exists() or issued.serials):
             issued = IssuedSerials(is_complete=True)
         self._save_issued_serials(name, issued)
-        files = authority.issue_certificate(name, address, directory)
+        files = authority.issue_certificate(
+            name, address, directory, public_address.host if public_address else None
+        )
         self._save_issued_serials(name, issued.add_serial(files.read_serial(), issued.is_complete))
         return files
 
@@ -258,7 +285,9 @@ class ClusterDirectory:
         write_file_durably(path, issued.model_dump_json().encode())
 
     def _write_dashboard_ca(self) -> None:
-        addresses = {NodeConfig.load(path).address for path in self.list_config_paths()}
+        addresses = {
+            host for path in self.list_config_paths() for host in NodeConfig.load(path).certified_hosts
+        }
         authority = self._load_authority()
         write_file_durably(self.dashboard_ca_path, authority.encode_constrained_certificate(addresses))
 
@@ -267,12 +296,15 @@ class ClusterDirectory:
         location: NodeLocation,
         metadata: SqliteConfig | EtcdConfig,
         token: str,
+        public_address: PublicAddress | None,
         replicas: ReplicaSetting | None = None,
     ) -> NodeConfig:
         config_path = self.get_config_path(location.name)
         authority = self._load_authority()
         create_directory(config_path.parent, 0o700)
-        files = self._issue_certificate(authority, location.name, location.address, config_path.parent)
+        files = self._issue_certificate(
+            authority, location.name, location.address, public_address, config_path.parent
+        )
         config = NodeConfig(
             name=location.name,
             host=location.host,
@@ -286,6 +318,7 @@ class ClusterDirectory:
             operator_token_hash=hash_token(token),
             tls=TlsFiles(**{field: Path(path.name) for field, path in files}),
             metadata=metadata,
+            public_address=public_address,
         )
         config.save(config_path)
         return config

@@ -15,6 +15,8 @@ from fedmerge.formats.schema import Digest, Identifier, Schema
 Endpoint = Annotated[str, StringConstraints(strip_whitespace=True, pattern=r"^https://[^\s/@?#]+/?$")]
 Token = Annotated[str, StringConstraints(strip_whitespace=True, pattern=r"^[!-~]{1,512}$")]
 
+SYSTEM_CA = "system"
+
 _ID_COMMENT = re.compile(r"(?m)^\s*# Federation id: ([0-9a-f]{64})\s*$")
 _CERTIFICATE_LABEL = "Federation:"
 
@@ -26,9 +28,10 @@ def compute_cluster_id(ca_certificate: str) -> str:
 class Credentials(Schema):
     """A member's file names its ``federation`` and ``member``; the operator's file names neither.
 
-    ``endpoints`` are base URLs such as ``https://a.example:8440``, and ``ca_certificate`` is the PEM text of
-    the only certificate authority that the client trusts. ``federation_id`` selects a state directory of its
-    own. SDK 0.1.0 refuses that key, so a new file has the id in a comment: ``issuing_federation_id``.
+    ``endpoints`` are base URLs such as ``https://a.example:8440``. ``ca_certificate`` is the PEM text of the
+    cluster's CA, which verifies signatures and TLS, and names the state directory. ``tls_ca`` adds CAs for
+    TLS alone, as PEM text or as ``SYSTEM_CA``. ``federation_id`` selects a state directory of its own.
+    SDK 0.1.0 refuses that key, so a new file has the id in a comment: ``issuing_federation_id``.
     """
 
     federation: Identifier | None = None
@@ -38,6 +41,7 @@ class Credentials(Schema):
     endpoints: tuple[Endpoint, ...] = Field(min_length=1)
     token: Token = Field(repr=False)
     ca_certificate: str = Field(repr=False)
+    tls_ca: str | None = Field(default=None, repr=False)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:

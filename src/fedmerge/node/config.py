@@ -24,6 +24,7 @@ from fedmerge.metadata.etcd_gateway import EtcdGateway
 from fedmerge.metadata.sqlite import SqliteStore
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.protocol.node_messages import ReplicaCount
+from fedmerge.protocol.public_address import PublicAddress
 from fedmerge.system import get_core_count, get_memory_scope
 
 logger = logging.getLogger(__name__)
@@ -108,6 +109,7 @@ class NodeConfig(Schema):
     operator_token_hash: Digest
     tls: TlsFiles
     metadata: SqliteConfig | EtcdConfig = Field(discriminator="backend")
+    public_address: PublicAddress | None = None
     revocation_file: Path = Field(default=_REVOCATION_FILE, exclude_if=lambda path: path == _REVOCATION_FILE)
 
     @model_validator(mode="before")
@@ -134,11 +136,16 @@ class NodeConfig(Schema):
     def save(self, path: Path) -> None:
         omitted_fields = {"thread_count"} - self.model_fields_set
         content = self.model_dump(mode="json", exclude=omitted_fields, exclude_none=True)
-        write_file_durably(path, tomli_w.dumps(content).encode())
+        write_file_durably(path, tomli_w.dumps(content, multiline_strings=True).encode())
 
     @property
     def url(self) -> str:
         return format_url(self.address, self.api_port)
+
+    @property
+    def certified_hosts(self) -> tuple[str, ...]:
+        """The names and addresses for which the node's certificate must be valid."""
+        return (self.address, self.public_address.host) if self.public_address else (self.address,)
 
     @property
     def peer_url(self) -> str:

@@ -21,6 +21,7 @@ from fedmerge.node.activity import ClusterActivity
 from fedmerge.node.archive.chunk_transfers import ChunkTransfers
 from fedmerge.node.availability import VersionAvailability
 from fedmerge.node.boot_record import BootRecord
+from fedmerge.node.client_addresses import ClientAddresses
 from fedmerge.node.clock import ClusterClock
 from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
@@ -57,6 +58,7 @@ class NodeContext:
     def __init__(self, config: NodeConfig, store: BatchingStore, peers: PeerClient) -> None:
         self.config = config
         self.peers = peers
+        self.client_addresses = ClientAddresses(config.public_address)
         self.counters = NodeCounters()
         self.signer = Signer(config.tls.identity_file.read_bytes())
         # A renewed file takes effect at the next start, so the expiry is read only now.

@@ -17,6 +17,7 @@ from typing import NoReturn
 from aiohttp import web
 
 from fedmerge.concurrency import cancel_tasks
+from fedmerge.node.client_addresses import ClientAddresses
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +38,11 @@ _CLOSE_TIMEOUT_SECONDS = 0.25
 
 @asynccontextmanager
 async def serve_application(
-    application: web.Application, address: str, port: int, ssl_context: ssl.SSLContext
+    application: web.Application,
+    address: str,
+    port: int,
+    ssl_context: ssl.SSLContext,
+    client_addresses: ClientAddresses | None = None,
 ) -> AsyncIterator[None]:
     runner = web.AppRunner(
         application,
@@ -51,7 +56,9 @@ async def serve_application(
     assert runner.server is not None
     try:
         with _create_socket(address, port) as server_socket:
-            listener = _Listener(server_socket, runner.server, ssl_context)
+            listener = _Listener(
+                server_socket, runner.server, ssl_context, client_addresses or ClientAddresses()
+            )
             try:
                 yield
             finally:
@@ -90,10 +97,17 @@ def _create_socket(address: str, port: int) -> socket.socket:
 class _Listener:
     """Closes a connection above a limit at once, before it costs a handshake."""
 
-    def __init__(self, server_socket: socket.socket, server: web.Server, ssl_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        server_socket: socket.socket,
+        server: web.Server,
+        ssl_context: ssl.SSLContext,
+        client_addresses: ClientAddresses,
+    ) -> None:
         self._socket = server_socket
         self._server = server
         self._ssl_context = ssl_context
+        self._client_addresses = client_addresses
         self._loop = asyncio.get_running_loop()
         file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = min(MAX_CONNECTION_COUNT, int(_LIMIT_FRACTION * file_limit))
@@ -148,17 +162,27 @@ class _Listener:
             return
         self._addresses[connection] = address
         self._address_counts[address] += 1
-        task = asyncio.create_task(self._start_tls(connection))
+        task = asyncio.create_task(self._start_tls(connection, peer))
         self._handshakes[task] = connection
         task.add_done_callback(self._handshakes.pop)
 
-    async def _start_tls(self, connection: socket.socket) -> None:
+    async def _start_tls(self, connection: socket.socket, peer: tuple[str, int]) -> None:
         try:
+            await self._read_proxy_header(connection, peer)
             await self._loop.connect_accepted_socket(
                 self._server, connection, ssl=self._ssl_context, ssl_handshake_timeout=IDLE_TIMEOUT_SECONDS
             )
         except OSError as error:
             logger.debug("A TLS handshake failed: %s", error)
+
+    async def _read_proxy_header(self, connection: socket.socket, peer: tuple[str, int]) -> None:
+        try:
+            connection.setblocking(False)
+            async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+                await self._client_addresses.read_proxy_header(connection, peer)
+        except BaseException:  # No transport owns the socket yet.
+            connection.close()
+            raise
 
     async def _sweep_connections(self) -> NoReturn:
         """A transport closes its socket when the connection ends, and offers no callback for that."""

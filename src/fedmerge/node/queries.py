@@ -86,6 +86,7 @@ async def read_cluster_status(node: NodeContext, health: StorageHealth | None = 
     coordinator = lease.node if is_renewed and lease.node and membership.is_live(lease.node) else None
     return ClusterStatus(
         coordinator=coordinator,
+        public_address=node.config.public_address,
         nodes=tuple(nodes),
         replicas=compute_configured_redundancy(membership.list_nodes()).host_count,
         fault_tolerance=_assess_cluster(node, health or await node.storage.get_recorded_health()),

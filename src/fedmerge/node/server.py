@@ -99,7 +99,9 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
         api_context = config.tls.create_api_context()
         await startup_api.aclose()
         await stack.enter_async_context(
-            serve_application(api.application, config.bind_address, config.api_port, api_context)
+            serve_application(
+                api.application, config.bind_address, config.api_port, api_context, node.client_addresses
+            )
         )
         stack.push_async_callback(api.finish_requests)
         await Election(node, partial(coordinate_cluster, node)).run_election()

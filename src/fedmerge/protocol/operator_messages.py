@@ -20,6 +20,7 @@ from fedmerge.protocol.messages import (
     VersionStatus,
 )
 from fedmerge.protocol.node_messages import FaultTolerance
+from fedmerge.protocol.public_address import PublicAddress
 from fedmerge.protocol.training_messages import ChangeTrainingConfig
 
 MAX_MEMBER_COUNT = 2000
@@ -207,6 +208,7 @@ class ClusterStatus(Schema):
     nodes: tuple[NodeStatus, ...]
     replicas: int = 2
     fault_tolerance: tuple[FaultTolerance, ...] = ()
+    public_address: PublicAddress | None = Field(default=None, exclude_if=lambda value: not value)
 
 
 class StorageSummary(Schema):

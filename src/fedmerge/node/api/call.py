@@ -66,7 +66,7 @@ class Call:
     def __init__(self, node: NodeContext, route: Route, request: web.Request) -> None:
         self.node = node
         self.request = request
-        self.address = request.remote
+        self.address = node.client_addresses.get_address(request)
         self.member: str | None = None
         self.operator: OperatorInfo | None = None
         self.token_hash = hash_request_token(request)

@@ -7,6 +7,7 @@ from aiohttp import web
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.node.api.application import add_headers, encode_error
 from fedmerge.node.api.call import check_metrics_token, hash_request_token
+from fedmerge.node.client_addresses import ClientAddresses
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.dashboard import add_dashboard_routes
 from fedmerge.node.listener import serve_application
@@ -35,7 +36,11 @@ class StartupApi:
         application.router.add_route("*", "/v1/{path:.*}", self._refuse_request)
         await self._stack.enter_async_context(
             serve_application(
-                application, self._config.bind_address, self._config.api_port, self._ssl_context
+                application,
+                self._config.bind_address,
+                self._config.api_port,
+                self._ssl_context,
+                ClientAddresses(self._config.public_address),
             )
         )
 

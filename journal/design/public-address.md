@@ -1,0 +1,31 @@
+# One public address
+
+**Problem.** Chains' firewalls allow one host. A load balancer failed with `untrusted_certificate`: no node's certificate had its name, and
+`ca_certificate` served at once for TLS, for signatures and as the name of the state directory, so a company's CA could not replace it.
+
+**Trust.** `tls_ca` adds anchors for TLS alone. It is added to the cluster's CA and does not replace it, so members can get their files before the
+proxy changes. The system's trust store is not the default, because any public CA could then read updates. Passthrough needs no new key, so earlier SDKs work.
+
+**Where the address is stored.** In `node.toml`, from which `GET /v1/cluster` reports it. In the operator's file it would go stale in the copies of named
+operators. In the metadata store it could change without the certificates that must match it.
+
+**Failover with one endpoint.** The SDK finds a dead node by probing its endpoint, and behind a proxy the probe reaches another node. Two faults followed.
+
+| Fault | Remedy, for a file with one endpoint |
+| --- | --- |
+| A TCP proxy binds a connection to a node. If that node answers 503, every retry reuses the connection. | Drop all pooled connections after a 5xx or a connection failure. |
+| nginx's `stream` connects to a paused node, whose kernel accepts, and the handshake waits for 120 s. | A handshake times out after twice the connect timeout. |
+
+A request in progress on a paused node still takes 120 s behind nginx, which has no active checks. HAProxy closes it with `on-marked-down shutdown-sessions`.
+Its second backend exists because `/v1/ready` fails on all nodes at once when too few accept replicas, although downloads still work.
+
+**HAProxy's `mode http` stalled.** The first configuration terminated TLS in `mode http`. One of 5 downloads in the benchmark took 31 s, and one of 47 in a loop.
+`ss` showed empty queues and a whole range received from the node, and the stall ended when the node closed the idle connection. So the end of the
+response was inside HAProxy 2.6.12; the exact cause is unknown. With `mode tcp` and TLS on both sides, and with nginx, the same loop had no stall in over 150 downloads each.
+
+**The client's address.** With passthrough only the PROXY protocol can carry it, and nginx's `http` upstream can only send `X-Forwarded-For`. A node
+reads both, only from `--proxy-addresses`. The header is optional, so that a plain health check from the proxy's host works. nginx and HAProxy match no IP
+address in a certificate, so with an IP address as the public host they verify the placeholder name that such certificates have.
+
+**Cost.** The [manual](../../docs/operator/public-address.md#cost) has the figures. A header that names the chunk's node would let an HTTP proxy avoid the
+extra hop, and was not tried: it cannot work with passthrough.
