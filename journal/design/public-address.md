@@ -16,6 +16,7 @@ operators. In the metadata store it could change without the certificates that m
 | A TCP proxy binds a connection to a node. If that node answers 503, every retry reuses the connection. | Drop all pooled connections after a 5xx or a connection failure. |
 | nginx's `stream` connects to a paused node, whose kernel accepts, and the handshake waits for 120 s. | A handshake times out after twice the connect timeout. |
 
+With `keepalive` in nginx's `http` upstream, a new request could get an idle connection to a paused node, and wait for 120 s. So nginx connects for each request.
 A request in progress on a paused node still takes 120 s behind nginx, which has no active checks. HAProxy closes it with `on-marked-down shutdown-sessions`.
 Its second backend exists because `/v1/ready` fails on all nodes at once when too few accept replicas, although downloads still work.
 

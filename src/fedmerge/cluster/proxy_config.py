@@ -86,10 +86,7 @@ class ProxyConfig:
                 *(["proxy_protocol on;"] if self.public_address.proxy_addresses else []),
             ]
         else:
-            upstream += [
-                "    keepalive 64;",
-                "    keepalive_timeout 20s;  # A node closes an idle one at 30 s.",
-            ]
+            # Without `keepalive`, the TLS handshake of each request shows that its node is not paused.
             server = [
                 f"listen {self._listen_address} ssl;",
                 f"server_name {self.public_address.host};",
@@ -103,7 +100,6 @@ class ProxyConfig:
                 "location / {",
                 "    proxy_pass https://fedmerge;",
                 "    proxy_http_version 1.1;",
-                '    proxy_set_header Connection "";',
                 "    proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;",
                 "    proxy_ssl_protocols TLSv1.2 TLSv1.3;",
                 "    proxy_ssl_verify on;",
