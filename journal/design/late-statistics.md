@@ -32,6 +32,9 @@ reference if that covers its statistics, since no feature map is an alternative:
 Nearly all rounds that this left had a frozen backbone or none, where late statistics are exact. The rule for stable features covers them, and slow
 fine-tuning too. Otherwise no prediction beat the base, so the version stays near it.
 
+The step ½ also applies if the current inputs describe too few classes. On seed 90151, with two classes and one late input of three, that gave 87% instead
+of 63%, and over the 309 rounds 84.3% with none 10 points below its base. The step ¼ gave 84.4%, but would slow a federation that is always late.
+
 **Wrong guesses.**
 
 - The late inputs' feature maps should predict the previous round's change, which started from the same base. Once they move the means by half of
@@ -39,6 +42,7 @@ fine-tuning too. Otherwise no prediction beat the base, so the version stays nea
 - The base's classifier on the merged backbone should be safe. Where training moved the features most, it had 63% after 78%.
 - Counting stable statistics as current also where current inputs can map them gained nothing (79.3% both).
 - A separate ridge for the old base's features, which can be 50 times as large as the member's, gained 0.04 points.
+- Four or 16 times the regression's residual covariance, for the error of a mapped mean, changed the mean by 0.0 and -0.1 points.
 - Three current inputs among eight are enough for a fit. They gave 52.8% after a base of 55.6%, so half of the inputs must now be current.
 
 **Limits.** A network with five BatchNorm layers lost 15 points to a round of only late inputs from its random start, mostly in the backbone, and 2 with

@@ -47,6 +47,22 @@ Seed 60088 lost 18 points to discounts, because two late inputs entered the medi
 **No rule can leave every honest input undiscounted.** Another optimizer or ten times the steps gives the same update as a wrong rate, and does the same harm
 to the mean. Of the 72 honest rounds with a strong discount, the discount cost 0.5 points on average, from -18 to +27, before these changes.
 
+### What the remaining strong discounts cost
+
+On 1,600 rounds of seeds from 91000, 246 of 6,950 honest updates had a factor of ¼ or less. I merged each round again with that one factor at ½.
+
+| Cause of the discount | Updates | Mean change in points | Worst, best |
+| --- | --- | --- | --- |
+| A large change of a member with a single class | 54 | -0.3 | -5, +1 |
+| A rate of 2.5 to 25 times the median | 34 | +0.4 | -1, +5 |
+| Weight decay that looks like another start | 56 | +0.3 | -3, +5 |
+| A large change without a reported rate | 48 | +1.0 | 0, +18 |
+| **A large change with a usual rate and at least the median gain** | 21 | +2.6 | 0, +13 |
+
+The first row's discount is right, and the next three have the same evidence as an accident. The last has none: its peers hardly moved. Such an input now keeps ½
+if its rate is at most the median. On 1,200 rounds of seeds 93000 to 93299, that lowered the count from 177 to 157 of 5,155, and changed 20 rounds by +0.2 points
+on average, from -2.3 to +4.1. So most of the tuning gain came from one seed, and 3.0% of honest updates remain strongly discounted.
+
 ## One statistic times 8
 
 I scaled each statistic of one member in 8 federations. Only class means (up to 25 points), feature maps (12), running means (23) and, with diagonal importance,

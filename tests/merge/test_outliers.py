@@ -363,6 +363,13 @@ def test_an_input_that_learned_sets_the_limit_if_most_inputs_hardly_learn():
     assert_none_is_discounted([*learners, *train_peers(4, step_count=9, gain=0.1)])
 
 
+@pytest.mark.parametrize(("gain", "rate", "is_mild"), [(0.3, 1, True), (0.2, 1, False), (0.3, 2, False)])
+def test_a_large_change_keeps_half_its_weight_with_the_median_rate_and_gain(gain, rate, is_mild):
+    update = train_member(0, 4 * STEP, gain=gain, rate=rate, step_count=100)
+    factor = get_weight_factor(update, train_peers(4, gain=0.3, rate=1, step_count=100))
+    assert factor == 1 / 2 if is_mild else factor < 1 / 16
+
+
 def test_late_inputs_do_not_lower_the_limit_of_the_current_ones():
     late = [train_member(seed, step_count=9) for seed in range(3)]
     peers = train_peers(2, base_version=2, step_count=9)

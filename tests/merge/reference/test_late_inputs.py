@@ -83,7 +83,7 @@ def test_round_of_only_late_inputs_learns_their_classes(architecture, frozen_pre
     assert measure_second_gain(federation) > 0.1
 
 
-@pytest.mark.parametrize("seed", [90064, 90140])
+@pytest.mark.parametrize("seed", [90064, 90140, 90151])
 def test_random_federation_with_mostly_late_inputs_stays_above_the_plain_mean(seed):
     federation = Federation(draw_plan(seed))
     for _ in range(3):

@@ -68,9 +68,10 @@ def _decide_on_statistics(
     members = read_statistics(inputs, layer, parameters)
     if not (late_share := math.fsum(member.share for member in members if member.age)):
         return result
-    is_mapped = (measurement and measurement.is_accepted(context)) or can_fit_classes(members)
-    if is_mapped and late_share < 1 / 2:
+    has_current_classes = can_fit_classes(members)
+    if has_current_classes and late_share < 1 / 2:
         return result
+    is_mapped = has_current_classes or (measurement and measurement.is_accepted(context))
     if _has_stable_features(inputs, layer, members, parameters):
         return result | {STABLE_FEATURES_KEY: np.array(not is_mapped)}
     step = parameters.late_majority_step if is_mapped else parameters.unmapped_step

@@ -26,7 +26,7 @@ class ClassifierParameters:
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
     late_majority_step: float = 1 / 2
-    """The step of a round in which late inputs have half of the shares, unless the features are stable."""
+    """The step of a round in which late inputs dominate the shares or classes, without stable features."""
     unmapped_step: float = 1 / 16
     """The step of a round that fits no classifier because its late inputs' statistics cannot be mapped."""
 

@@ -22,6 +22,8 @@ class Comparison(NamedTuple):
     has_high_rate: Array
     has_failed: Array
     """The input's model is far less accurate on its own samples than the median one."""
+    is_successful: Array
+    """The input has several classes, at most the median learning rate, and at least the median gain."""
 
 
 def compute_median(values: Array, is_high: bool = True) -> float:
@@ -125,4 +127,5 @@ def compare_inputs(is_valid: Array, measured: Measurements, parameters: OutlierP
         has_high_rate=has_high_rate,
         has_failed=(gains < np.minimum(median_gain - significant, significant))
         & (ratio * accuracies < median_accuracy),
+        is_successful=(rates <= median_rate) & (gains >= max(median_gain, 0)) & ~measured.has_single_class,
     )

@@ -29,6 +29,8 @@ from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, UNTRUSTED_WEIGHT_FACTOR
 
 _MAX_DISCOUNTED_EXCESS = 32.0
 """It gives the factor 2⁻²⁰. A smaller share would vanish in float32 sums."""
+_MILD_EXCESS = 1.25
+"""It gives the factor ½."""
 
 
 def compute_weight_factors(measured: Measurements, parameters: OutlierParameters) -> tuple[Array, Array]:
@@ -62,6 +64,8 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     change_excesses = np.where(
         may_have_high_rate & (change_excesses > 2), np.square(change_excesses), change_excesses
     )
+    # The peers can hardly move at the same rate, as with frozen layers or with little to learn.
+    change_excesses = np.minimum(change_excesses, np.where(comparison.is_successful, _MILD_EXCESS, np.inf))
     by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
     excesses = np.minimum(np.max(by_kind, axis=0), _MAX_DISCOUNTED_EXCESS)
     factors = _invert_to_power_of_two(np.square(np.square(excesses)))
