@@ -294,6 +294,16 @@ SCENARIOS = {
         remove_successor_member,
     ),
     "replace_token": (None, *[lambda f: f.operator.rotate_token("c", f.directory)] * 2),
+    "add_read_only_token": (
+        None,
+        lambda f: f.operator.add_read_only_token("c", f.directory),
+        lambda f: f.operator.remove_read_only_tokens("c"),
+    ),
+    "remove_read_only_tokens": (
+        None,
+        lambda f: f.operator.remove_read_only_tokens("c"),
+        lambda f: f.operator.add_read_only_token("c", f.directory),
+    ),
     "confirm_members": (
         None,
         lambda f: f.operator.confirm_members(),

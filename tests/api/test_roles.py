@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedmerge import Client
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.operator_access import AccessClient
 from fedmerge.protocol.request_ids import REQUEST_ID_HEADER
@@ -15,11 +16,14 @@ PUBLIC_ROUTES = ("get_health", "get_readiness", "get_openapi")
 ROUTE_NAMES_BY_ROLES = {
     "metrics": "get_metrics",
     "member": "start_upload put_chunk commit_upload upload_file report_evaluation",
-    "member viewer auditor admin": """
-        get_federation get_spec get_catalog get_status get_member_request_id get_upload get_signed_receipt
+    "read_only member viewer auditor admin": """
+        get_federation get_spec get_catalog get_training_config download_attachment get_status
         get_latest_version get_approved_version get_best_version list_versions get_version get_manifest
-        get_signed_manifest get_signed_chain download_reference_inputs download_model download_mean_step
-        download_refitted_classifier list_evaluations get_training_config download_attachment
+        get_signed_manifest get_signed_chain download_model download_refitted_classifier
+    """,
+    "member viewer auditor admin": """
+        get_member_request_id get_upload get_signed_receipt download_reference_inputs download_mean_step
+        list_evaluations
     """,
     "member auditor admin": "download_update",
     "viewer auditor admin": """
@@ -52,6 +56,7 @@ def test_every_route_admits_exactly_its_roles(start_cluster, tmp_path, metadata)
     initial.replay_on_cluster(1)
     clients = {role: add_operator(initial, role, role, tmp_path) for role in ("admin", "auditor", "viewer")}
     clients["member"] = federation.members["a"]
+    clients["read_only"] = Client(initial.add_read_only_token("a", tmp_path))
     clients["expired"] = add_operator(initial, "expired", "admin", tmp_path, lifetime_seconds=0.5)
     clients["removed"] = add_operator(initial, "removed", "admin", tmp_path)
     AccessClient(initial).remove_operator("removed")

@@ -45,6 +45,7 @@ MemberArgument = Annotated[str, typer.Argument(metavar="NAME", help="Member name
 OutputDirectoryOption = Annotated[
     Path, typer.Option("--output-dir", metavar="DIR", help="Directory for the members' credentials files.")
 ]
+ReadOnlyOption = Annotated[bool, typer.Option("--read-only", help="Required: tokens that only download.")]
 NewQuorumOption = Annotated[int | None, typer.Option(metavar="N", help="New quorum.")]
 RoundOption = Annotated[
     int | None,
@@ -249,6 +250,43 @@ def rotate_token(
     """Revoke a member's token now, and write a credentials file with a new one."""
     path = create_operator_client(config, federation).rotate_token(member, output_directory)
     print_result({"member": member, "path": str(path)}, as_json)
+
+
+def _require_read_only(read_only: bool) -> None:
+    if not read_only:
+        message = (
+            "Pass --read-only. A member has one token that uploads, which `member rotate-token` replaces."
+        )
+        raise InvalidInputError("invalid_arguments", message)
+
+
+@member_app.command("add-token")
+def add_token(
+    member: MemberArgument,
+    config: ConfigOption,
+    read_only: ReadOnlyOption = False,
+    output_directory: OutputDirectoryOption = Path(),
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a credentials file for the member's stores, which only downloads published models."""
+    _require_read_only(read_only)
+    path = create_operator_client(config, federation).add_read_only_token(member, output_directory)
+    print_result({"member": member, "path": str(path)}, as_json)
+
+
+@member_app.command("remove-tokens")
+def remove_tokens(
+    member: MemberArgument,
+    config: ConfigOption,
+    read_only: ReadOnlyOption = False,
+    federation: FederationOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke all of a member's read-only tokens now."""
+    _require_read_only(read_only)
+    create_operator_client(config, federation).remove_read_only_tokens(member)
+    print_result({"member": member}, as_json)
 
 
 @round_app.command("change")

@@ -30,13 +30,17 @@ class NewCredentials:
         *,
         federation_id: str | None = None,
         reuses_pending_tokens: bool = True,
+        is_read_only: bool = False,
     ) -> None:
-        self._template = operator_credentials.model_copy(update={"federation": federation})
+        self._template = operator_credentials.model_copy(
+            update={"federation": federation, "read_only": is_read_only}
+        )
+        self._suffix = "-read-only" if is_read_only else ""
         self._federation_id = federation_id
         self._directory = directory
         self._tokens = {member: generate_token() for member in members}
         self.describe_members()  # Validates the names before they become paths.
-        self.paths = {member: directory / f"{member}.toml" for member in self._tokens}
+        self.paths = {member: directory / f"{member}{self._suffix}.toml" for member in self._tokens}
         self._reused_members: set[str] = set()
         for member in self._tokens if reuses_pending_tokens else ():
             pending = self._load_own_file(self._get_pending_path(member), member)
@@ -94,7 +98,7 @@ class NewCredentials:
             self._get_pending_path(member).unlink(missing_ok=True)
 
     def _get_pending_path(self, member: str) -> Path:
-        return self._directory / f".{member}.pending"
+        return self._directory / f".{member}{self._suffix}.pending"
 
     def _save_file(self, path: Path, member: str, template: Credentials) -> None:
         template.model_copy(update={"member": member, "token": self._tokens[member]}).save(path)
@@ -105,6 +109,7 @@ class NewCredentials:
         except (InvalidInputError, FileNotFoundError):
             return None
         is_own = (credentials.federation, credentials.member) == (self._template.federation, member)
+        is_own &= credentials.read_only == self._template.read_only
         return credentials if is_own and self._is_same_cluster(credentials) else None
 
     def _is_same_cluster(self, credentials: Credentials) -> bool:

@@ -280,6 +280,19 @@ class OperatorClient(BaseClient):
 
     def rotate_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
         """Revoke a member's token now, and return a credentials file with a new one."""
+        return self._register_token("replace_token", member, output_directory, is_read_only=False)
+
+    def add_read_only_token(self, member: str, output_directory: str | os.PathLike[str]) -> Path:
+        """Return a credentials file for the member's stores, which only downloads published models."""
+        return self._register_token("add_read_only_token", member, output_directory, is_read_only=True)
+
+    def remove_read_only_tokens(self, member: str) -> None:
+        """Revoke all of the member's read-only tokens now."""
+        self.transport.send_request("remove_read_only_tokens", federation=self.federation, member=member)
+
+    def _register_token(
+        self, route_name: str, member: str, output_directory: str | os.PathLike[str], is_read_only: bool
+    ) -> Path:
         info = self.get_federation()  # The file needs its id, and no request may follow the registration.
         credentials = NewCredentials(
             self.fetch_credentials_template(),
@@ -288,10 +301,11 @@ class OperatorClient(BaseClient):
             Path(output_directory),
             federation_id=info.id,
             reuses_pending_tokens=False,
+            is_read_only=is_read_only,
         )
         request = messages.ReplaceToken(token_hash=credentials.describe_members()[0].token_hash)
         with credentials.stage_files():
-            self.transport.send_request("replace_token", request, federation=self.federation, member=member)
+            self.transport.send_request(route_name, request, federation=self.federation, member=member)
         credentials.publish_files(info)
         return credentials.paths[member]
 

@@ -38,6 +38,7 @@ class Credentials(Schema):
     federation_id: Digest | None = None
     issuing_federation_id: Digest | None = Field(default=None, exclude=True)
     member: Identifier | None = None
+    read_only: bool = Field(default=False, exclude_if=lambda value: not value)
     endpoints: tuple[Endpoint, ...] = Field(min_length=1)
     token: Token = Field(repr=False)
     ca_certificate: str = Field(repr=False)

@@ -18,6 +18,7 @@ from fedmerge.errors import (
     FedmergeError,
     InvalidInputError,
     NotFoundError,
+    PermissionDeniedError,
     UploadRejectedError,
 )
 from fedmerge.formats.files import create_directory, replace_file, sync_directory
@@ -103,6 +104,9 @@ class MemberState:
         self._ownership: Ownership | None = None
 
     def acquire_ownership(self) -> None:
+        if self._client.credentials.read_only:
+            message = "The credentials are read-only; a round needs the member's own credentials file."
+            raise PermissionDeniedError("permission_denied", message)
         self._ownership = acquire_ownership(self._client.get_state_path("member.lock"))
 
     def release_ownership(self) -> None:

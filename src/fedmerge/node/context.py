@@ -1,7 +1,6 @@
 """The services of one node, and its caches of records that never change."""
 
 import asyncio
-from collections.abc import Mapping
 from functools import partial
 from weakref import WeakValueDictionary
 
@@ -34,7 +33,7 @@ from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds import status, uploads
 from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Version
+from fedmerge.rounds.records import TokenTable, Version
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
@@ -98,7 +97,7 @@ class NodeContext:
 
         self.specs = SpecStore(self.repository, self.storage, self.membership)
         self.get_spec = self.specs.get_spec
-        self.get_token_owners = alru_cache(64)(self._read_token_owners)
+        self.get_token_table = alru_cache(64)(self._read_token_table)
         self.get_version = alru_cache(32)(self._read_version)
         self.get_version_overview = alru_cache(None)(self._read_version_overview)
         self.get_file_object = alru_cache(96, ttl=_LOCATION_TTL_SECONDS)(self._read_file_object)
@@ -124,11 +123,11 @@ class NodeContext:
     def list_node_urls(self, names: list[str]) -> tuple[str, ...]:
         return tuple(node.url for node in map(self.membership.get_node, names) if node is not None)
 
-    async def _read_token_owners(self, federation_name: str, generation: int) -> Mapping[str, str]:
-        """Return the members by token hash, as of ``generation`` or later."""
+    async def _read_token_table(self, federation_name: str, generation: int) -> TokenTable:
+        """Return the table as of ``generation`` or later."""
         table = await read_token_table(self.repository, federation_name)
         assert table.generation >= generation
-        return table.members_by_token_hash
+        return table
 
     async def _read_version(self, federation_name: str, number: int) -> Version:
         return await read_version(self.repository, federation_name, number)

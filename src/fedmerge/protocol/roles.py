@@ -3,15 +3,24 @@
 from typing import Literal
 
 OperatorRole = Literal["admin", "auditor", "viewer"]
-Role = OperatorRole | Literal["member", "metrics"]
+Role = OperatorRole | Literal["member", "read_only", "metrics"]
 Access = Literal[
-    "public", "metrics", "member", "member_or_operator", "member_or_auditor", "viewer", "auditor", "admin"
+    "public",
+    "metrics",
+    "member",
+    "reader",
+    "member_or_operator",
+    "member_or_auditor",
+    "viewer",
+    "auditor",
+    "admin",
 ]
 
 ROLES_BY_ACCESS: dict[Access, tuple[Role, ...]] = {
     "public": (),  # No token is checked.
     "metrics": ("metrics",),
     "member": ("member",),
+    "reader": ("read_only", "member", "viewer", "auditor", "admin"),
     "member_or_operator": ("member", "viewer", "auditor", "admin"),
     "member_or_auditor": ("member", "auditor", "admin"),
     "viewer": ("viewer", "auditor", "admin"),

@@ -231,6 +231,11 @@ class TokenTable(StoredRecord):
     generation: int
     members_by_token_hash: dict[str, str]
     removed_members: tuple[str, ...] = ()
+    # An earlier release refuses these tokens, instead of taking them for the members' own.
+    read_only_owners: dict[str, str] = {}  # noqa: RUF012 (by token hash)
+
+    def find_owner(self, token_hash: str) -> str | None:
+        return self.members_by_token_hash.get(token_hash) or self.read_only_owners.get(token_hash)
 
 
 class UploadReference(StoredRecord):

@@ -122,14 +122,16 @@ class Call:
         raise AuthenticationError("invalid_token", f"{subject}. Check the credentials file.")
 
     async def _identify_member(self) -> Role | None:
-        owners = await self.node.get_token_owners(self.federation.name, self.federation.token_generation)
-        if self.token_hash not in owners:
+        table = await self.node.get_token_table(self.federation.name, self.federation.token_generation)
+        if (owner := table.find_owner(self.token_hash)) is None:
             return None
-        self.member = owners[self.token_hash]
-        if self.member in self.federation.suspended_members:
+        is_read_only = self.token_hash in table.read_only_owners
+        # No member has such a name, so the handlers give a read-only token nobody's private records.
+        self.member = f"{owner}/read-only" if is_read_only else owner
+        if owner in self.federation.suspended_members:
             message = "After a recovery, tokens are suspended until the operator confirms the members."
             raise AuthenticationError("token_suspended", message)
-        return "member"
+        return "read_only" if is_read_only else "member"
 
     async def _identify_operator(self, reader: StoreReader) -> OperatorInfo | None:
         table, initial_token_hash = await read_operator_table(reader), self.node.config.operator_token_hash
@@ -142,9 +144,9 @@ class Call:
         """Whether the token is that of a member of any federation."""
         for federation in (await self.node.repository.list_records(FEDERATION_PREFIX, Federation)).values():
             with suppress(NotFoundError):  # The federation was deleted since the listing.
-                if not federation.is_deleted and self.token_hash in await self.node.get_token_owners(
-                    federation.name, federation.token_generation
-                ):
+                if not federation.is_deleted and (
+                    await self.node.get_token_table(federation.name, federation.token_generation)
+                ).find_owner(self.token_hash):
                     return True
         return False
 

@@ -158,6 +158,15 @@ async def replace_token(call: Call) -> None:
     )
 
 
+async def add_read_only_token(call: Call) -> None:
+    request, member = await call.read_document(ReplaceToken), call.request.match_info["member"]
+    await call.run_federation_command(members.add_read_only_token, member, request.token_hash)
+
+
+async def remove_read_only_tokens(call: Call) -> None:
+    await call.run_federation_command(members.remove_read_only_tokens, call.request.match_info["member"])
+
+
 async def confirm_members(call: Call) -> FederationInfo:
     request = await call.read_document(ConfirmMembers)
     return await _apply_change(

@@ -1,4 +1,4 @@
-"""Adds and removes members, and replaces their tokens."""
+"""Adds and removes members, and changes their tokens."""
 
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
 from fedmerge.protocol.operator_messages import (
@@ -11,6 +11,8 @@ from fedmerge.rounds.records import (
     TokenTable,
 )
 from fedmerge.rounds.repository import Reader, Transaction
+
+MAX_READ_ONLY_TOKEN_COUNT = 8
 
 
 async def read_token_table(reader: Reader, federation_name: str) -> TokenTable:
@@ -76,6 +78,38 @@ async def replace_token(transaction: Transaction, name: str, member: str, token_
         _write_membership(transaction, federation, table, member, token_hash)
 
 
+async def add_read_only_token(transaction: Transaction, name: str, member: str, token_hash: str) -> None:
+    federation, table = await transaction.read_federation(name), await read_token_table(transaction, name)
+    _check_member_exists(federation, member)
+    if table.read_only_owners.get(token_hash) == member:
+        return
+    if table.find_owner(token_hash):
+        raise InvalidInputError("duplicate_token", "token_hash is already registered.")
+    if [*table.read_only_owners.values()].count(member) >= MAX_READ_ONLY_TOKEN_COUNT:
+        message = f"Member {member!r} has {MAX_READ_ONLY_TOKEN_COUNT} read-only tokens; remove them first."
+        raise ConflictError("too_many_tokens", message)
+    transaction.add_audit_entry("read_only_token_added", name, member=member)
+    _write_read_only_owners(transaction, federation, table, table.read_only_owners | {token_hash: member})
+
+
+async def remove_read_only_tokens(transaction: Transaction, name: str, member: str) -> None:
+    federation, table = await transaction.read_federation(name), await read_token_table(transaction, name)
+    _check_member_exists(federation, member)
+    if member in table.read_only_owners.values():
+        transaction.add_audit_entry("read_only_tokens_removed", name, member=member)
+        owners = {key: owner for key, owner in table.read_only_owners.items() if owner != member}
+        _write_read_only_owners(transaction, federation, table, owners)
+
+
+def _write_read_only_owners(
+    transaction: Transaction, federation: Federation, table: TokenTable, owners: dict[str, str]
+) -> None:
+    generation = federation.token_generation + 1
+    changed_table = table.model_copy(update={"generation": generation, "read_only_owners": owners})
+    transaction.put_record(FederationKeys(federation.name).tokens, changed_table)
+    transaction.put_federation(federation, federation.model_copy(update={"token_generation": generation}))
+
+
 def _check_member_exists(federation: Federation, member: str) -> None:
     if member not in federation.members:
         raise NotFoundError(
@@ -92,15 +126,23 @@ def _write_membership(
 ) -> Federation:
     """Write ``federation``, and replace the token of ``member`` or, without ``token_hash``, revoke it."""
     tokens = {key: owner for key, owner in table.members_by_token_hash.items() if owner != member}
-    if token_hash in tokens:
+    if token_hash in tokens or token_hash in table.read_only_owners:
         raise InvalidInputError("duplicate_token", "token_hash belongs to another member.")
     if token_hash is not None:
         tokens[token_hash] = member
     generation = federation.token_generation + 1
     removed_members = tuple(sorted({*table.removed_members, member} - set(federation.members)))
+    # This ends the member's suspension, and a recovery may have lost the revocation of a read-only token.
+    kept_owners = {*federation.members} - ({member} & {*federation.suspended_members})
+    read_only_owners = {key: owner for key, owner in table.read_only_owners.items() if owner in kept_owners}
     transaction.put_record(
         FederationKeys(federation.name).tokens,
-        TokenTable(generation=generation, members_by_token_hash=tokens, removed_members=removed_members),
+        TokenTable(
+            generation=generation,
+            members_by_token_hash=tokens,
+            removed_members=removed_members,
+            read_only_owners=read_only_owners,
+        ),
     )
     suspended_members = tuple(name for name in federation.suspended_members if name != member)
     changed = federation.model_copy(

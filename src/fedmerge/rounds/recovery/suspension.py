@@ -144,16 +144,18 @@ async def _repeat_revocations(
     """Revoke the tokens and approvals that ``later`` lacks. Also return its number of lost rounds."""
     name, keys = federation.name, FederationKeys(federation.name)
     table, later_table = await read_token_table(transaction, name), later.get_record(keys.tokens)
-    later_owners = later_table.members_by_token_hash if later_table else {}
+    later_owners = later_table.members_by_token_hash | later_table.read_only_owners if later_table else {}
     later_federation = later.get_record(keys.federation)
     if later_federation is None or later_federation.is_deleted or later_federation.id != federation.id:
         later_federation, later_owners = federation, {}
-    owners, revoked_members = dict(table.members_by_token_hash), set()
-    for token_hash, member in table.members_by_token_hash.items():
-        if member in federation.suspended_members and token_hash not in later_owners:
-            revoked_members.add(owners.pop(token_hash))
+    tables = {field: dict(getattr(table, field)) for field in ("members_by_token_hash", "read_only_owners")}
+    revoked_members = set()
+    for owners in tables.values():
+        for token_hash, member in list(owners.items()):
+            if member in federation.suspended_members and token_hash not in later_owners:
+                revoked_members.add(owners.pop(token_hash))
     if revoked_members:
-        table = table.model_copy(update={"generation": table.generation + 1, "members_by_token_hash": owners})
+        table = table.model_copy(update={"generation": table.generation + 1, **tables})
         transaction.put_record(keys.tokens, table)
         transaction.add_audit_entry("tokens_revoked", name, members=[*sorted(revoked_members)])
     withdrawn = [

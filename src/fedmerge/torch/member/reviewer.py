@@ -60,7 +60,7 @@ class VersionReviewer:
     def review_latest_version(self, own_update: Update | None) -> Version | None:
         """Report on the latest version. If that withdraws it, return the version that replaces it."""
         version = self.client.get_latest_version()
-        if version is None or self.validation_loader is None:
+        if version is None or self.validation_loader is None or self.client.credentials.read_only:
             return version
         (spec, suffix), own_score = select_scored_classes(self.client, version), None
         if spec is None or self._has_only_ignored_samples(spec, self.validation_loader):
