@@ -32,9 +32,11 @@ def test_unstocked_classes_are_rarely_predicted_after_independent_starts():
     assert torch.isin(predicted, federation.test_labels).float().mean() >= 0.9
 
 
-@pytest.mark.parametrize("seed", [90344, 90722])
+@pytest.mark.parametrize("seed", [90344, 90722, 93423])
 def test_unclipped_sgd_does_not_diverge_from_a_version_with_small_features(seed):
-    assert run_rounds(seed, 2)[1] <= MAX_ACCURACY_DEFICIT
+    federation, deficit = run_rounds(seed, 2)
+    assert deficit <= MAX_ACCURACY_DEFICIT
+    assert not any(report.rejection_code for report in federation.rounds[2].reports.values())
 
 
 def test_a_minority_without_the_logit_scale_is_not_rejected_after_a_withheld_backbone():

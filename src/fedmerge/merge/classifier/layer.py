@@ -148,7 +148,7 @@ def fit_first_classifier(
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     calibration = partial(measure_calibration(inputs, pairs, weight, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-    scale = compute_training_scale(discriminant[0], classes, classes, parameters)
+    scale = compute_training_scale(discriminant[0], classes, classes, True, parameters)
     apply_training_scale(inputs.plan, discriminant, scale, weight, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
@@ -211,7 +211,9 @@ def merge_classifier(
     lower_missing_biases(
         discriminant, partial(_read_mean_head, inputs, layer), classes, is_encoded, parameters
     )
-    scale = compute_training_scale(discriminant[0], base_classes, classes, parameters)
+    scale = compute_training_scale(
+        discriminant[0], base_classes, classes, inputs.has_trained_backbone, parameters
+    )
     tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, parameters)
     return (
         tensors | _create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),

@@ -11,7 +11,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.update_schema import SCALES_LOGITS_KEY
-from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
+from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_evenly
 from fedmerge.merge.graph import Arrays, MergePlan
@@ -20,16 +20,19 @@ from fedmerge.merge.kernels.floats import dot_all, sum_rows
 
 _MIN_ROW_NORM = 0.5
 """About that of PyTorch's default initialisation. Against shorter rows, the loss hardly sees the labels."""
-_MAX_ROUNDING_ERROR = 1 / (1 << 14)
-"""Of float32 whitening, relative to the features' norm. SGD can move a small backbone by only 2⁻¹²."""
 
 
 def compute_training_scale(
-    weight: Array, base: GaussianClasses, predicted: GaussianClasses, parameters: ClassifierParameters
+    weight: Array,
+    base: GaussianClasses,
+    predicted: GaussianClasses,
+    has_trained_backbone: bool,
+    parameters: ClassifierParameters,
 ) -> float:
     """Return the factor, at most 1, that limits the rows' norm to ``max_row_norm`` times the features'.
 
-    It is 1 if the feature maps show no change beyond rounding errors, as with a frozen backbone.
+    It is 1 for a frozen backbone whose feature maps show no change beyond rounding errors. The maps alone do
+    not tell, because SGD hardly moves a backbone with small initial weights.
     """
     sample = sample_evenly(base.measured_classes, parameters.small_sample_size)
     base_means, means = (
@@ -37,7 +40,8 @@ def compute_training_scale(
     )
     feature_norm = math.sqrt(_compute_variance(means) + dot_all(base.whitening.root, base.whitening.root))
     change = math.sqrt(_compute_variance(means - base_means))
-    if predicted is not base and change < _MAX_ROUNDING_ERROR * feature_norm:
+    is_unchanged = predicted is not base and change < math.sqrt(MIN_RELATIVE_VARIANCE) * feature_norm
+    if is_unchanged and not has_trained_backbone:
         return 1.0
     max_norm = max(parameters.max_row_norm * feature_norm, _MIN_ROW_NORM)
     return min(max_norm / _compute_row_norm(weight, parameters), 1.0)

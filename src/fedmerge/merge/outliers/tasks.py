@@ -32,6 +32,7 @@ from fedmerge.merge.graph import (
     TensorReference,
 )
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
+from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.distances import BASE_NORM, DISTANCE, NORM, list_base_indices
 from fedmerge.merge.outliers.evidence import Measurements
 from fedmerge.merge.outliers.exclusive_classes import USABLE_ROWS_PREFIX
@@ -54,6 +55,7 @@ from fedmerge.merge.permutation import get_tensor_groups
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
+TRAINED_BACKBONE_KEY = "has_trained_backbone"
 
 _CLASSES_KEY = "outliers/classes"
 _SECONDS_PER_ELEMENT = 1e-9  # It only guides scheduling.
@@ -96,6 +98,7 @@ def build_outlier_tasks(
         if key in summary.keys
     )
     likely_result = {"weight_factors": np.ones(len(plan.inputs)), "step": np.array(1.0)}
+    likely_result[TRAINED_BACKBONE_KEY] = np.array(_may_train_backbone(plan))
     return [
         *tasks,
         Task(
@@ -148,7 +151,15 @@ def _weigh_inputs(
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
     classes = context.get_result(_CLASSES_KEY) if _CLASSES_KEY in keys else {}
     usable_rows = {name: mask for name, mask in classes.items() if name.startswith(USABLE_ROWS_PREFIX)}
-    return pooled_scale | usable_rows | {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+    is_trained = _may_train_backbone(plan) and measured.squared_distances[:, factors > 0].any()
+    result = {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+    return pooled_scale | usable_rows | result | {TRAINED_BACKBONE_KEY: np.array(is_trained)}
+
+
+def _may_train_backbone(plan: MergePlan) -> bool:
+    """Return whether a merge with a base has an input that uploads a parameter outside the classifier."""
+    names = {tensor.name for tensor in plan.spec.tensors if tensor.has_importance}
+    return plan.has_base and not is_omitted_by_all(plan, names.difference(plan.spec.class_tensor_names))
 
 
 def _is_backbone_withheld(plan: MergePlan, measured: Measurements, factors: Array) -> bool:
