@@ -69,6 +69,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [SDK failover: health probes instead of read timeouts](design/client-failover.md)
 - [Single operations: start-up, downloads and the model cache](design/client-operations.md)
 - [SDK transfers: stream count, memory and start-up](design/client-transfers.md)
+- [Simulating a federation](design/simulation.md)
+- [Callbacks for `transformers.Trainer` and Lightning](design/trainer-callbacks.md)
 - [The merge as a Flower strategy](design/flower-strategy.md)
 
 ## Rounds and versions
