@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Container
 from functools import partial
 
 from fedmerge.concurrency import run_paced_computation
-from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.errors import FedmergeError
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.spec import ModelSpec
@@ -60,8 +60,9 @@ async def load_job(
         entry, stored_object = await asyncio.gather(
             node.repository.read_entry(key.path), read_object(node, federation_name, item)
         )
-        if entry is None:
-            raise NotFoundError("object_deleted", f"The data of upload {upload_id} was deleted.")
+        if entry is None:  # The input was offloaded or deleted.
+            descriptor = await node.read_descriptor(federation_name, upload_id)
+            return await run_paced_computation(lambda: _create_input(spec, descriptor, stored_object))
         return await run_paced_computation(
             lambda: _create_input(spec, key.decode_record(entry.value), stored_object)
         )
