@@ -28,6 +28,7 @@ from fedmerge.cluster.etcd.process import get_member_directory
 from fedmerge.concurrency import run_for_each
 from fedmerge.metadata.commit_log import DATABASE_NAME
 from fedmerge.metadata.keys import LEASE_PATH
+from fedmerge.node.executor.worker import _RELEASE_DELAY_SECONDS
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor
 from fedmerge.rounds.repository import Repository
@@ -39,7 +40,7 @@ from tests.support.cluster import FaultCluster
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
-_SAMPLE_COUNT = 5  # The median of this many rounds is one figure, because resident memory fluctuates.
+_SAMPLE_COUNT = 5  # The median of this many rounds is one figure, because the databases grow in steps.
 _STOCKED_FRACTION = 0.15
 _CHANGED_FRACTION = 0.005 / 4  # Of the catalog, per round.
 _KEPT_INPUT_COUNT = 4
@@ -63,7 +64,7 @@ def parse_arguments(arguments=None):
     add("--nodes", type=int, default=3)
     add("--classes", type=int, default=1600)
     add("--layers", type=int, default=1, help="hidden layers")
-    add("--width", type=int, default=32)
+    add("--width", type=int, default=256)
     add("--archive", action="store_true", help="offload to an archive in the output directory")
     return parser.parse_args(arguments)
 
@@ -95,11 +96,7 @@ def measure_cluster(cluster, state_directory):
             "etcd database": measure_files([etcd_directory / "snap/db"]),
             "etcd log": measure_files(etcd_directory.glob("wal/*")),
             "commit log": measure_files(node.config_path.parent.rglob(f"{DATABASE_NAME}*")),
-            "node memory": psutil.Process(node.pid).memory_info().rss,
         }
-        node_sizes["node disk"] = measure_files(node.config_path.parent.rglob("*")) - measure_files(
-            node.config_path.parent.rglob("*.log")
-        )
         sizes.update({key: size / node_count for key, size in node_sizes.items()})
     for path in state_directory.glob("*/*/*"):
         sizes[f"member/{path.name}"] += measure_files([path, *path.rglob("*")])
@@ -127,6 +124,14 @@ async def measure_idle_etcd_memory(cluster):
 
         await run_for_each(append_entry, range(4 * _RAFT_SNAPSHOT_ENTRY_COUNT), 8)
     return fmean(samples)
+
+
+def measure_idle_memory(cluster):
+    """Return the mean bytes between two rounds. A node collects a merge's garbage only once it is idle."""
+    etcd_bytes = asyncio.run(measure_idle_etcd_memory(cluster))
+    time.sleep(_RELEASE_DELAY_SECONDS)
+    node_bytes = fmean(psutil.Process(node.pid).memory_info().rss for node in cluster.nodes.values())
+    return {"node memory": node_bytes, "etcd memory": etcd_bytes}
 
 
 async def is_policy_applied(cluster, name, has_archive):
@@ -179,7 +184,7 @@ def run_member_round(client, spec, active_names, number):
 
 def run_year(arguments):
     """Return the sizes at ``--first-round`` and at the last round."""
-    directory, samples, etcd_memory = arguments.output_directory, {}, []
+    directory, samples, memory_samples = arguments.output_directory, {}, []
     active_names = list(create_class_names(arguments.classes))
     widths = (*[arguments.width] * (arguments.layers + 1), arguments.classes)
     change_count = max(round(_CHANGED_FRACTION * arguments.classes), 1)
@@ -224,11 +229,11 @@ def run_year(arguments):
                 samples[number]["latest model"] = clients[0].download_model(number).stat().st_size
                 print(f"Round {number}: {json.dumps(samples[number])}", flush=True)
             if number in stops:
-                etcd_memory.append(asyncio.run(measure_idle_etcd_memory(cluster)))
+                memory_samples.append(measure_idle_memory(cluster))
         for number in (1, arguments.rounds) if arguments.archive else (arguments.rounds,):
             assert operator.replay_on_cluster(number) == operator.get_version(number).model_digest
     keys = sorted({key for sample in samples.values() for key in sample})
-    return {"etcd memory": etcd_memory} | {
+    return {key: [sample[key] for sample in memory_samples] for key in memory_samples[0]} | {
         key: [median(samples[stop - index][key] for index in range(_SAMPLE_COUNT)) for stop in stops]
         for key in keys
     }

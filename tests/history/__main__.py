@@ -144,7 +144,7 @@ def run_on_zoned_cluster(arguments):
                 campaign, injector, model, create_changes(), choose_names, checks_placement=True
             )
             print(f"{label}: {outage}, load average {os.getloadavg()[0]:.0f}", flush=True)
-        return campaign.check_histories()
+        return campaign.check_histories(process_count=8)  # An audit mostly waits for round trips.
 
 
 def summarize_histories(histories):
