@@ -30,7 +30,8 @@ within 2 points of the plain mean's classifier. Only biases change, so the rows 
 | That allowance times (measured classes / 16)² | 6, 11, under 5 | 9.1, 5.5, 8.8, 7.8 |
 | **The allowance only below 8 measured classes that the base has learned** | Under 10 | 3.0, 2.7, 2.3, 2.2 |
 
-The shift stops where it would cost the simulated balanced accuracy 2 points. On 16 such seeds, the accuracy on all classes that the
+Against the plain mean, the shift stops where it would cost the simulated balanced accuracy 2 points. Below 8 classes that limit left seed 94666
+12 points behind, and gained only 0.04 points on all learned classes in 528 rounds, so it does not apply there. On 16 failing seeds, the accuracy on all classes that the
 base or a member has learned rose from 74.2 to 75.3 or more with each of these rules, so the lost protection was not worth its cost.
 
 **Without a base**, nobody has trained such a class's row, but the merge decoded a mean from it. These classes took 5% of the samples after
@@ -47,7 +48,8 @@ undefined and the class means were predicted. Only "no change" is now compared. 
 ## Long rows
 
 With small features, a calibrated row is long. Three paths skipped the training scale: a merge without a base, a backbone that SGD had moved by
-only 2⁻¹² or that was withheld, and a minority of members that do not scale their logits. Shortening a first version fully left the second
+only 2⁻¹² or that was withheld, and a minority of members that do not scale their logits. A lower threshold on the feature maps failed again on seed 93423,
+so the weights now decide whether a backbone is frozen. Shortening a first version fully left the second
 21 points underconfident, so that case and the minority keep 16 times the limit. The limit is at least 0.5: at 0.007, a member's loss hardly saw its labels.
 
 ## A withheld backbone

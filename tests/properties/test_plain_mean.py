@@ -21,7 +21,7 @@ def run_rounds(seed, round_count, exempts_rare_changes=False):
     return federation, max(deficits)
 
 
-@pytest.mark.parametrize(("seed", "round_count"), [(90610, 2), (90875, 2), (90973, 4)])
+@pytest.mark.parametrize(("seed", "round_count"), [(90610, 2), (90875, 2), (90973, 4), (94666, 2)])
 def test_unstocked_classes_of_a_pretrained_base_do_not_displace_the_stocked_ones(seed, round_count):
     assert run_rounds(seed, round_count)[1] <= MAX_ACCURACY_DEFICIT
 

@@ -72,19 +72,21 @@ def lower_missing_biases(
     mean_error_count = int(np.count_nonzero(samples.compute_margins(read_mean(), all_classes) <= 0))
     extra_count = max(mean_error_count - error_count, 0)
     # A round of only a few new classes is exempt, or it would displace all that the base has learned.
-    if measured.size < min(_MIN_REGRESSION_CLASS_COUNT, 2 * int(np.count_nonzero(is_encoded[measured]))):
+    encoded_count = int(np.count_nonzero(is_encoded[measured]))
+    if is_undetermined := measured.size < min(_MIN_REGRESSION_CLASS_COUNT, 2 * encoded_count):
         # As many errors as the measured classes cause each other, but at most twice as many per competitor.
         extra_count = min(extra_count, int(error_count * min(2 * missing.size / (measured.size - 1), 1)))
     shifts = np.sort(-margins[is_correct & (margins < 0)])
     shifts = shifts[: max(shifts.size - max_loss_count - extra_count, 0)]
-    if shifts.size:
-        discriminant[1][missing] -= _select_shift(discriminant, classes, missing, shifts, parameters)
+    if shifts.size and not is_undetermined:  # Samples of undetermined means would not show the cost.
+        shifts = _select_shifts(discriminant, classes, missing, shifts, parameters)
+    discriminant[1][missing] -= shifts.max(initial=0)
 
 
-def _select_shift(
+def _select_shifts(
     head: Head, classes: GaussianClasses, missing: Array, shifts: Array, parameters: ClassifierParameters
-) -> float:
-    """Return the largest of ``shifts`` that costs the balanced accuracy at most ``missing_class_cost``.
+) -> Array:
+    """Return the ``shifts`` that cost the balanced accuracy at most ``missing_class_cost``.
 
     Each of the ascending ``shifts`` corrects one more sample of the measured classes.
     """
@@ -94,4 +96,4 @@ def _select_shift(
     margins = np.sort(margins[(margins > 0) & (samples.compute_margins(head, missing) > 0)])
     costs = margins.searchsorted(shifts) * missing.size - np.arange(shifts.size) * measured.size
     max_cost = parameters.missing_class_cost * sample_count * len(classes.means)
-    return float(shifts[costs <= max_cost].max(initial=0))
+    return np.asarray(shifts[costs <= max_cost])
