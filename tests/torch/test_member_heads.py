@@ -35,6 +35,7 @@ def test_members_with_own_label_orders_learn_an_added_class(create_federation, t
             member, model, batches = create_member(path, kind, classes + added_classes)
             member.start_round()
             member.attach_optimizer(optimizer := torch.optim.AdamW(model.parameters(), 0.003))
+            member.export_model(tmp_path / "store")  # The margin's labels must still be mapped afterwards.
             for inputs, labels in batches * 3:
                 optimizer.zero_grad()
                 member.compute_loss(model.compute_training_logits(inputs, labels), labels).backward()

@@ -114,6 +114,32 @@ def test_restarted_fsdp_gives_the_update_of_uninterrupted_ddp(federation, tmp_pa
         np.testing.assert_allclose(sharded.tensors[name], array, atol=1e-5)
 
 
+def score_larger_catalog_within_a_round(rank, directory, config, operator_config, name):
+    operator, batches = fedmerge.OperatorClient(operator_config, name), list(create_shard(rank))
+    for index, wrap in enumerate((nn.parallel.DistributedDataParallel, shard_model)):
+        model, client = create_model(), fedmerge.Client(config, state_directory=directory / str(index))
+        member = create_rank_member(
+            client, model, batches, class_names=CLASS_NAMES, validation_loader=batches
+        )
+        member.start_round()
+        model = wrap(model)
+        member.attach_optimizer(optimizer := torch.optim.SGD(model.parameters(), lr=0.01))
+        train_batches(member, model, optimizer, batches[:2])
+        if rank == 0:
+            operator.add_classes([f"added-{index}"])
+        assert list(member.compare_versions().versions) == [0]
+        assert member.export_model(directory / "export").unknown_threshold is not None
+        train_batches(member, model, optimizer, batches[2:])
+        logits = [None, None]
+        torch.distributed.all_gather_object(logits, model(CENTERS).tolist())
+        assert logits[0] == logits[1]
+
+
+def test_scoring_after_a_catalog_change_keeps_the_ranks_synchronized(federation, shared_cluster, tmp_path):
+    arguments = shared_cluster.operator_config_path, federation.operator.federation
+    run_ranks(score_larger_catalog_within_a_round, tmp_path, federation.paths[0], *arguments)
+
+
 def train_uneven_shards(rank, directory, config):
     shard = create_shard(rank, STEP_COUNT + 3 * rank)
     process = TrainingProcess(config, shard)

@@ -17,7 +17,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.torch.data.batches import Batch, LabeledBatches
 from fedmerge.torch.member.reviewer import VersionReviewer
 from fedmerge.torch.model.pretrained import write_pretrained_files
-from fedmerge.torch.model.state import isolate_model, load_model, unwrap_model
+from fedmerge.torch.model.state import isolate_parameters, load_model, unwrap_model
 from fedmerge.torch.unknown_threshold import measure_threshold, read_unknown_batches
 
 logger = logging.getLogger("fedmerge")
@@ -76,7 +76,7 @@ class ModelExporter:
             return None
         threshold = None
         if loader is not None:
-            with isolate_model(trainer.model, loader) as root:
+            with isolate_parameters(trainer.model, loader) as root:
                 load_model(root, arrays)  # The rows of classes that are newer than the version stay.
                 known: Iterable[Batch] = LabeledBatches(root, loader, unpack_batch)
                 if mapping := trainer.map_classes(spec.replace_retired_classes(arrays.retired_class_names)):

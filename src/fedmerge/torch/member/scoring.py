@@ -25,6 +25,7 @@ from fedmerge.torch.model.state import (
     ModelSource,
     copy_model_arrays,
     isolate_model,
+    isolate_parameters,
     load_model,
     read_model_source,
     unwrap_model,
@@ -59,7 +60,7 @@ class HeldOutScorer:
     compute_prior: PriorFunction | None
 
     def score_version(self, source: ModelSource) -> ModelScores:
-        with isolate_model(self.trainer.model) as root:
+        with isolate_parameters(self.trainer.model) as root:
             load_model(root, source, spec=self.spec)
             return self._score_model(root, self.trainer.map_classes(self.spec))[-1]
 
@@ -71,7 +72,7 @@ class HeldOutScorer:
         label_names = self.trainer.class_names
         if baseline.class_names is None and label_names is not None:
             baseline = ModelArrays(baseline, label_names, self.spec.class_tensor_names)
-        with isolate_model(self.trainer.model) as root:
+        with isolate_parameters(self.trainer.model) as root:
             load_model(root, baseline, class_names=[*filter(None, baseline.class_names or ())] or None)
             return self._score_baseline_module(root)
 

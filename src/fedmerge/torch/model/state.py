@@ -206,6 +206,20 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
         yield root
 
 
+@contextmanager
+def isolate_parameters(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
+    """Like ``isolate_model``, with other parameter objects on the same memory, for ``load_model`` to resize.
+
+    ``fully_shard`` refuses to resize the model's own, and ``DistributedDataParallel`` would lose them.
+    """
+    with isolate_model(model, loader) as root:
+        aliases: dict[int, Tensor] = {
+            id(item): nn.Parameter(item.detach(), item.requires_grad) for item in root.parameters()
+        }
+        with preserve_attributes(root, aliases):
+            yield root
+
+
 def get_state_tensors(model: nn.Module) -> dict[str, Tensor]:
     """Return the state dictionary's own tensor objects, so that tied entries are identical."""
     tensors = model.state_dict(keep_vars=True)
