@@ -43,7 +43,8 @@ holds gives the same statistics, and keeping its classes is the first failed att
 **A fourth kind.** In 3,996 rounds on seeds 90000 to 90999, five rounds had a rejection. In three (seeds 90478 and 90824), coupled weight decay left 0.26 to 0.38
 of the base and a poor model, which counted as random weights although the test of the base relation found the base. That rejection now needs a base that the test
 does not find. In the other two, and on seeds 70095 and 81006, training had diverged: the weights moved 2.2 to 83 base norms, and the member's accuracy on its own
-samples fell from over 70% to between 0 and 30%. Those rejections stay. All have inputs of the scale 0.05, so the fitted classifier has a norm of 100 to 3,600.
+samples fell from over 70% to between 0 and 30%. Those rejections stay. All have inputs of the scale 0.05, so the fitted classifier had a norm of 100 to 3,600.
+That caused the divergence, and [shorter rows](../design/plain-mean-bound.md) ended it on these seeds. On seed 91283, one member still diverges.
 
 On seed 91659, the only member that trained the first adapter had 31 times the median activations after it, and was rejected as exploded. That limit now grows with the
 input's largest layer, which has a limit of its own.

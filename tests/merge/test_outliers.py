@@ -245,6 +245,11 @@ def test_members_that_all_have_one_class_keep_their_weight():
     assert_none_is_discounted([train_member(label, classes=[label], step_count=9) for label in range(4)])
 
 
+def test_members_with_one_class_keep_their_weight_if_no_other_input_shows_a_change():
+    updates = [train_member(seed, classes=[seed]) for seed in range(3)]
+    assert_none_is_discounted([*updates, train_member(3, step=0)])
+
+
 def test_one_member_that_hardly_trained_does_not_reject_a_majority_with_strong_weight_decay():
     decayed = {name: 0.2 * array for name, array in BASE.items()}
     assert_none_is_discounted([train_member(0, STEP / 10), *train_peers(3, start=decayed)])

@@ -93,6 +93,16 @@ def test_random_federation_with_mostly_late_inputs_stays_above_the_plain_mean(se
         assert federation.compute_accuracy(federation.models[federation.version]) > mean_accuracy
 
 
+def test_late_input_without_a_base_counts_as_a_change_of_the_backbone():
+    """With two current inputs, that makes three, so the backbone is not withheld."""
+    federation = Federation(draw_plan(93879))
+    for _ in range(2):
+        federation.publish_round(federation.merge_updates(federation.train_members()))
+    before, after = (federation.models[version]["backbone.0.weight"] for version in (1, 2))
+    assert abs(after - before).mean() > 0.01 * abs(before).mean()
+    assert measure_second_gain(federation) > -0.1
+
+
 @pytest.mark.parametrize("current_indices", [[], [0]])
 def test_features_that_late_members_upload_map_their_classes(monkeypatch, current_indices):
     """Without a current input, nodes run the base themselves."""

@@ -75,8 +75,9 @@ def _compute_typical_changes(
     squares = measured.squared_distances * np.square(1 + measured.ages)
     is_changed = squares > 0
     # A frozen layer, or a single class to learn, does not show how far training moves.
-    is_single = measured.has_single_class
-    is_trained = is_changed & is_reference & (~is_single | is_single[is_reference].all())
+    is_trained = is_changed & is_reference
+    is_informative = is_trained & ~measured.has_single_class
+    is_trained = np.where(is_informative.any(axis=1, keepdims=True), is_informative, is_trained)
     medians = np.array(
         [
             max(compute_median(row[mask]), _compute_weighted_median(row[mask], weights[mask]))

@@ -66,6 +66,12 @@ class Measurements:
         return np.asarray(np.sqrt(sum_rows(self.squared_distances)))
 
     @property
+    def has_trained_backbone(self) -> Array:
+        """An input without a base has no distance, and shares no hidden layer with the round's base."""
+        lacks_base = (self.base_norms == 0) & (self.ages > 0)
+        return np.asarray(self.squared_distances.any(axis=0) | lacks_base)
+
+    @property
     def parallel_norms(self) -> Array:
         return np.asarray(self.relation.scales * self.relation.base_norms)
 

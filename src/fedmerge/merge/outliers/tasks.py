@@ -151,7 +151,7 @@ def _weigh_inputs(
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
     classes = context.get_result(_CLASSES_KEY) if _CLASSES_KEY in keys else {}
     usable_rows = {name: mask for name, mask in classes.items() if name.startswith(USABLE_ROWS_PREFIX)}
-    is_trained = _may_train_backbone(plan) and measured.squared_distances[:, factors > 0].any()
+    is_trained = _may_train_backbone(plan) and measured.has_trained_backbone[factors > 0].any()
     result = {"weight_factors": factors, "faults": faults, "step": np.array(step)}
     return pooled_scale | usable_rows | result | {TRAINED_BACKBONE_KEY: np.array(is_trained)}
 
@@ -169,7 +169,7 @@ def _is_backbone_withheld(plan: MergePlan, measured: Measurements, factors: Arra
     """
     if not plan.has_base or any(tensor.role == "running_mean" for tensor in plan.spec.tensors):
         return False
-    is_trained = measured.squared_distances[:, factors > 0].any(axis=0)
+    is_trained = measured.has_trained_backbone[factors > 0]
     return bool(0 < np.count_nonzero(is_trained) < MIN_CONTRIBUTOR_COUNT <= is_trained.size)
 
 
