@@ -124,3 +124,16 @@ Of the 3,380 updates of those seeds, 123 had a factor of ¼ or less, the five re
 
 In round 4 of `benchmarks.accidents` on seed 106, a reversed label order counted as unfamiliar images in three of four merges, far more often than on the small federations.
 It cost at most 0.9 points, because the shared classes are hidden either way. Classes that only that member holds, and that are new to the base, are then learned under the wrong names.
+
+## A single class among three inputs
+
+A discount of 2⁻⁷ to 2⁻¹¹ removed a member's only class: seed 120037 had 55 against a plain mean of 67, and 93879 had 55 against 86. Two peers give no typical change for one class.
+So such an input with a positive gain is only clipped to its limit, which gives 75 and 83. Wider rules, on 6,500 stored rounds from seed 93000 on, in points:
+
+| Clipped inputs with a positive gain | Changed rounds | Mean | Worst |
+| --- | --- | --- | --- |
+| Any with a single class | 135 | +0.2 | -15.2 |
+| Any in a round of three | 287 | +0.4 | -8.8 |
+| All | 577 | +0.3 | -27.6 |
+
+The chosen rule is the intersection of the first two, and was chosen on these rounds. The second alone would also keep an accidental learning rate, which was not measured.

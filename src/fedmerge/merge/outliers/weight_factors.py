@@ -59,6 +59,7 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     kinds = np.array(
         [Fault.DISTANCE, Fault.DISTANCE, Fault.NORM, Fault.LABELS, Fault.DIVERGENCE, Fault.INPUTS]
     )
+    clipped_excesses = np.sqrt(np.sqrt(change_excesses))
     # Without a reported schedule, a change of over twice the limit is the only sign of a high rate.
     may_have_high_rate = np.isnan(measured.learning_rates) & np.isnan(measured.step_counts)
     change_excesses = np.where(
@@ -67,6 +68,9 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
     # The peers can hardly move at the same rate, as with frozen layers or with little to learn.
     change_excesses = np.minimum(change_excesses, np.where(comparison.is_successful, _MILD_EXCESS, np.inf))
     by_kind = [change_excesses, *_list_other_excesses(measured, typical_magnitudes, comparison, parameters)]
+    is_clipped = _find_clipped_inputs(measured, comparison)
+    for index in (0, 1):  # The factor 1 / x reduces the change to its limit.
+        by_kind[index] = np.where(is_clipped, np.minimum(by_kind[index], clipped_excesses), by_kind[index])
     excesses = np.minimum(np.max(by_kind, axis=0), _MAX_DISCOUNTED_EXCESS)
     factors = _invert_to_power_of_two(np.square(np.square(excesses)))
     is_unfamiliar = measured.is_unfamiliar & (factors >= parameters.unfamiliar_weight_factor)
@@ -87,6 +91,15 @@ def compute_weight_factors(measured: Measurements, parameters: OutlierParameters
         kinds[np.argmax(by_kind, axis=0)],
     )
     return factors, faults.astype(np.int8)
+
+
+def _find_clipped_inputs(measured: Measurements, comparison: Comparison) -> Array:
+    """Return the inputs with a single class that beat their base, in a round of at most three.
+
+    Two peers do not show how far one class moves a model, and a strong discount would remove that class.
+    """
+    has_learned = (measured.accuracy_gains > 0) & ~(comparison.has_other_start | comparison.has_failed)
+    return np.asarray(has_learned & measured.has_single_class & (has_learned.size <= MIN_CONTRIBUTOR_COUNT))
 
 
 def compute_step(
