@@ -40,6 +40,18 @@ independent starts, and up to 39%. They now get the mean 0.
 **Rejected: a bias with which an undescribed class never wins.** The next round read it as an inherited error of the neighbours, and a round of four
 new classes kept 82 instead of 91 on the others. Ignoring new neighbours there gave 90, but doubled the loss in the table's last column.
 
+## A trained base that looked untrained
+
+In seed 93673, the base knew 16 of 24 classes and had 53.5%. Its decoded rows had a cosine below 0.3 with the 11 measured means, so all other
+classes got the mean 0, and version 1 had 35.0 against the plain mean's 47.5. Yet the base classified 6 of those 11 means correctly, which is
+now the test. It applied in 3 of 260 other pretrained first rounds.
+
+| The means of classes without samples | Seed 93673 | The other three, change |
+| --- | --- | --- |
+| From the same regression | 30.3 | -3.3, 0, 0 |
+| From a regression on the recognised classes | 42.7 | -1.4, 0, 0 |
+| **The rescaled rows, as with fewer than two classes** | 45.8 | -0.3, 0, 0 |
+
 ## Single classes
 
 The reference's score compares its error with that of the mean of a member's classes. For one class that error is 0, so the score was

@@ -33,6 +33,13 @@ def test_members_with_a_single_class_match_the_plain_mean(seed):
     assert check_seed(seed)[1]["accuracy"] == []
 
 
+def test_a_pretrained_head_that_recognizes_the_measured_classes_keeps_the_others():
+    federation = Federation(draw_plan(93673))
+    updates = federation.train_members()
+    accuracy = federation.compute_accuracy(federation.merge_updates(updates).result.tensors)
+    assert accuracy >= federation.compute_mean_accuracy(updates) - 0.05
+
+
 def test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching():
     federation, aligned_count = Federation(draw_plan(5)), 0
     for round_index in range(ROUND_COUNT):

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.classifier.boundaries import fit_boundaries
-from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Whitening
+from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head, Whitening
 from fedmerge.merge.classifier.offsets import remove_member_offsets
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import (
@@ -28,6 +28,8 @@ from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_TRAINED_CORRELATION = 0.3
+_MIN_RECOGNIZED_FRACTION = 0.25
+_MAX_CHANCE_PROBABILITY = 0.01
 _MIN_RELATIVE_SQUARED_NORM = 0.2
 _MAX_NEW_CLASS_CORRELATION = 0.5
 _FULL_BIAS_COVERAGE = 0.5
@@ -68,12 +70,16 @@ def estimate_classes(
         _add_late_means(pooled, late, parameters)
     errors = _shrink_means(pooled, parameters)
     fitted_counts = _exclude_new_classes(rows, pooled, parameters)
-    if np.count_nonzero(fitted_counts) < 2:
-        rows = whitening.whiten_weight(base_weight)
-        means = _rescale_rows(rows, base_bias + multiply_vector(base_weight, center), pooled, parameters)
-    else:
+    can_fit, is_trained = int(np.count_nonzero(fitted_counts)) >= 2, False
+    bias = base_bias + multiply_vector(base_weight, center)
+    if can_fit:
         correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
         is_trained = correlation >= _MIN_TRAINED_CORRELATION
+        # The regression would forget the classes of a trained base whose rows it cannot decode.
+        can_fit = is_trained or not _recognizes_means((base_weight, bias), whitening, pooled, parameters)
+    if not can_fit:
+        means = _rescale_rows(whitening.whiten_weight(base_weight), bias, pooled, parameters)
+    else:
         means = transport_vectors(rows, pooled.means, fitted_counts, parameters)
         _correct_prior(means, pooled, fitted_counts, errors, is_trained, parameters)
     return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
@@ -185,6 +191,22 @@ def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: Classifier
     classes, weights = sample_classes(pooled.counts, parameters)
     rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
     return _compute_cosine(rows, means)
+
+
+def _recognizes_means(
+    head: Head, whitening: Whitening, pooled: ClassMeans, parameters: ClassifierParameters
+) -> bool:
+    """Return whether ``head``, for centred features, gives many measured means their own class.
+
+    A random head does that for k of n means with a probability of at most (n / C)ᵏ / k!.
+    """
+    weight, bias = head
+    classes = sample_evenly(np.flatnonzero(pooled.counts), parameters.small_sample_size)
+    features = multiply_matrices(pooled.means[classes], whitening.root)
+    logits = multiply_matrices(weight, features.T) + bias.astype(np.float32)[:, None]
+    count = int(np.count_nonzero(logits.argmax(axis=0) == classes))
+    probability = math.prod(classes.size / len(weight) / (index + 1) for index in range(count))
+    return count >= _MIN_RECOGNIZED_FRACTION * classes.size and probability <= _MAX_CHANCE_PROBABILITY
 
 
 def _correct_prior(
