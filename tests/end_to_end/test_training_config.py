@@ -71,7 +71,7 @@ def test_commands_publish_revisions_and_keep_what_a_change_does_not_name(shared_
         ("--training-config", "a.json", b'{"a": NaN}', "range"),
         ("--training-config", "a.json", b'{"a": 1e999}', "range"),
         ("--training-config", "a.json", b'{"a": 1, "a": 2}', "twice"),
-        ("--training-config", "a.json", b'{"a": "\\ud800"}', "surrogates"),
+        ("--training-config", "a.json", b'{"a": "\\ud800"}', "escape"),
         ("--training-config", "a.json", "{}".encode("utf-16"), "UTF-8"),
         pytest.param("--training-config", "a.json", b'{"a":' * 40 + b"1" + b"}" * 40, "nested", id="deep"),
         pytest.param("--training-config", "a.json", b"[" * 10**6, "recursion", id="very-deep"),

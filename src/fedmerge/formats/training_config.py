@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from pydantic import Field, JsonValue
+from pydantic_core import from_json
 
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.files import read_text_file
@@ -102,8 +103,10 @@ def load_config(path: str | os.PathLike[str]) -> Config:
         if (size := os.path.getsize(path)) > MAX_TOTAL_ATTACHMENT_BYTES:
             raise ValueError(f"it has {size} bytes, and the limit is {MAX_CONFIG_BYTES}")
         text = read_text_file(path, "invalid_training_config", source)
+        # It limits the nesting. At Python's recursion limit, json.loads would also break running finalizers.
+        from_json(text)
         return normalize_config(json.loads(text, object_pairs_hook=_create_object), source)
-    except (RecursionError, ValueError) as error:
+    except ValueError as error:
         if isinstance(error, InvalidInputError):
             raise
         raise InvalidInputError("invalid_training_config", f"{source} is not valid JSON: {error}.") from None
