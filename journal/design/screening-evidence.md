@@ -137,3 +137,7 @@ So such an input with a positive gain is only clipped to its limit, which gives 
 | All | 577 | +0.3 | -27.6 |
 
 The chosen rule is the intersection of the first two, and was chosen on these rounds. The second alone would also keep an accidental learning rate, which was not measured.
+
+Seed 93788 had single classes too, but no discount. Each member's BatchNorm had subtracted its class's mean, and the solver and the activation scale reproduced that for all classes.
+Without the solver's offset, its round 2 has 68 instead of 66, and without both 74, against a plain mean of 77. On 202 such rounds, that gains 0.3 points on average, and from -3.9 to 8.9.
+With two or three classes per member, dropping the offset gained nothing.

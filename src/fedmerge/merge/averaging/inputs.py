@@ -64,7 +64,8 @@ class AlignedInputs:
     component's first layer is the same in all matched inputs, and no BatchNorm is folded into it. ``step`` is
     the fraction of every input's change that the merge applies. ``withheld_rows`` marks the rows that keep
     the base's value, by tensor name. With ``has_stable_features``, late inputs' class statistics are current.
-    With ``has_trained_backbone``, an input has changed a hidden layer of its base.
+    With ``has_trained_backbone``, an input has changed a hidden layer of its base. With
+    ``has_single_classes``, most inputs hold one class each.
     """
 
     context: TaskContext
@@ -79,6 +80,7 @@ class AlignedInputs:
     withheld_rows: Mapping[str, Array] = field(default_factory=dict)
     has_stable_features: bool = False
     has_trained_backbone: bool = False
+    has_single_classes: bool = False
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""

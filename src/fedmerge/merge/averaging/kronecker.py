@@ -59,7 +59,10 @@ class KroneckerLayer:
             else (self._solve_bias_offset(), 1.0)
         )
         noise_share = estimate_noise_share(inputs, layer) if has_shared_base and is_first else 0.0
-        self._trust *= 1 - noise_share
+        # The BatchNorm of a member with one class subtracts that class's mean, so a fit to the members'
+        # outputs would map all classes to one point.
+        removes_classes = has_shared_base and batch_norm is not None and inputs.has_single_classes
+        self._trust *= 0 if removes_classes else 1 - noise_share
         self._offset *= np.float32(self._trust)
         self._target, self._constant = self._mean, 0.0
         if has_shared_base:
@@ -72,7 +75,7 @@ class KroneckerLayer:
         has_activation_term = (
             is_hidden and parameters.activation_scale and (batch_norm or not has_shared_base)
         )
-        self._activations = self._pool_activations() if has_activation_term else None
+        self._activations = self._pool_activations() if has_activation_term and not removes_classes else None
 
     def evaluate(self, tensors: Arrays) -> float:
         matrix = self._folded.fold_tensors(tensors)

@@ -49,12 +49,14 @@ from fedmerge.merge.outliers.measurements import (
     measure_component,
 )
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.outliers.rejections import is_majority
 from fedmerge.merge.outliers.relation import measure_base_relation
 from fedmerge.merge.outliers.weight_factors import compute_step, compute_weight_factors
 from fedmerge.merge.permutation import get_tensor_groups
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
+SINGLE_CLASSES_KEY = "has_single_classes"
 TRAINED_BACKBONE_KEY = "has_trained_backbone"
 
 _CLASSES_KEY = "outliers/classes"
@@ -98,6 +100,7 @@ def build_outlier_tasks(
         if key in summary.keys
     )
     likely_result = {"weight_factors": np.ones(len(plan.inputs)), "step": np.array(1.0)}
+    likely_result[SINGLE_CLASSES_KEY] = np.array(False)
     likely_result[TRAINED_BACKBONE_KEY] = np.array(_may_train_backbone(plan))
     return [
         *tasks,
@@ -153,6 +156,7 @@ def _weigh_inputs(
     usable_rows = {name: mask for name, mask in classes.items() if name.startswith(USABLE_ROWS_PREFIX)}
     is_trained = _may_train_backbone(plan) and measured.has_trained_backbone[factors > 0].any()
     result = {"weight_factors": factors, "faults": faults, "step": np.array(step)}
+    result[SINGLE_CLASSES_KEY] = np.array(is_majority(measured.has_single_class[factors > 0]))
     return pooled_scale | usable_rows | result | {TRAINED_BACKBONE_KEY: np.array(is_trained)}
 
 
