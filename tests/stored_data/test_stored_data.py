@@ -1,6 +1,8 @@
 """Every release must open the data that earlier releases stored. Never replace an archive to pass."""
 
 import asyncio
+import base64
+import gzip
 import json
 import shutil
 import tarfile
@@ -19,6 +21,7 @@ from fedmerge.node.config import NodeConfig
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, NODE_COUNT, create_update
 from tests.support.cluster import FaultCluster
 from tests.support.commands import run_json_command
+from tests.support.restores import delete_metadata, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("storage-*.tar.xz"))
@@ -49,7 +52,7 @@ async def update_stored_urls(configs):
 
 
 @contextmanager
-def resume_archive(archive_path, directory):
+def resume_archive(archive_path, directory, before_start=lambda cluster: None):
     """Yield a running cluster with the archive's data, free ports and new credentials, and its contents."""
     stored_directory = directory / "stored"
     with tarfile.open(archive_path) as archive:
@@ -67,6 +70,7 @@ def resume_archive(archive_path, directory):
             changes = {field: getattr(config, field) for field in fields}
             NodeConfig.read_unresolved(path).model_copy(update=changes).save(path)
         asyncio.run(update_stored_urls({name: node.config for name, node in cluster.nodes.items()}))
+        before_start(cluster)
         cluster.start(*cluster.nodes)
         cluster.wait_until_ready()
         yield cluster, expected["federations"]
@@ -126,6 +130,32 @@ def test_stored_versions_replay_and_the_open_round_publishes(archive_path, tmp_p
         assert [entry.action for entry in operator.list_audit_entries()].count("rolled_back") == len(
             federations
         )
+
+
+async def write_released_backup(config, path):
+    """Write the unconverted records in the format of the releases without a commit log."""
+    async with config.create_store() as store:
+        entries = sorted((await store.list_prefix("")).entries, key=lambda entry: (entry.revision, entry.key))
+    records = [(entry.key, base64.urlsafe_b64encode(entry.value).decode()) for entry in entries]
+    path.write_bytes(gzip.compress(json.dumps({"format_version": 1, "records": records}).encode()))
+
+
+@pytest.mark.parametrize("storage_version, algorithm_version", [(1, 1), (2, 2), (2, 3)])
+def test_backup_of_a_release_restores_onto_its_data_directories(storage_version, algorithm_version, tmp_path):
+    def restore_backup(cluster):
+        asyncio.run(write_released_backup(cluster.nodes["node-1"].config, tmp_path / "backup"))
+        delete_metadata(cluster)
+        assert not run_cluster_command(cluster, "restore", tmp_path / "backup")["is_complete"]
+
+    archive_path = (
+        ARCHIVE_DIRECTORY / f"storage-{storage_version}-algorithm-{algorithm_version}-sqlite.tar.xz"
+    )
+    with resume_archive(archive_path, tmp_path, restore_backup) as (cluster, federations):
+        config_path = cluster.bundles.operator_config_path
+        for stored in federations:
+            operator = OperatorClient(config_path, stored["name"])
+            assert_versions_replay(operator, config_path, stored["versions"])
+            assert operator.get_version().model_digest == stored["versions"][-1]["model_digest"]
 
 
 @pytest.mark.parametrize("archive_path", SEALED_ARCHIVE_PATHS, ids=lambda path: path.name)
