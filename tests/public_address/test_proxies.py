@@ -109,10 +109,13 @@ def test_proxy_passes_large_bodies_and_refusals_and_avoids_a_paused_node(tmp_pat
                 create_random_update(LARGE_SPEC, base_version=0), on_progress=revoke_token
             )
 
+        # The proxy sends one of three consecutive connections to each node.
+        connected_clients = [Client(paths["a"]) for _ in range(3)]
+        assert [client.get_status().round for client in connected_clients] == [1] * 3
         cluster.pause("node-1")
         start_time = time.monotonic()
-        for _ in range(3):  # The proxy sends one of three new connections there, unless it checks the nodes.
-            assert Client(paths["a"]).get_status().latest_version == 0
+        for client in [*connected_clients, *(Client(paths["a"]) for _ in range(3))]:
+            assert client.get_status().latest_version == 0
         assert time.monotonic() - start_time < UPLOAD_STALL_TIMEOUT_SECONDS
 
 

@@ -20,7 +20,7 @@ from pydantic import ValidationError
 from fedmerge import errors
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.formats.credentials import SYSTEM_CA
-from fedmerge.protocol.messages import ErrorResponse
+from fedmerge.protocol.messages import NODE_FAILURE_HEADER, ErrorResponse
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
@@ -30,6 +30,7 @@ StallCheck = Callable[[float], None]
 POLL_SECONDS = 0.25
 _POOL_SIZE = 16
 _HANDSHAKE_TIMEOUT_FACTOR = 2  # On the connect timeout. A proxy can spend one on a node that is down.
+_SUSPECT_STALL_SECONDS = 2.0  # For a connection that may lead to a failed node.
 _MIN_BULK_READ_BYTES = 2**18  # Above io.DEFAULT_BUFFER_SIZE, which is 128 KiB from Python 3.14 on.
 _MAX_ERROR_BYTES = 2**16
 _MAX_RETRY_AFTER_SECONDS = 30
@@ -163,10 +164,11 @@ class Endpoint:
     def __init__(self, url: str, context: ssl.SSLContext, is_balanced: bool = False) -> None:
         self.url = url.rstrip("/")
         self._is_balanced = is_balanced
+        self._node_failure_time = -math.inf
         try:
             proxy = find_proxy(urllib3.util.parse_url(self.url))
             self._create_pool = partial(_create_pool, self.url, context, proxy)
-            self._pool = self._create_pool()
+            self._pool, self._pool_creation_time = self._create_pool(), time.monotonic()
         except urllib3.exceptions.LocationValueError:
             message = f"endpoints in the credentials file holds the invalid URL {url!r}."
             raise errors.InvalidInputError("invalid_credentials", message) from None
@@ -186,12 +188,18 @@ class Endpoint:
         check_stall: StallCheck,
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         """Send one request and yield a successful response whose body is still unread."""
-        context_token = _stall_check.set(check_stall)
+        pool_creation_time, pool = self._pool_creation_time, self._pool
+
+        def check_connection(stalled_seconds: float) -> None:
+            if stalled_seconds >= _SUSPECT_STALL_SECONDS and pool_creation_time < self._node_failure_time:
+                raise ConnectionAbortedError("a node behind it has failed")
+            check_stall(stalled_seconds)
+
+        context_token = _stall_check.set(check_connection)
         upload_token = _is_upload.set(not isinstance(body, bytes | None))
         timeout_token = _handshake_timeout_seconds.set(
             _HANDSHAKE_TIMEOUT_FACTOR * connect_timeout_seconds if self._is_balanced else math.inf
         )
-        pool = self._pool
         try:
             response = pool.urlopen(
                 method,
@@ -203,6 +211,7 @@ class Endpoint:
                 timeout=urllib3.Timeout(connect=connect_timeout_seconds, read=POLL_SECONDS),
             )
             self.last_response_time = time.monotonic()
+            self._record_node_failure(response.headers.get(NODE_FAILURE_HEADER, ""))
             try:
                 if response.status >= 300:
                     if response.status >= 500:
@@ -227,7 +236,15 @@ class Endpoint:
     def _abandon_pool(self, pool: urllib3.HTTPConnectionPool) -> None:
         """Other threads may still use ``pool``. urllib3 closes its connections when the last has finished."""
         if self._is_balanced and self._pool is pool:
-            self._pool = self._create_pool()
+            self._pool, self._pool_creation_time = self._create_pool(), time.monotonic()
+
+    def _record_node_failure(self, age_milliseconds: str) -> None:
+        """Each connection from before the failure may lead to that node, and a paused one closes none."""
+        if self._is_balanced and age_milliseconds.isdecimal():
+            failure_time = time.monotonic() - float(age_milliseconds) / 1000
+            self._node_failure_time = max(self._node_failure_time, failure_time)
+            if self._pool_creation_time < failure_time:
+                self._abandon_pool(self._pool)
 
     def _parse_error(self, response: urllib3.BaseHTTPResponse) -> errors.FedmergeError:
         try:

@@ -50,6 +50,7 @@ _SLOW_MARK_SECONDS = 30.0
 _LATE_HEARTBEAT_SECONDS = 0.5
 _LATE_REFRESH_SECONDS = 0.25  # A slow etcd leader delays the seal before it delays a heartbeat.
 _RECENTLY_LIVE_SECONDS = 10.0
+_FAILURE_SECONDS = 5.0  # An overloaded node misses single heartbeats.
 _LOOP_DELAY_SAMPLE_COUNT = 8
 _MAX_MEAN_LOOP_DELAY_SECONDS = 0.05
 _LATE_HEARTBEAT_WINDOW_SECONDS = 3.0
@@ -111,6 +112,7 @@ class Membership:
         self._late_heartbeat_times: dict[str, float] = {}
         self._late_refresh_time = -math.inf
         self._live_times: dict[str, float] = {}  # When each node was last live.
+        self._start_time = time.monotonic()
         self._overload_flags: dict[str, bool] = {}
         self._loop_delays: deque[float] = deque([0.0], maxlen=_LOOP_DELAY_SAMPLE_COUNT)
         self._monitors: dict[str, asyncio.Task[None]] = {}
@@ -179,6 +181,16 @@ class Membership:
 
     def is_live(self, name: str) -> bool:
         return self.get_heartbeat(name) is not None
+
+    def get_failure_age(self) -> float | None:
+        """Return the seconds since the latest of the unreachable nodes counted as failed, if one does."""
+        horizon = time.monotonic() - _FAILURE_SECONDS
+        ages = (
+            horizon - self._live_times.get(name, self._start_time)
+            for name, node in self._nodes.items()
+            if node.is_member and not self.is_live(name)
+        )
+        return min((age for age in ages if age >= 0), default=None)
 
     def is_link_slow(self, name: str) -> bool:
         return self._peers.transfers.is_slow(name)

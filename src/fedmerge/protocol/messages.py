@@ -29,6 +29,9 @@ SIGNED_RECEIPT_HEADER = "Fedmerge-Signed-Receipt"
 INCLUDING_VERSION_HEADER = "Fedmerge-Including-Version"
 """On the response to ``upload_file``: the published version that already includes the update, if any."""
 
+NODE_FAILURE_HEADER = "Fedmerge-Node-Failure-Age"
+"""With a public address: the milliseconds since the latest failure of a node that is still unreachable."""
+
 VERSION_STATUS_HEADER = "Fedmerge-Version-Status"
 """Set on the download of a model and of a manifest."""
 

@@ -37,6 +37,7 @@ from fedmerge.node.dashboard import add_dashboard_routes
 from fedmerge.protocol.messages import (
     DISCOUNT_HEADER,
     MISSED_ROUND_HEADER,
+    NODE_FAILURE_HEADER,
     VERSION_STATUS_HEADER,
     ErrorDetail,
     ErrorResponse,
@@ -194,6 +195,8 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
         response.headers[VERSION_STATUS_HEADER] = call.federation.get_version_status(
             call.get_integer("version")
         )
+    if call and call.node.config.public_address and (age := call.node.membership.get_failure_age()):
+        response.headers[NODE_FAILURE_HEADER] = str(int(age * 1000))
     if call is None or call.member is None:
         return
     for discount in call.federation.list_discounts(call.member):
