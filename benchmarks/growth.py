@@ -33,7 +33,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
-from fedmerge.storage.object_index import CatalogMirror, is_tombstone
+from fedmerge.storage.object_index import ObjectIndex, is_tombstone
 from tests.archive.support import run_archive_command
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.cluster import FaultCluster
@@ -137,7 +137,7 @@ def measure_idle_memory(cluster):
 async def is_policy_applied(cluster, name, has_archive):
     """Whether the coordinator has cleaned up after the last round, and the nodes have deleted the chunks."""
     async with cluster.nodes["node-1"].config.create_store() as store:
-        repository, mirror = Repository(store, time.time), CatalogMirror(store)
+        repository, mirror = Repository(store, time.time), ObjectIndex(store)
         federation = await repository.read_federation(name)
         cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
         retention = await read_retention(repository, name)

@@ -1,5 +1,6 @@
 """Named operators: their commands, their traces in the audit log, and the second admin."""
 
+import asyncio
 import json
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from fedmerge import AuthenticationError, Client, ConflictError, PermissionDenie
 from fedmerge.client import OperatorClient
 from fedmerge.client.archive import ArchiveClient
 from fedmerge.client.operator_access import AccessClient
+from fedmerge.membership.records import build_record_writes, read_node_records
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import SPEC, Federation, get_error
@@ -89,6 +91,22 @@ def test_expired_operator_is_refused_and_logged_until_an_admin_adds_it_again(sta
         )
 
     wait_until(lambda: list_logged_events() == ["authentication_failed", "authorization_failed"], "the log")
+
+
+def test_no_operator_is_added_while_a_node_has_an_earlier_release(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.kill("node-3")
+
+    async def downgrade_record():
+        async with cluster.nodes["node-1"].config.create_store() as store:
+            record = (await read_node_records(store))[-1].model_copy(update={"feature_version": 0})
+            await store.commit([], build_record_writes(record))
+
+    asyncio.run(downgrade_record())
+    command = ("operator", "add", "ana", "--role", "viewer", "--output-dir", tmp_path, "--config")
+    assert_command_fails("upgrade_incomplete", "node-3", *command, cluster.operator_config_path)
+    cluster.restart("node-3")
+    assert run_json_command(*command, cluster.operator_config_path)["operator"] == "ana"
 
 
 def test_every_audit_entry_names_its_actor_and_address(cluster, tmp_path):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until, wait_until_async
@@ -47,7 +47,7 @@ async def test_rejected_cancelled_and_pruned_chunks_stay_until_the_backup_ends(s
     federation.operator.cancel_round(round_number=3)
     federation.operator.prune_inputs(1)
     async with node.config.create_store() as store:
-        mirror = CatalogMirror(store)
+        mirror = ObjectIndex(store)
 
         async def are_deleted():
             await mirror.refresh()

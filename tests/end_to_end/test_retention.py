@@ -10,7 +10,7 @@ from fedmerge import read_model
 from fedmerge.errors import FedmergeError
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from tests.end_to_end.test_deletion import list_stored_ids
 from tests.history.workload import FederationSettings
 from tests.support.commands import assert_command_fails, run_json_command
@@ -39,7 +39,7 @@ def wait_for_deleted_files(cluster, federation):
     async def check_deletion():
         async with cluster.nodes["node-1"].config.create_store() as store:
             retention = await read_retention(Repository(store, time.time), federation.name)
-            mirror = CatalogMirror(store)
+            mirror = ObjectIndex(store)
             await mirror.refresh()
         return not retention.has_undeleted_files and list_stored_ids(cluster) == mirror.entries.keys()
 

@@ -10,7 +10,7 @@ from functools import partial
 
 from fedmerge.client import OperatorClient
 from fedmerge.protocol.node_messages import NodeList
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from tests.history.network import INBOUND, OUTBOUND
 from tests.history.operator_actions import drain_node, reopen_rounds
 from tests.history.record import OPERATOR
@@ -80,7 +80,7 @@ class Injector:
     def _list_committed_objects(self):
         async def read_catalog():
             async with next(iter(self.cluster.nodes.values())).config.create_store() as store:
-                mirror = CatalogMirror(store)
+                mirror = ObjectIndex(store)
                 await mirror.refresh()
                 return list(mirror.entries)
 

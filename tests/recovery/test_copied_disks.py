@@ -7,7 +7,7 @@ import pytest
 import safetensors.numpy
 
 from fedmerge import Client
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from fedmerge.storage.settings import StorageSettings
 from tests.support.commands import run_json_command
 from tests.support.federations import SMALL_SPEC, create_random_update, start_federation
@@ -20,7 +20,7 @@ pytestmark = pytest.mark.parametrize("has_logs", [True, False], ids=["with_logs"
 def read_deleted_ids(cluster):
     async def read_tombstones():
         async with cluster.nodes["node-1"].config.create_store() as store:
-            await (mirror := CatalogMirror(store)).refresh()
+            await (mirror := ObjectIndex(store)).refresh()
             return set(mirror.tombstone_revisions)
 
     return asyncio.run(read_tombstones())

@@ -19,7 +19,7 @@ def change_round(federation, **changes):
 @pytest.mark.parametrize(
     ("previous", "changed", "expected"),
     [
-        (SEALED, lifecycle.revoke_input(SEALED, "seal"), "a seal fixes"),
+        (SEALED, lifecycle.remove_input(SEALED, "seal"), "a seal fixes"),
         (SEALED, change_round(SEALED, request_digest="1" * 64), "a seal fixes"),
         (SEALED, change_round(SEALED, seal_id="other", sealed_input_count=1), "has its quorum"),
         (SEALED, change_round(SEALED, seal_id=None), "only a sealed round"),

@@ -55,8 +55,8 @@ def test_rejected_input_voids_the_seal_and_reopens_the_round_only_below_quorum()
     with pytest.raises(ConflictError, match="sealed"):
         lifecycle.check_round_open(sealed)
 
-    resealed = lifecycle.revoke_input(sealed, "second")
-    reopened = lifecycle.revoke_input(resealed, "third")
+    resealed = lifecycle.remove_input(sealed, "second")
+    reopened = lifecycle.remove_input(resealed, "third")
 
     assert resealed.round.seal_id == "second"
     assert reopened.round.is_open and reopened.open_times == sealed.open_times

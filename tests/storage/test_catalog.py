@@ -1,7 +1,7 @@
 import pytest
 
 from fedmerge.metadata.sqlite import SqliteStore, create_database
-from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogMirror, build_commit, build_deletion
+from fedmerge.storage.object_index import OBJECT_PREFIX, ObjectIndex, build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
 
 
@@ -24,7 +24,7 @@ async def test_mirror_follows_changes_without_listing_unchanged_shards(tmp_path)
     async with RecordingStore(tmp_path / "metadata") as store:
         await store.commit(*build_commit(kept))
         await store.commit(*build_commit(deleted))
-        mirror = CatalogMirror(store)
+        mirror = ObjectIndex(store)
         await mirror.refresh()
         store.listed_prefixes.clear()
         await store.commit(*build_deletion(deleted.object_id))
@@ -43,7 +43,7 @@ async def test_mirror_lists_many_changed_shards_together(tmp_path):
     object_ids = {"b0-id", *(f"a{digit}-id" for digit in range(10))}
     async with RecordingStore(tmp_path / "metadata") as store:
         await store.commit(*build_deletion("a0-id"))
-        mirror = CatalogMirror(store)
+        mirror = ObjectIndex(store)
         await mirror.refresh()
         for object_id in object_ids:
             await store.commit(*build_deletion(object_id))

@@ -160,7 +160,7 @@ def fail_on_all_ranks(rank, directory, config):
         TrainingProcess(config, Stream([[5 * rank]]))
     with pytest.raises(fedmerge.InvalidInputError, match="not a pair"):
         TrainingProcess(config, [CENTERS] if rank else Stream([[0]]))
-    base_monitor.POLL_INTERVAL_SECONDS, base_monitor.is_base_revoked = 0, lambda *_: rank == 0
+    base_monitor.POLL_INTERVAL_SECONDS, base_monitor.is_base_undone = 0, lambda *_: rank == 0
     stream = Stream([[rank]], is_endless=True)
     with pytest.raises(fedmerge.UploadRejectedError, match="withdrawn"):
         TrainingProcess(config, stream).train_batches(stream)

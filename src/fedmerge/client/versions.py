@@ -51,7 +51,7 @@ def resolve_base_number(versions: Sequence[VersionOverview], number: int, model_
     return first.version if first and first.model_digest == model_digest else number
 
 
-def is_base_revoked(versions: Sequence[VersionOverview], number: int) -> bool:
+def is_base_undone(versions: Sequence[VersionOverview], number: int) -> bool:
     """Whether a rollback has undone version ``number``, which is then withdrawn or lost in a restore."""
     return all(item.status == "withdrawn" for item in versions if item.version == number) and any(
         item.version > number and item.restores_version is not None for item in versions

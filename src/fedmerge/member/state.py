@@ -12,7 +12,7 @@ from pydantic import Field
 
 from fedmerge.client import Client, Version
 from fedmerge.client.files import translate_state_errors
-from fedmerge.client.versions import is_base_revoked, resolve_base_number
+from fedmerge.client.versions import is_base_undone, resolve_base_number
 from fedmerge.errors import (
     ConflictError,
     FedmergeError,
@@ -172,13 +172,13 @@ class MemberState:
         with suppress(NotFoundError):  # A restore has lost one of them.
             spec, versions = self._client.get_spec(started.spec_digest), self._client.list_versions()
             if started.base_version is None:
-                base, is_mergeable = None, not is_base_revoked(versions, 0)
+                base, is_mergeable = None, not is_base_undone(versions, 0)
             else:
                 number = resolve_base_number(versions, started.base_version, started.base_digest)
                 base = self._client.get_version(number)
                 is_replaced = base.model_digest != started.base_digest
                 is_removed = any(item.is_removed for item in versions if item.version == number)
-                is_mergeable = not (is_replaced or is_removed or is_base_revoked(versions, base.number))
+                is_mergeable = not (is_replaced or is_removed or is_base_undone(versions, base.number))
             if is_mergeable and bool(spec.class_names) == bool(self._client.get_spec().class_names):
                 return spec, base, self._read_training_config(started)
         logger.warning(

@@ -170,7 +170,7 @@ def replace_seal(
     return _replace_round(sealed, excluded_digests=(*federation.round.excluded_digests, *excluded_digests))
 
 
-def revoke_input(federation: Federation, new_seal_id: str) -> Federation:
+def remove_input(federation: Federation, new_seal_id: str) -> Federation:
     """Reject one accepted upload. A sealed round gets a new seal, or reopens if it loses its quorum."""
     remaining_count = federation.round.sealed_input_count - 1
     if federation.round.seal_id is not None and remaining_count >= federation.round.quorum:

@@ -101,10 +101,10 @@ async def reject_reported_inputs(
     federation = await transaction.read_federation(federation_name)
     if federation.round.seal_id == seal_id:
         for item in rejected[:_MAX_REJECTIONS_PER_TRANSACTION]:
-            await uploads.revoke_upload(transaction, federation, str(item.upload_id), reasons[item.digest])
-            federation = lifecycle.revoke_input(
-                federation, seal_id
-            )  # The next revocation builds on this one.
+            await uploads.reject_accepted_upload(
+                transaction, federation, str(item.upload_id), reasons[item.digest]
+            )
+            federation = lifecycle.remove_input(federation, seal_id)  # The next rejection builds on this one.
 
 
 async def report_delay(
@@ -130,7 +130,7 @@ async def report_delay(
 async def reject_lost_input(transaction: Transaction, federation_name: str, upload_id: str) -> None:
     federation = await transaction.read_federation(federation_name)
     message = "The operator declared the nodes that stored the upload lost. Send the update again."
-    await uploads.revoke_upload(
+    await uploads.reject_accepted_upload(
         transaction, federation, upload_id, ErrorDetail(code="input_lost", message=message)
     )
 

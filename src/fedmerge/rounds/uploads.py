@@ -207,7 +207,7 @@ async def reject_pending_upload(
         _reject_upload(transaction, federation, upload, participation, reason)
 
 
-async def revoke_upload(
+async def reject_accepted_upload(
     transaction: Transaction, federation: Federation, upload_id: str, reason: ErrorDetail
 ) -> bool:
     """Reject an accepted upload of the unpublished round and void the seal. Return whether it was one.
@@ -217,7 +217,7 @@ async def revoke_upload(
     upload = await read_upload(transaction, federation.name, upload_id)
     if upload.state != "accepted" or upload.round != federation.round.number:
         return False
-    changed = lifecycle.revoke_input(federation, uuid.uuid4().hex)
+    changed = lifecycle.remove_input(federation, uuid.uuid4().hex)
     participation = await read_participation(transaction, federation.name, upload.round, upload.member)
     _reject_upload(transaction, changed, upload, participation.model_copy(update={"accepted": None}), reason)
     transaction.put_federation(federation, changed)

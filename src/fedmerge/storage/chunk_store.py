@@ -344,7 +344,7 @@ class ChunkStore:
         name = format_replica_name(header.object_id, header.index)
         self._unsynced_renames[source.name] = header.object_id
         source.replace(self.directories.chunks / name)
-        self._read_locks.revoke_lock(name)
+        self._read_locks.break_lock(name)
         self._unmovable_names.discard(name)
         sync_directory(self.directories.chunks)
         del self._unsynced_renames[source.name]

@@ -12,7 +12,7 @@ from fedmerge.storage.object_index import (
     OBJECT_PREFIX,
     ORPHAN_DELETION_KEY,
     UNCOMMITTED_PREFIX,
-    CatalogMirror,
+    ObjectIndex,
     build_deletion,
 )
 from fedmerge.storage.volume_registry import VolumeRegistrar
@@ -34,7 +34,7 @@ class GarbageCollector:
         self,
         store: MetadataStore,
         membership: Membership,
-        mirror: CatalogMirror,
+        mirror: ObjectIndex,
         chunk_store: ChunkStore,
         list_upload_ids: ListUploadIds,
         uncommitted_lifetime_seconds: float,

@@ -15,7 +15,7 @@ from fedmerge.membership.peers import PeerClient, PeerUnreachableError
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.chunk_store import ChunkStore
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.scrub import Scrubber
 
@@ -47,7 +47,7 @@ class DiskChecker:
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         scrubber: Scrubber,
-        mirror: CatalogMirror,
+        mirror: ObjectIndex,
         membership: Membership,
         peers: PeerClient,
         timeout_seconds: float,

@@ -15,7 +15,7 @@ import uuid
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, PrefixUnchanged, Put
-from fedmerge.storage.object_index import CatalogMirror
+from fedmerge.storage.object_index import ObjectIndex
 from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -75,7 +75,7 @@ async def release_hold(store: MetadataStore, name: str) -> None:
 async def _has_tombstone(store: MetadataStore, start_revision: int, stop_revision: float) -> bool:
     if start_revision >= stop_revision:
         return False
-    mirror = CatalogMirror(store)
+    mirror = ObjectIndex(store)
     await mirror.refresh()
     return any(start_revision < revision < stop_revision for revision in mirror.tombstone_revisions.values())
 

@@ -21,8 +21,8 @@ from fedmerge.storage.collection import GarbageCollector
 from fedmerge.storage.disk_check import DiskChecker
 from fedmerge.storage.health import compute_name_coverage, get_valid_holders
 from fedmerge.storage.object_index import (
-    CatalogEntry,
-    CatalogMirror,
+    ObjectEntry,
+    ObjectIndex,
 )
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, StoredObject
@@ -46,7 +46,7 @@ class Maintenance:
         self,
         collector: GarbageCollector,
         membership: Membership,
-        mirror: CatalogMirror,
+        mirror: ObjectIndex,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         reader: ChunkReader,
@@ -168,14 +168,14 @@ class Maintenance:
         nodes = sorted(self._membership.list_readable_nodes(), key=compute_rank)
         return next((index for index, node in enumerate(nodes) if self._access.is_local(node)), None)
 
-    async def _take_over_repair(self, entry: CatalogEntry) -> None:
+    async def _take_over_repair(self, entry: ObjectEntry) -> None:
         """Repair ``entry`` unless its record has changed. The next attempt needs another full timeout."""
         current = self._mirror.entries.get(entry.stored_object.object_id)
         if current is not None and current.revision == entry.revision:
             await self._repair_entry(entry)
             del self._damage_times[entry.stored_object.object_id, entry.revision]
 
-    async def _repair_entry(self, entry: CatalogEntry) -> None:
+    async def _repair_entry(self, entry: ObjectEntry) -> None:
         key = (entry.stored_object.object_id, entry.revision)
         if key not in self._retry_times and not await self._repairer.repair_object(entry):
             delay = _RETRY_INTERVAL_COUNT * self._settings.maintenance_interval_seconds
@@ -186,7 +186,7 @@ class Maintenance:
         entries = [entry for entry in self._mirror.entries.values() if entry.stored_object.displaced_chunks]
         await run_for_each(self._fetch_own_chunks, entries, _REPAIR_CONCURRENCY)
 
-    async def _fetch_own_chunks(self, entry: CatalogEntry) -> None:
+    async def _fetch_own_chunks(self, entry: ObjectEntry) -> None:
         record, node = entry.stored_object, self._membership.local_node
         indices = [index for index, name in record.displaced_chunks if name == node.name]
         if not indices or node not in self._targets.list_available_nodes():

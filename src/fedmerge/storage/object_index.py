@@ -45,7 +45,7 @@ class TransactionPart(NamedTuple):
     writes: list[Write]
 
 
-class CatalogEntry(NamedTuple):
+class ObjectEntry(NamedTuple):
     stored_object: StoredObject
     revision: int
 
@@ -82,7 +82,7 @@ def _build_writes(object_id: str, value: bytes) -> list[Write]:
     return [Put(OBJECT_PREFIX + object_id, value), Put(marker_key, b"1")]
 
 
-async def read_entry(store: MetadataStore, object_id: str) -> CatalogEntry:
+async def read_entry(store: MetadataStore, object_id: str) -> ObjectEntry:
     entry = await store.get(OBJECT_PREFIX + object_id)
     if entry is None:
         raise NotFoundError("object_not_found", f"Object {object_id} is not recorded.")
@@ -155,8 +155,8 @@ def find_replacement_id(entry: Entry | None) -> str | None:
     return _parse_entry(entry).stored_object.replacement_id if entry and entry.value != _TOMBSTONE else None
 
 
-def _parse_entry(entry: Entry) -> CatalogEntry:
-    return CatalogEntry(StoredObject.decode_stored(entry.value), entry.revision)
+def _parse_entry(entry: Entry) -> ObjectEntry:
+    return ObjectEntry(StoredObject.decode_stored(entry.value), entry.revision)
 
 
 def _join_shards(shards: list[str]) -> list[str]:
@@ -165,7 +165,7 @@ def _join_shards(shards: list[str]) -> list[str]:
     return sorted({shard[0] if counts[shard[0]] >= _MIN_JOINED_SHARD_COUNT else shard for shard in shards})
 
 
-class CatalogMirror:
+class ObjectIndex:
     """A node's copy of all object records. A refresh reads only the shards that changed.
 
     ``entries`` has the objects that belong on the nodes, and ``offloaded`` those that only the archive keeps.
@@ -175,7 +175,7 @@ class CatalogMirror:
         self._store = store
         self.revision = 0
         self._lock = asyncio.Lock()  # Concurrent refreshes could apply an older listing last.
-        self.entries: dict[str, CatalogEntry] = {}
+        self.entries: dict[str, ObjectEntry] = {}
         self.offloaded: dict[str, OffloadedEntry] = {}
         self.tombstone_revisions: dict[str, int] = {}
 

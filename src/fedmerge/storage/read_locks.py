@@ -14,7 +14,7 @@ class ReadLocks:
 
     @contextmanager
     def lock_file(self, name: str) -> Iterator[Callable[[], bool] | None]:
-        """Yield None if the lock's holder has stalled, else a function that tells if it was revoked."""
+        """Yield None if the lock's holder has stalled, else a function that tells if it was broken."""
         holder = self._acquire_lock(name)
         if holder is None:
             yield None
@@ -24,9 +24,9 @@ class ReadLocks:
         finally:
             with self._condition:
                 if self._holders.get(name) == holder:
-                    self.revoke_lock(name)
+                    self.break_lock(name)
 
-    def revoke_lock(self, name: str) -> None:
+    def break_lock(self, name: str) -> None:
         """Call this when another file has replaced the one that the holder reads."""
         with self._condition:
             self._holders.pop(name, None)

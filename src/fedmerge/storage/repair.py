@@ -17,7 +17,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore
 from fedmerge.storage.archived_chunks import ArchiveSource
 from fedmerge.storage.health import get_valid_holders, is_holder_retired
-from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, build_object_writes
+from fedmerge.storage.object_index import OBJECT_PREFIX, ObjectEntry, build_object_writes
 from fedmerge.storage.placement import find_position
 from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.replica_file import Replica
@@ -121,7 +121,7 @@ class Repairer:
         return None
 
     async def repair_object(
-        self, entry: CatalogEntry, min_host_count: int = 0, priority: Priority = "repair"
+        self, entry: ObjectEntry, min_host_count: int = 0, priority: Priority = "repair"
     ) -> bool:
         """Return whether every chunk now has the object's redundancy, and ``min_host_count`` hosts."""
         recorded = entry.stored_object
@@ -172,7 +172,7 @@ class Repairer:
             logger.warning("Repair from the archive failed: %s", error.__cause__ or error)
             return []
 
-    async def record_replicas(self, entry: CatalogEntry) -> bool:
+    async def record_replicas(self, entry: ObjectEntry) -> bool:
         """Record the replicas that the nodes have now. Return false if the record or a node has changed."""
         await self._membership.refresh()
         nodes, recorded = self._membership.get_nodes_by_name(), entry.stored_object
@@ -180,7 +180,7 @@ class Repairer:
         return await self._write_record(entry, locations, nodes)
 
     async def _write_record(
-        self, entry: CatalogEntry, locations: Locations, nodes: Mapping[str, NodeRecord]
+        self, entry: ObjectEntry, locations: Locations, nodes: Mapping[str, NodeRecord]
     ) -> bool:
         recorded = entry.stored_object
         repaired = build_repaired_record(

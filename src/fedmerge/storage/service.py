@@ -24,7 +24,7 @@ from fedmerge.storage.disk_check import DiskChecker, DiskChecks
 from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.loss import LossDetector
 from fedmerge.storage.maintenance import Maintenance
-from fedmerge.storage.object_index import CatalogMirror, read_entry
+from fedmerge.storage.object_index import ObjectIndex, read_entry
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, FileLayout, StoredObject
 from fedmerge.storage.reimport import Reimporter
@@ -72,7 +72,7 @@ class StorageService:
         self._repairer = Repairer(
             metadata, membership, targets, self._replicator, writer, self.archive_source
         )
-        self._mirror = CatalogMirror(metadata)
+        self._mirror = ObjectIndex(metadata)
         self._scrubber = Scrubber(directory, self._chunk_store, self._access, settings)
         self._disk_checker = DiskChecker(
             self._chunk_store,
@@ -190,7 +190,7 @@ class StorageService:
     async def get_object(self, object_id: str) -> StoredObject:
         return (await read_entry(self._metadata, object_id)).stored_object
 
-    async def refresh_catalog(self) -> CatalogMirror:
+    async def refresh_object_index(self) -> ObjectIndex:
         await self._mirror.refresh()
         return self._mirror
 

@@ -15,7 +15,7 @@ from fedmerge.metadata.store import Guard, KeyUnchanged, MetadataStore, PrefixUn
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.health import compute_name_coverage
 from fedmerge.storage.holds import HOLD_PREFIX, find_oldest_hold
-from fedmerge.storage.object_index import OBJECT_PREFIX, CatalogEntry, CatalogMirror, build_object_writes
+from fedmerge.storage.object_index import OBJECT_PREFIX, ObjectEntry, ObjectIndex, build_object_writes
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replication import Replicator
 from fedmerge.storage.settings import StorageSettings
@@ -31,7 +31,7 @@ class SurplusReleaser:
         self,
         store: MetadataStore,
         membership: Membership,
-        mirror: CatalogMirror,
+        mirror: ObjectIndex,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         targets: TargetSelector,
@@ -77,7 +77,7 @@ class SurplusReleaser:
             delay = (time.monotonic() - start_time) / _MAX_FAILED_SCAN_TIME_FRACTION
             await asyncio.sleep(min(delay, self._settings.min_scrub_interval_seconds) * random.random())
 
-    async def _release_chunks(self, entry: CatalogEntry, indices: set[int]) -> int:
+    async def _release_chunks(self, entry: ObjectEntry, indices: set[int]) -> int:
         """Return the number of bytes released."""
         record, local_name = entry.stored_object, self._membership.local_node.name
         redundancy = self._targets.get_object_redundancy(record)

@@ -99,7 +99,7 @@ async def _require_unneeded(
     node: NodeContext, record: ArchiveRecord, copied: ChunkListing = _NO_CHUNKS
 ) -> Guard:
     """Raise if only this archive has an object, unless it is ``copied``. Return a guard for that result."""
-    mirror, nodes = await node.storage.refresh_catalog(), node.membership.get_nodes_by_name()
+    mirror, nodes = await node.storage.refresh_object_index(), node.membership.get_nodes_by_name()
     count = sum(
         object_id in mirror.offloaded or has_chunk_without_holder(mirror.entries[object_id][0], nodes)
         for object_id, chunk_count in mirror.count_archived_chunks(record.archive_id).items()

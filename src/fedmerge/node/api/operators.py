@@ -2,8 +2,7 @@
 
 from datetime import UTC, datetime
 
-from fedmerge.errors import ConflictError
-from fedmerge.membership.features import is_upgraded
+from fedmerge.membership.features import require_upgraded
 from fedmerge.node.api.call import Call
 from fedmerge.node.operators import administration, approvals, recovery
 from fedmerge.node.operators.records import INITIAL_OPERATOR, read_operator_table
@@ -30,9 +29,7 @@ async def list_operators(call: Call) -> OperatorList:
 async def add_operator(call: Call) -> OperatorList:
     request, initial_token_hash = await call.read_document(NewOperator), call.node.config.operator_token_hash
     await call.node.membership.refresh()
-    if not is_upgraded(call.node.membership.list_nodes()):
-        message = "A node of an earlier release would refuse the operator's token. Upgrade every node first."
-        raise ConflictError("upgrade_incomplete", message)
+    require_upgraded(call.node.membership.list_nodes(), "named operators")
     await call.run_command(
         lambda transaction: administration.add_operator(transaction, request, initial_token_hash)
     )

@@ -7,14 +7,13 @@ from functools import partial
 
 from aiohttp import web
 
-from fedmerge.errors import ConflictError
 from fedmerge.formats.training_config import (
     MAX_TOTAL_ATTACHMENT_BYTES,
     Attachment,
     TrainingConfig,
     check_attachments,
 )
-from fedmerge.membership.features import is_upgraded
+from fedmerge.membership.features import require_upgraded
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
@@ -31,11 +30,7 @@ async def store_attachments(
     node: NodeContext, request: ChangeTrainingConfig
 ) -> AsyncIterator[training_configs.StoredChange]:
     """Store each attachment as an object, and delete those that the block does not commit."""
-    if not is_upgraded(node.membership.list_nodes()):
-        message = (
-            "A node of an earlier release would not serve the training configuration. Upgrade all nodes."
-        )
-        raise ConflictError("upgrade_incomplete", message)
+    require_upgraded(node.membership.list_nodes(), "a training configuration")
     check_attachments((name, len(content)) for name, content in request.attachments.items())
     attachments = []
     objects: dict[str, StoredObject] = {}

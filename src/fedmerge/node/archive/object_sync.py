@@ -17,7 +17,7 @@ from fedmerge.rounds.configuration_files import find_configuration_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
 from fedmerge.storage.health import has_chunk_without_holder
-from fedmerge.storage.object_index import CatalogMirror, change_object, read_entry, recall_object
+from fedmerge.storage.object_index import ObjectIndex, change_object, read_entry, recall_object
 from fedmerge.storage.records import StoredObject
 
 _LISTING_INTERVAL_SECONDS = 600.0
@@ -42,7 +42,7 @@ class ObjectSynchronizer:
         erased_revision: int,
     ) -> None:
         self.erased_revision = erased_revision
-        self.mirror = CatalogMirror(store)
+        self.mirror = ObjectIndex(store)
         self._node = node
         self._store = store
         self._archive = archive

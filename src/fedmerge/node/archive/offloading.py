@@ -15,7 +15,7 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.descriptors import encode_descriptor_chunk
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.removal.expired_objects import ExpiredObjectFinder, ObjectSets
-from fedmerge.storage.object_index import CatalogMirror, offload_object, recall_object
+from fedmerge.storage.object_index import ObjectIndex, offload_object, recall_object
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import describe_chunk
 
@@ -25,7 +25,7 @@ _OBJECT_CONCURRENCY = 2
 class Offloader:
     """``guard`` fails after a new configuration of the archive."""
 
-    def __init__(self, node: NodeContext, mirror: CatalogMirror, archive_id: str, guard: Guard) -> None:
+    def __init__(self, node: NodeContext, mirror: ObjectIndex, archive_id: str, guard: Guard) -> None:
         self._node = node
         self._store = node.repository.store
         self._mirror = mirror

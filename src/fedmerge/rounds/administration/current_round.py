@@ -58,7 +58,9 @@ async def reject_input(
     if upload_entry is not None and upload_entry.revision > max_upload_revision:
         message = f"The upload of member {member!r} was accepted after the request began, so it was kept."
         raise ConflictError("upload_replaced", message)
-    if await uploads.revoke_upload(transaction, federation, participation.accepted.upload_id, reason):
+    if await uploads.reject_accepted_upload(
+        transaction, federation, participation.accepted.upload_id, reason
+    ):
         transaction.add_audit_entry("input_rejected", name, round=number, member=member, reason=comment)
 
 

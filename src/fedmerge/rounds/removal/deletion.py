@@ -83,7 +83,7 @@ async def erase_member(
     accepted = (await uploads.read_participation(transaction, name, current.number, member)).accepted
     if accepted is not None and changed.is_erased(member, current.number):
         reason = ErrorDetail(code="member_erased", message="The operator erased the member's updates.")
-        await uploads.revoke_upload(transaction, changed, accepted.upload_id, reason)
+        await uploads.reject_accepted_upload(transaction, changed, accepted.upload_id, reason)
     deletion = Deletion(federation=name, requested_at=transaction.now, member=member, stop_round=stop_round)
     transaction.put_record(get_deletion_key(deletion_id), deletion)
     transaction.add_audit_entry("member_erased", name, member=member, deletion_id=deletion_id)

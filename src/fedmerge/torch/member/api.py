@@ -18,7 +18,7 @@ from torch.optim import Optimizer
 
 from fedmerge.client import Client, Version
 from fedmerge.client.transport import RetryTimeoutError, wait_for_result
-from fedmerge.client.versions import is_base_revoked
+from fedmerge.client.versions import is_base_undone
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import RowNames, format_class_names, match_class_names
 from fedmerge.formats.model_export import ModelExport
@@ -530,7 +530,7 @@ class Member:
         try:
             versions, base_number = self.client.list_versions(), self._base_version.number
             newer = [item for item in versions if item.version > base_number]
-            if not newer or is_base_revoked(versions, base_number):
+            if not newer or is_base_undone(versions, base_number):
                 return None
             version = self.client.get_version(newer[-1].version)
             model = ModelArrays.load(self.client.download_model(version))

@@ -5,7 +5,7 @@ import threading
 import time
 
 from fedmerge.client import Client, Version
-from fedmerge.client.versions import is_base_revoked, resolve_base_number
+from fedmerge.client.versions import is_base_undone, resolve_base_number
 from fedmerge.errors import FedmergeError, UploadRejectedError
 
 logger = logging.getLogger("fedmerge")
@@ -20,11 +20,11 @@ class BaseMonitor:
         self._client, self._number, self._digest = client, base.number, base.model_digest
         self._next_poll_time = time.monotonic() + POLL_INTERVAL_SECONDS
         self._thread: threading.Thread | None = None
-        self._is_revoked = False
+        self._is_undone = False
 
     def check_base(self) -> None:
-        """Raise ``UploadRejectedError`` if an earlier poll found the base revoked. It never blocks."""
-        if self._is_revoked:
+        """Raise ``UploadRejectedError`` if an earlier poll found the base undone. It never blocks."""
+        if self._is_undone:
             raise UploadRejectedError(
                 "base_version_too_old",
                 f"Version {self._number}, the base of this training, was withdrawn or lost, so the update "
@@ -39,6 +39,6 @@ class BaseMonitor:
         try:
             versions = self._client.list_versions()
             number = resolve_base_number(versions, self._number, self._digest)
-            self._is_revoked = is_base_revoked(versions, number)
+            self._is_undone = is_base_undone(versions, number)
         except FedmergeError as error:  # Training needs no connection.
             logger.debug("The status of version %d is unknown: %s", self._number, error)
