@@ -7,8 +7,10 @@ from selenium.common.exceptions import JavascriptException
 
 from fedmerge import Client
 from fedmerge.client import OperatorClient
+from fedmerge.client.archive import ArchiveClient
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.client.operator_access import AccessClient
+from fedmerge.protocol.archive_messages import ArchiveSettings
 from tests.api.federation import Federation
 from tests.history.holds import Hold
 from tests.history.local_cluster import InstrumentedCluster
@@ -60,6 +62,14 @@ def test_page_names_the_viewer_and_signs_out_when_an_admin_removes_it(cluster, b
     AccessClient(federation.operator).remove_operator("ana")
     browser.wait_for_text("#sign-in", "Sign in")
     assert federation.name not in browser.driver.page_source
+
+
+def test_page_shows_whether_the_cluster_has_an_archive(cluster, browser, tmp_path):
+    operator, url = OperatorClient(cluster.operator_config_path), (tmp_path / "archive").as_uri()
+    browser.sign_in(operator.credentials.token)
+    browser.wait_for_text("#cluster", "no off-site copy")
+    ArchiveClient(operator).configure_archive(ArchiveSettings(url=url, key="ab" * 32))
+    browser.wait_for_text("#cluster", f"pending for {url}")
 
 
 def test_page_follows_rounds_and_shows_a_reason_with_markup_as_text(cluster, browser, tmp_path):

@@ -41,7 +41,7 @@ class ProxyConfig:
         """Return sections to append to haproxy.cfg. In ``mode http``, 2.6 can withhold a response's end."""
         is_terminating = self.certificate_path is not None
         options = [
-            "check check-ssl inter 1s fall 2 rise 1 on-marked-down shutdown-sessions",
+            "check check-ssl inter 2s fall 3 rise 1 on-marked-down shutdown-sessions",
             f"verify required ca-file {self.ca_path} verifyhost {get_dns_name(self.public_address.host)}",
             "init-addr libc,none",
         ]

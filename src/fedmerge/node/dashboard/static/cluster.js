@@ -1,4 +1,4 @@
-// The parts that concern the whole cluster: alerts, nodes, replica health and webhooks.
+// The parts that concern the whole cluster: alerts, nodes, replica health, the archive and webhooks.
 
 import {
   createBar, createElement, createHeading, createStatistic, createTable, createText, updateSection,
@@ -26,7 +26,7 @@ function createReplicaBadge(storage) {
   return createText("badge good", "Fully replicated");
 }
 
-export function renderCluster({ cluster, storage, alerts, round_bytes_per_node: roundBytes }) {
+export function renderCluster({ cluster, storage, archive, alerts, round_bytes_per_node: roundBytes }) {
   const findSeverity = (name, node) =>
     alerts.find((alert) => alert.name === name && alert.subject === node.name)?.severity;
   const describeName = (node) => [
@@ -62,6 +62,9 @@ export function renderCluster({ cluster, storage, alerts, round_bytes_per_node: 
       createStatistic("Next round", formatBytes(roundBytes), "per node, estimated"),
       createStatistic("Under-replicated", formatCount(storage.under_replicated_chunk_count), "chunks with too few replicas"),
       createStatistic("Unavailable", formatCount(storage.unavailable_chunk_count), "chunks on no host"),
+      archive
+        ? createStatistic("Archive lag", `${formatCount(Math.round(archive.lag_seconds))} s`, archive.error ?? `${formatBytes(archive.pending_bytes)} pending for ${archive.url}`)
+        : createStatistic("Archive", "None", "no off-site copy"),
       ...cluster.fault_tolerance.map((item) =>
         createStatistic("Survives the loss of", formatCount(item.survivable_count, item.failure), `configured: ${item.configured_count}`),
       ),
