@@ -12,6 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedmerge.client.monitoring import MonitoringClient
 from fedmerge.cluster import certificates
+from fedmerge.protocol.tokens import derive_metrics_token, hash_token
 from tests.api.federation import Federation, get_error
 from tests.support.browser import open_browser
 from tests.support.commands import run_command, run_json_command
@@ -27,7 +28,7 @@ def parse_samples(response):
 
 
 def scrape_node(federation, node=0):
-    token = MonitoringClient(federation.operator).metrics_token
+    token = derive_metrics_token(hash_token(federation.operator.credentials.token))  # It needs no quorum.
     return parse_samples(federation.send("get_metrics", token=token, node=node))
 
 
