@@ -9,7 +9,7 @@ proxy changes. The system's trust store is not the default, because any public C
 **Where the address is stored.** In `node.toml`, from which `GET /v1/cluster` reports it. In the operator's file it would go stale in the copies of named
 operators. In the metadata store it could change without the certificates that must match it.
 
-**Failover with one endpoint.** The SDK finds a dead node by probing its endpoint, and behind a proxy the probe reaches another node. Two faults followed.
+**Failover with one endpoint.** The SDK finds a dead node by probing its endpoint, and behind a proxy the probe reaches another node. These faults followed.
 
 | Fault | Remedy, for a file with one endpoint |
 | --- | --- |
@@ -17,8 +17,13 @@ operators. In the metadata store it could change without the certificates that m
 | nginx's `stream` connects to a paused node, whose kernel accepts, and the handshake waits for 120 s. | A handshake times out after twice the connect timeout. |
 
 With `keepalive` in nginx's `http` upstream, a new request could get an idle connection to a paused node, and wait for 120 s. So nginx connects for each request.
-A request in progress on a paused node still takes 120 s behind nginx, which has no active checks. HAProxy closes it with `on-marked-down shutdown-sessions`.
-Its second backend exists because `/v1/ready` fails on all nodes at once when too few accept replicas, although downloads still work.
+
+I expected HAProxy's `on-marked-down shutdown-sessions` to end the requests in progress on a paused node, and measured otherwise: an upload took 121 s in 4 of 6 runs,
+and 121 to 124 s in all 6 behind nginx, against 4 s directly. HAProxy marked the node down, but the client stayed blocked in `send`. A shorter stall timeout would abort
+slow commits and long polls. Instead, each response states the age of the latest node failure, and a request that stalls for 2 s on an older connection is repeated. The age
+makes the rule stateless: a new client ignores a node that has long been down, and no failure aborts a connection twice. The same upload then took 7 to 12 s.
+
+HAProxy's second backend exists because `/v1/ready` fails on all nodes at once when too few accept replicas, although downloads still work.
 
 **HAProxy's `mode http` stalled.** The first configuration terminated TLS in `mode http`. One of 5 downloads in the benchmark took 31 s, and one of 47 in a loop.
 `ss` showed empty queues and a whole range received from the node, and the stall ended when the node closed the idle connection. So the end of the
