@@ -14,7 +14,15 @@ import torch
 
 from benchmarks.quality import merging, settings, simulation, training
 from benchmarks.quality.tasks import TASKS
+from fedmerge import Update
+from fedmerge.formats.reference import FEATURES_KEY_PATTERN
 from fedmerge.merge.compilation import compile_kernels
+
+
+def remove_features(update):
+    """A spec without a backbone refuses the features that members upload for a large one."""
+    arrays = {key: array for key, array in update.arrays.items() if not FEATURES_KEY_PATTERN.match(key)}
+    return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 
 def compare_merges(federation, number):
@@ -33,7 +41,8 @@ def compare_merges(federation, number):
             spec.model_copy(update={"backbone": backbone}),
             time.process_time(),
         )
-        version = strategy.aggregate_updates(updates, federation.versions)
+        inputs = updates if backbone else {index: remove_features(item) for index, item in updates.items()}
+        version = strategy.aggregate_updates(inputs, federation.versions)
         figures[name] = {"cpu_seconds": round(time.process_time() - start_time, 1)}
         metrics = federation.compute_metrics(version.state)
         figures[name] |= {key: round(metrics[key], 3) for key in ("accuracy", "calibration_error")}

@@ -45,6 +45,10 @@ of 63%, and over the 309 rounds 84.3% with none 10 points below its base. The st
 - Four or 16 times the regression's residual covariance, for the error of a mapped mean, changed the mean by 0.0 and -0.1 points.
 - Three current inputs among eight are enough for a fit. They gave 52.8% after a base of 55.6%, so half of the inputs must now be current.
 
+**On new seeds.** Seeds 1001 to 1200, made late in the same way, gave 440 rounds with a late input and no rejection. In the 240 that had no fit, accuracy rose from 76.0%
+to 83.6%, after a base of 82.8%. Those 10 points below the base fell from 41 to 0, and those 10 below the plain mean from 6 to 1. The other 200 rose from 81.2% to 81.9%.
+That one round (seed 1100, a linear model: 61% against 73%) has a late member with 13 samples per class and shifted inputs, whose means replace better ones of the base.
+
 **Limits.** A network with five BatchNorm layers lost 15 points to a round of only late inputs from its random start, mostly in the backbone, and 2 with
 the step ½. After independent starts it still loses 6, because an unrelated network predicts the base's features poorly. Without reference inputs, a
 federation whose inputs are always late and move the features far learns at a sixteenth of the step.
