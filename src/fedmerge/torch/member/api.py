@@ -53,7 +53,7 @@ from fedmerge.torch.member.training import CurrentRound, LocalTraining, RoundSet
 from fedmerge.torch.member.training_data import NamedCounts
 from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_classifier_options
 from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
-from fedmerge.torch.model.state import ModelSource, isolate_model
+from fedmerge.torch.model.state import ModelSource, isolate_model, isolate_parameters
 from fedmerge.torch.personalization import personalize_model
 from fedmerge.torch.unknown_threshold import DEFAULT_REJECTION_RATE
 
@@ -431,7 +431,7 @@ class Member:
         exporter = ModelExporter(reviewer, unwrap_loader(unknown_loader, keeps_device=False), rejection_rate)
 
         def export_version(is_reporting: bool) -> ModelExport:
-            with isolate_model(self._model, self._source.loader):
+            with isolate_parameters(self._model, self._source.loader):
                 selected = self._select_version(reviewer, version, is_reported=not is_reporting)
             return exporter.export_version(selected, Path(directory))
 
