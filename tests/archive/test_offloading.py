@@ -200,5 +200,6 @@ def test_archive_moves_only_to_a_copy_with_every_offloaded_chunk(directory_url, 
     (copy / offloaded_paths[0]).rename(tmp_path / "absent")
     run_json_command(*arguments)  # It restarts the listing.
     wait_until(lambda: list_alert_messages(cluster, "data_unavailable"), "the alert")
-    (tmp_path / "absent").rename(copy / offloaded_paths[0])
+    # The coordinator can have written the descriptor's chunk again, from its cache.
+    shutil.copytree(tmp_path / "absent", copy / offloaded_paths[0], dirs_exist_ok=True)
     wait_until(lambda: not list_alert_messages(cluster, "data_unavailable"), "the repair")
