@@ -61,8 +61,8 @@ three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_na
 | The remaining changes | Renames, removed `xfail` marks, tighter limits, or the stated behaviour of algorithm 4. |
 
 The tests that were replaced between that commit and 047b9a3 were read too. Four `xfail` tests became limits in the manual, and three of them
-now assert the limit: SQLite's write lock, the rate of false withdrawals, and a bfloat16 correction's rounding. The test of input orders tries 12
-of 720 orders, which is weaker. The others are as strict as before.
+now assert the limit: SQLite's write lock, the rate of false withdrawals, and a bfloat16 correction's rounding. The test of input orders tried only 12
+of 720 orders; it tries all again. The others are as strict as before.
 
 ## New attempts to break the code
 
@@ -78,6 +78,5 @@ Not fixed:
 
 - A coordinator doubles its lease's timeout for each lease that it lost in two minutes. One that had been paused several times was killed,
   and no node coordinated for 23 s; the doubling is the probable cause.
-- By reading: a survivor that runs alone confirms commits with one log. If it is destroyed before a second node starts, a restore from the
-  other nodes' older logs reports `is_complete`.
-- By reading: a refusal does not wait for the commit logs, so it can reveal a commit that a recovery loses.
+- By reading: a false `is_complete` after the loss of a lone survivor, and refusals that precede the commit logs. Both were later
+  [reproduced and fixed](../design/commit-log.md#what-failed).

@@ -36,6 +36,17 @@ written meanwhile.
 A review found that a move to a copy lost what was offloaded between the copy and `configure`: the copy has the archive's id, and nothing
 compared its content. A new URL or endpoint now needs every offloaded chunk, and the periodic listing reports an absent offloaded object.
 
+## Descriptors of offloaded inputs
+
+For a ViT-B update of 453 MB, the descriptor has 32 kB and the object record 9 kB. A year of 60 members left 520 MB of both in etcd.
+
+| Option | Result |
+| --- | --- |
+| A separate file beside the chunks | Not built: verification, moves, restores, alerts and repair would each need a case for it. |
+| A second object per upload | Not built: it adds a record, a tombstone and a replicated write. |
+| **The descriptor becomes the object's last chunk** | All of those already handle chunks. It is canonical JSON, so a member's copy of the update reproduces it. |
+| Move the list of chunks too | Not built: a record without it cannot be recalled or reported as lost while the archive lacks that list. 114 MB a year stay. |
+
 ## A restored cluster does not write
 
 A trial restore has the real cluster's identity and a higher epoch, so its first snapshot would delete the real log, and its
@@ -63,11 +74,13 @@ A `Member` that had already seen the lost version did not resend in either case.
 | --- | --- | --- |
 | 2 | 170 | No result. Uploads took 7 s each, the coordinator changed six times, and the first publication missed the 120 s timeout. The lag reached 184 s: each new coordinator starts with a snapshot and a listing. |
 | 1 | 90 to 160 | No violation. The lag had a median of 7.1 s and a maximum of 40.6 s. The cluster answered 78 s after the empty nodes started, and had two replicas of everything after 106 s. |
+| 2 | 25 to 30 | No violation. The lag had a median of 3.2 s and a maximum of 9.5 s, and the cluster answered after 20 s. |
 
-The models had a few kilobytes. The throughput of a burst of full-size updates, and its cost to a concurrent merge, were not measured.
+The models had a few kilobytes. An earlier attempt of the last run found that a job's loader read the descriptor's key directly, so that no
+offloaded input replayed. `benchmarks/archive.py` measures bursts of 2.9 GB; docs/operator/archive.md has its figures.
 
 ## Not done
 
-- An offloaded input keeps its descriptor and its object record in the metadata, so etcd grows with the rounds.
+- An offloaded input keeps its object record in the metadata, so etcd grows with the rounds.
 - The archive has one snapshot. If that file is damaged at the moment of a disaster, the objects cannot be attributed.
 - Buckets with versioning are refused, because they would keep erased files. So nothing protects the archive from its own credentials.

@@ -20,9 +20,20 @@ A file stays whole while any tensor of it is shared.
 ## What else grew
 
 `benchmarks/growth.py` sums the metadata by the kind of record. The goal was at most 10% after round 50, apart from manifests, receipts and the
-catalog. A node's memory meets it, and so do the chunks apart from the catalog. The metadata misses it: in 108 rounds of 8 members it grew by 7.6 kB a
-round of those three kinds, and by 3.7 kB of others. etcd's memory grew by 44%. It may still have been filling its log of 10,000 entries, which a
-real cluster's lease renewals fill within hours; that was not checked.
+catalog. Over 208 rounds of 8 members, a node's memory meets it (8%), and so do the chunks (10%, while the catalog adds 16% to a model).
+**The metadata misses it.** It grows by 7.5 kB a round of those three kinds, and by 4.1 kB of others, or 10.6 kB with an archive. etcd's
+memory grows by 20%; the shares of the kinds in that were not measured.
+
+The first whole run showed 88% for etcd's memory and 13% for a node's:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| etcd was still filling its log of 15,000 entries, which lease renewals do within an hour | 20% once 40,000 small entries precede each sample | The benchmark writes them. |
+| Cached upload plans kept each spec for ten minutes | 141 live specs, against the limit of 64 | A new round drops the plans. That alone left the busy nodes' growth at 16%. |
+| A node collects a merge's garbage after ten idle seconds, which consecutive rounds never leave | A coordinator fell from 368 to 303 MB when idle | The benchmark samples idle nodes. |
+
+Two ways to stop the growth of the other records were not built. Deleting the reports and audit entries of removed versions loses confirmed
+data. Packing them into objects only moves 0.7 MB to the chunks, and makes recovery, erasure and reviews depend on those.
 
 | Record | Bytes | Decision |
 | --- | --- | --- |

@@ -43,10 +43,13 @@ because it would move layers within a round. The cost: tasks follow the data, so
 A node that missed the 5 s of a disk check counted as holding nothing, so `under_replicated` fired with every node live. For alerts it now
 counts with its last answer, and reports a failed disk itself. `cluster nodes` stays strict, because a restart depends on it.
 
+## The nine-node history
+
+Two attempts at `python -m tests.history zones --nodes 9` on about 2.5 cores did not finish. The first
+[found a stall](../bugs/stale-backlog-after-a-pause.md), and the second was too starved to reach a fault. With a share of 18 cores at a load
+average of 40 to 70, the unchanged product and timeouts passed on 3b470d3; docs/reference/guarantees.md has the figures. The final audit took 22 of its
+52 minutes in two processes, because each request waits for several round trips. It now has eight, which was not timed.
+
 ## Not measured
 
 What the third replica adds to a burst and to a publication at full size. By arithmetic it is half as many bytes again.
-
-A whole run of `python -m tests.history zones --nodes 9` with the absent zone and the confirmed changes. One attempt had about 2.5 cores for
-the nine nodes, and timeouts of 400 s. It published 100 rounds without the zone, replaced that zone's two voters, and then
-[found a stall](../bugs/stale-backlog-after-a-pause.md), before its histories were checked. A second one, with the fix, was too starved to reach its first fault.
