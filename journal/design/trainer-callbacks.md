@@ -33,3 +33,9 @@ Checked in the source of transformers 5.27.1 and Lightning 2.6.6.
 | `WeightAveraging` copies the module in `setup`, and writes its average in `on_train_end`. | Copies are found and reloaded, and the upload is in `on_fit_end`. |
 | `WeightAveraging` saves a second state dictionary. | The first version converted only one, and `test(ckpt_path="best")` failed. A script run from the wheel found that. |
 | With `max_steps`, Lightning repeats a batch after it resumes at an epoch's end. | The test of exact resumption uses `max_epochs`. The first guess, a fault in the EMA's state, was wrong. |
+
+## Accuracy
+
+docs/member/trainers.md has the table. With its own shuffling, `Trainer` was 2.5, 1.3 and 2.3 points below the plain loop on the first
+three seeds, which looked systematic. Its batches differed between epochs, and its update had the same sample and class counts. Eight more
+seeds gave differences from -1.3 to +2.9, and the mean of all eleven is 0.0 with a standard error of 0.6.
