@@ -124,6 +124,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [The CPU time of a Kronecker layer: int16 products, triangles and streaming](design/int16-solver.md)
 - [Splitting the classifier's task](design/classifier-tasks.md)
 - [Serving 1,000 members](design/control-plane.md)
+- [A task's reads as blocks](design/read-blocks.md)
 - [Polling in an idle cluster](design/idle-polling.md)
 - [Ingest: one event loop, threads or processes](design/ingest-concurrency.md)
 - [A burst of 1,000 small uploads](design/small-uploads.md)

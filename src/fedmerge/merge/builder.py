@@ -30,6 +30,7 @@ from fedmerge.merge.memory import estimate_component_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_reports
 from fedmerge.merge.preparation import InputPreparer
+from fedmerge.merge.reads import join_reads
 from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, Measurement, list_measured_inputs
 from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
@@ -165,7 +166,7 @@ def _build_candidate_tasks(
     candidate = Task(
         key,
         partial(guard.select_candidate, unaligned_key),
-        reads + _list_model_reads(plan.scored_indices, component),
+        join_reads(reads, _list_model_reads(plan.scored_indices, component)),
         (*dependencies, *part_keys.values(), *([unaligned_key] if is_aligned else [])),
         (KRONECKER_COST if is_kronecker else DIAGONAL_COST) * size,
         memory_bytes=estimate_component_bytes(

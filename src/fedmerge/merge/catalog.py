@@ -38,6 +38,7 @@ from fedmerge.merge.graph import (
     select_rows,
 )
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
 ABSENT_ROW_WEIGHT = 2.0**-60
@@ -209,7 +210,9 @@ def apply_catalog(plan: MergePlan, graph: TaskGraph, fill_absent_rows: bool) -> 
     if spec.class_names is None:
         return graph
     catalog = _Catalog(plan)
-    tasks = [task for task in graph.tasks.values() if any(catalog.has_classes(key) for _, key in task.reads)]
+    tasks = [
+        task for task in graph.tasks.values() if any(map(catalog.has_classes, get_read_keys(task.reads)))
+    ]
     for is_alignment in (False, True):
         selected_tasks = (task for task in tasks if is_alignment_task(task) == is_alignment)
         create_view = partial(_CatalogReader, catalog=catalog, is_alignment=is_alignment)

@@ -11,12 +11,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from functools import partial
-from operator import attrgetter
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.graph import Arrays, Rows, Task, TaskContext, TaskGraph
+from fedmerge.merge.reads import get_read_keys, join_reads
 
 MAX_TINY_ELEMENT_COUNT = 2**14
 MAX_BATCH_SIZE = 64
@@ -75,9 +75,8 @@ def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
 def _find_small_readers(spec: ModelSpec, graph: TaskGraph, max_element_count: int) -> set[str]:
     """Return the tasks that read no larger tensor. A task without reads is judged by its dependencies."""
     large_keys = {WEIGHT_PREFIX + t.name for t in spec.tensors if t.element_count > max_element_count}
-    get_key = attrgetter("key")
     large_readers = {
-        key for key, task in graph.tasks.items() if not large_keys.isdisjoint(map(get_key, task.reads))
+        key for key, task in graph.tasks.items() if not large_keys.isdisjoint(get_read_keys(task.reads))
     }
     return {
         key
@@ -115,7 +114,7 @@ def _create_batch_task(batch: Sequence[Task], locations: _Locations, is_union: b
         batch[0],
         key=batch[0].key if len(batch) == 1 else f"{batch[0].key}+{len(batch) - 1}",
         function=partial(_run_batch, functions, locations, is_union or len(batch) == 1),
-        reads=tuple(dict.fromkeys(read for task in batch for read in task.reads)),
+        reads=join_reads(*(task.reads for task in batch)),
         dependencies=tuple(dict.fromkeys(dependencies)),
         cost_seconds=sum(task.cost_seconds for task in batch),
         condition_key=conditions.pop() if len(conditions) == 1 else None,

@@ -4,7 +4,7 @@ The graph depends only on a ``MergePlan``, so every node builds the same graph a
 A task returns the same bits wherever and however often it runs.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -129,7 +129,7 @@ class Task:
 
     key: str
     function: Callable[[TaskContext], Arrays]
-    reads: tuple[TensorReference, ...] = ()
+    reads: Collection[TensorReference] = ()
     dependencies: tuple[str, ...] = ()
     cost_seconds: float = 0.0
     condition_key: str | None = None

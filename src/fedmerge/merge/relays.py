@@ -31,6 +31,7 @@ from fedmerge.merge.graph import (
     TensorReference,
     select_rows,
 )
+from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view
 
 
@@ -38,7 +39,7 @@ def relay_weight_prefixes(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     """Relay the first rows of the weights, with which the discriminant's tasks detect a frozen layer."""
     if not (weights := _list_separate_weights(plan)):
         return graph
-    tasks = [task for task in graph.tasks.values() if FEATURE_MAP_KEYS.slopes in _get_read_keys(task)]
+    tasks = [task for task in graph.tasks.values() if FEATURE_MAP_KEYS.slopes in get_read_keys(task.reads)]
     rows = get_prefix_rows(plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]])
     return _add_relay(graph, "relay/prefixes", tasks, weights, rows)
 
@@ -49,7 +50,7 @@ def relay_class_vectors(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         return graph
     keys = {CLASS_NAMES_KEY, CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.classes, CLASS_STATISTIC_KEYS.counts}
     keys |= {WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names}
-    tasks = [task for task in graph.tasks.values() if {weights[0].key} < _get_read_keys(task) <= keys]
+    tasks = [task for task in graph.tasks.values() if {weights[0].key} < get_read_keys(task.reads) <= keys]
     reads = (read for task in tasks for read in task.reads if read.input_index >= 0 and read not in weights)
     return _add_relay(graph, "relay/vectors", tasks, dict.fromkeys(reads), None)
 
@@ -63,10 +64,6 @@ def _list_separate_weights(plan: MergePlan) -> list[TensorReference]:
     if weight.element_count * NUMPY_DTYPES[weight.dtype].itemsize <= BLOCK_BYTES:
         return []
     return [TensorReference(index, WEIGHT_PREFIX + weight.name) for index in range(len(plan.inputs))]
-
-
-def _get_read_keys(task: Task) -> set[str]:
-    return {key for _, key in task.reads}
 
 
 def _add_relay(

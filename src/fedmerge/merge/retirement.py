@@ -21,6 +21,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.graph import Arrays, MergePlan, Rows, Task, TaskContext, TaskGraph, select_rows
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
 ROW_SCALE = 2.0**-6
@@ -32,7 +33,7 @@ def restore_retired_rows(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     if not plan.retirement_masks:
         return graph
     keys = frozenset(WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names)
-    tasks = (task for task in graph.tasks.values() if any(read.key in keys for read in task.reads))
+    tasks = (task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys))
     # In alignment, a base's rows would favour the identity.
     create_view = partial(_RestoringReader, plan=plan, keys=keys)
     return apply_view(graph, filterfalse(is_alignment_task, tasks), create_view)

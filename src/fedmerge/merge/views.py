@@ -31,17 +31,20 @@ def apply_view(
     graph: TaskGraph,
     tasks: Iterable[Task],
     create_view: Callable[[TaskContext], TaskContext],
-    list_sources: Callable[[TensorReference], Iterable[TensorReference]] = lambda reference: [reference],
+    list_sources: Callable[[TensorReference], Iterable[TensorReference]] | None = None,
 ) -> TaskGraph:
     """Return ``graph`` with ``tasks`` reading through the view that ``create_view`` returns.
 
     ``list_sources(reference)`` returns the tensors that the view may read to present ``reference``.
+    By default, that is only ``reference``.
     """
     wrapped_tasks = {
         task.key: replace(
             task,
             function=partial(_run_task, task, create_view),
-            reads=tuple(dict.fromkeys(source for read in task.reads for source in list_sources(read))),
+            reads=tuple(dict.fromkeys(source for read in task.reads for source in list_sources(read)))
+            if list_sources
+            else task.reads,
         )
         for task in tasks
     }

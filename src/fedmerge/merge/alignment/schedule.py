@@ -8,8 +8,8 @@ wavefront. How steps and inputs are packed into tasks never changes a result.
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache, partial
-from itertools import chain, groupby
+from functools import partial
+from itertools import groupby
 from typing import TypeVar
 
 import numpy as np
@@ -37,10 +37,11 @@ from fedmerge.merge.alignment.tasks import (
     Locations,
 )
 from fedmerge.merge.fusion import MAX_BATCH_SIZE, MAX_TINY_ELEMENT_COUNT
-from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext
 from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.memory import estimate_matching_bytes
 from fedmerge.merge.permutation import create_identity, get_tensor_groups
+from fedmerge.merge.reads import ReadBlocks, join_reads
 
 _TASK_SECONDS = 0.05
 """Work is packed into tasks of about this duration, which makes an executor's overhead negligible."""
@@ -355,7 +356,9 @@ class _Schedule:
         task = Task(
             key,
             functions.AverageInputs(self._plan, tensors, locations, self._shares, groups, bool(bases)),
-            self._list_input_reads(inputs, tensors) + _list_weight_reads(bases, (t for _, t in tensors)),
+            join_reads(
+                self._list_input_reads(inputs, tensors), _list_weight_reads(bases, (t for _, t in tensors))
+            ),
             self._list_dependencies(locations, [AMBIGUITY_KEY, DISTANT_KEY] if bases else [MOVABLE_KEY]),
             cost_seconds=len(inputs) * _estimate_streaming_seconds(tensor for _, tensor in tensors),
         )
@@ -377,10 +380,10 @@ class _Schedule:
         tensors = _list_step_tensors(steps)
         locations = self._get_locations(inputs, [group for step in steps for group in step.groups])
         movable_key = MOVABLE_KEY if self._is_small or len(steps) > 1 else f"{MOVABLE_KEY}/{steps[0].group}"
-        reads, dependencies = self._list_input_reads(inputs, tensors), [movable_key, *self._ambiguity_keys]
+        reads, dependencies = [self._list_input_reads(inputs, tensors)], [movable_key, *self._ambiguity_keys]
         if reference_keys is None:
             bases = [get_own_base_index(self._plan, i) for i in inputs] if matches_own_base else [BASE_INDEX]
-            reads += _list_weight_reads(dict.fromkeys(bases), (tensor for _, tensor in tensors))
+            reads.append(_list_weight_reads(dict.fromkeys(bases), (tensor for _, tensor in tensors)))
         else:
             dependencies += [reference_keys[tensor.name] for _, tensor in tensors]
         task = Task(
@@ -394,7 +397,7 @@ class _Schedule:
                 matches_own_base,
                 bool(self._ambiguity_keys),
             ),
-            reads,
+            join_reads(*reads),
             self._list_dependencies(locations, dependencies),
             cost_seconds=len(inputs) * sum(step.cost_seconds for step in steps),
             memory_bytes=estimate_matching_bytes(max(step.size for step in steps)),
@@ -411,8 +414,10 @@ class _Schedule:
             for index in inputs
         }
 
-    def _list_input_reads(self, inputs: Iterable[int], tensors: _LayerTensors) -> tuple[TensorReference, ...]:
-        return _list_reads(inputs, (key for _, tensor in tensors for key in self._read_keys[tensor.name]))
+    def _list_input_reads(self, inputs: Iterable[int], tensors: _LayerTensors) -> ReadBlocks:
+        return ReadBlocks.from_product(
+            inputs, (key for _, tensor in tensors for key in self._read_keys[tensor.name])
+        )
 
     def _list_dependencies(
         self, locations: Mapping[int, Locations], others: Iterable[str]
@@ -447,16 +452,5 @@ def _estimate_streaming_seconds(tensors: Iterable[TensorSpec]) -> float:
     )
 
 
-def _list_weight_reads(inputs: Iterable[int], tensors: Iterable[TensorSpec]) -> tuple[TensorReference, ...]:
-    return _list_reads(inputs, (WEIGHT_PREFIX + tensor.name for tensor in tensors))
-
-
-def _list_reads(inputs: Iterable[int], keys: Iterable[str]) -> tuple[TensorReference, ...]:
-    distinct_keys = tuple(dict.fromkeys(keys))
-    return tuple(chain.from_iterable(_list_input_references(index, distinct_keys) for index in inputs))
-
-
-@lru_cache(2**14)
-def _list_input_references(index: int, keys: tuple[str, ...]) -> tuple[TensorReference, ...]:
-    """Every stage reads the same tensors, and creating their references took half of a graph's time."""
-    return tuple(TensorReference(index, key) for key in keys)
+def _list_weight_reads(inputs: Iterable[int], tensors: Iterable[TensorSpec]) -> ReadBlocks:
+    return ReadBlocks.from_product(inputs, (WEIGHT_PREFIX + tensor.name for tensor in tensors))

@@ -1,7 +1,7 @@
 """The partition of a model into components: sets of tensors that are merged together and add to J."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 
 from fedmerge.formats.spec import LayerSpec, ModelSpec, SpectralNorm
@@ -17,6 +17,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.rebasing import list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import list_importance_reads
+from fedmerge.merge.reads import ReadBlocks, join_reads
 
 
 @dataclass(frozen=True)
@@ -83,16 +84,16 @@ def _is_source(spec: ModelSpec, source: LayerSpec, batch_norm: LayerSpec) -> boo
     )
 
 
-def list_component_reads(plan: MergePlan, component: Component) -> tuple[TensorReference, ...]:
+def list_component_reads(plan: MergePlan, component: Component) -> Collection[TensorReference]:
     keys = [read.key for layer in component.layers for read in list_importance_reads(plan, 0, layer)]
     keys += [WEIGHT_PREFIX + name for name in component.tensor_names]
-    reads = [TensorReference(index, key) for index in range(len(plan.inputs)) for key in keys]
+    reads: list[TensorReference] = []
     for layer in component.layers:
         reads += list_classifier_reads(plan, layer)
     reads += list_rebasing_reads(plan, component.tensor_names)
     if plan.has_base:
         reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in component.tensor_names]
-    return tuple(dict.fromkeys(reads))
+    return join_reads(ReadBlocks.from_product(range(len(plan.inputs)), keys), dict.fromkeys(reads))
 
 
 def needs_equal_shares(inputs: AlignedInputs, component: Component) -> bool:

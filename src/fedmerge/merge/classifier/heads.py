@@ -35,6 +35,7 @@ from fedmerge.merge.graph import (
     select_rows,
 )
 from fedmerge.merge.parallel import list_row_blocks
+from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view
 
 
@@ -72,7 +73,7 @@ def build_with_linear_head(plan: MergePlan, build_graph: Callable[[MergePlan], T
         return build_graph(plan)
     graph = build_graph(replace(plan, spec=linearize_spec(spec)))
     keys = (WEIGHT_PREFIX + head.weight, FISHER_PREFIX + head.weight)
-    readers = [task for task in graph.tasks.values() if any(read.key in keys for read in task.reads)]
+    readers = [task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys)]
     graph = apply_view(graph, readers, partial(_RowReader, spec=spec), partial(_list_sources, head))
     tasks = dict(graph.tasks)
     base_reads = tuple(_list_sources(head, TensorReference(BASE_INDEX, keys[0]))) if plan.has_base else ()

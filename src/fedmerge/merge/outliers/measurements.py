@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
@@ -37,19 +38,25 @@ from fedmerge.merge.outliers.labels import (
     read_class_sample,
 )
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.reads import ReadBlocks, join_reads
 
 _MAP_KEYS = tuple(key for key in FEATURE_MAP_KEYS if key != FEATURE_MAP_KEYS.residual_codes)
 _MAPPED_CLASS_COUNT = 16
 
 
-def list_measurement_reads(plan: MergePlan, component: Component) -> list[TensorReference]:
-    reads = [
-        TensorReference(index, WEIGHT_PREFIX + name)
-        for index in (*list_base_indices(plan), *range(len(plan.inputs)))
-        for name in component.tensor_names
+def list_measurement_reads(plan: MergePlan, component: Component) -> Collection[TensorReference]:
+    indices = range(len(plan.inputs))
+    weight_keys = (WEIGHT_PREFIX + name for name in component.tensor_names)
+    layers = [
+        layer
+        for layer in component.layers
+        if has_kronecker_factors(plan, layer) and not list_classifier_reads(plan, layer)
     ]
-    layers = (layer for layer in component.layers if not list_classifier_reads(plan, layer))
-    return reads + [read for layer in layers for read in _list_statistics_reads(plan, layer)]
+    factor_keys = (read.key for layer in layers for read in list_importance_reads(plan, 0, layer))
+    return join_reads(
+        ReadBlocks.from_product((*list_base_indices(plan), *indices), weight_keys),
+        ReadBlocks.from_product(indices, factor_keys),
+    )
 
 
 def _list_statistics_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorReference]:

@@ -79,7 +79,7 @@ def build_outlier_tasks(
             partial(
                 _run_measurement, plan, alignment, groups, partial(measure_component, component=component)
             ),
-            tuple(list_measurement_reads(plan, component)),
+            list_measurement_reads(plan, component),
             alignment.get_dependencies(groups) if alignment else (),
             _SECONDS_PER_ELEMENT * len(plan.inputs) * sum(tensor.element_count for tensor in tensors),
         )

@@ -8,11 +8,12 @@ from collections import OrderedDict
 from collections.abc import Iterable
 from concurrent.futures import Future
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, filterfalse
 from pathlib import Path
 
 from fedmerge.errors import UnavailableError
-from fedmerge.merge.graph import Task
+from fedmerge.merge.graph import Task, TensorReference
+from fedmerge.merge.reads import list_blocks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
 from fedmerge.storage.checksums import SegmentChecksums
@@ -32,8 +33,19 @@ def list_task_chunks(
     catalog: InputCatalog, task: Task, include_unlikely: bool = False
 ) -> list[ChunkReference]:
     """Return the distinct chunks that a task may read, in the order of first use."""
-    reads = (read for read in task.reads if include_unlikely or read not in task.unlikely_reads)
-    return list(dict.fromkeys(chunk for read in reads for chunk in catalog.list_chunks(*read)))
+    reads: Iterable[TensorReference] = task.reads
+    if task.unlikely_reads and not include_unlikely:
+        reads = filterfalse(task.unlikely_reads.__contains__, reads)
+    chunks: dict[ChunkReference, None] = {}
+    for input_indices, keys in list_blocks(reads):
+        chunk_indices: dict[int, list[int]] = {}  # By the id of the table, which equal inputs share.
+        for input_index in input_indices:
+            if id(table := catalog.locations[input_index]) not in chunk_indices:
+                extents = (extent for key in keys for extent in table[key].extents)
+                chunk_indices[id(table)] = list(dict.fromkeys(extent.chunk_index for extent in extents))
+            for chunk_index in chunk_indices[id(table)]:
+                chunks[ChunkReference(input_index, chunk_index)] = None
+    return list(chunks)
 
 
 class OpenChunks:

@@ -144,10 +144,6 @@ class InputCatalog:
             self.objects[REFERENCE_INDEX] = job.models[REFERENCE_INDEX]
             self.locations[REFERENCE_INDEX] = {INPUTS_KEY: _locate_file_tensor(entry, offset)}
 
-    def list_chunks(self, input_index: int, key: str) -> list[ChunkReference]:
-        extents = self.locations[input_index][key].extents
-        return [ChunkReference(input_index, extent.chunk_index) for extent in extents]
-
     def get_chunk_size(self, chunk: ChunkReference) -> int:
         return self.objects[chunk.input_index].chunks[chunk.chunk_index].size
 
