@@ -88,3 +88,13 @@ def test_accuracy_gain_is_the_accuracy_that_training_added_to_the_base():
     base_model["bias"][: CLASS_COUNT // 2] = -1e4
     gain = create_update(model, loader, base_model=base_model).arrays[ACCURACY_GAIN_KEY]
     assert gain == pytest.approx((LABELS < CLASS_COUNT // 2).double().mean().item(), abs=0.04)
+
+
+def test_class_samples_cost_no_logits_of_the_members_model():
+    model, labels = nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 50)), torch.arange(1000) % 50
+    base = {name: tensor.numpy() + 0.1 for name, tensor in model.state_dict().items()}
+    loader, row_counts = data.DataLoader(data.TensorDataset(torch.randn(1000, 4), labels), 50), []
+    model[2].register_forward_hook(lambda _, __, logits: row_counts.append(len(logits)))
+    update = create_update(model, loader, base_model=base, importance_sample_count=100)
+    assert update.arrays["class_statistics/counts"].tolist() == [20] * 50
+    assert sum(row_counts) < 300  # The uniform sample under both models, and a few pairs.

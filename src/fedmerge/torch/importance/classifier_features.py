@@ -1,6 +1,7 @@
 """The classifier's input under the member's model and under the base model, and the statistics of both."""
 
 from collections.abc import Collection, Iterable, Mapping
+from functools import cached_property
 
 import numpy as np
 import torch
@@ -34,27 +35,34 @@ class FeatureCollector:
         self._log_prior = 0 if log_prior is None else torch.from_numpy(log_prior).to(self._layer[0].device)
         changed = {name: tensor for name, tensor in tensors.items() if name not in omitted_names}
         self._base = None if base_arrays is None else load_substitutes(changed, base_arrays)
-        self._base_layer = None  # It suffices for the base's logits if only the classifier has changed.
-        if self._base is not None and changed.keys() <= set(spec.classifier_head.tensor_names):
-            self._base_layer = self._head.compute_linear_layer(self._base)
-        elif self._base is not None:
+        self._extract_features = self._head.prepare_extraction(model, pair)
+        self._extract_base_features = None  # If only the classifier has changed, they are the member's.
+        if self._base is not None and not changed.keys() <= set(spec.classifier_head.tensor_names):
             self._base_head = measure_head(model, spec, self._base, pair.inputs)
+            self._extract_base_features = self._base_head.prepare_extraction(model, pair, self._base)
         self._rows: list[tuple[Array, ...]] = []
         self._model_bytes = sum(tensor.nbytes for tensor in tensors.values())
         self._curve = OverconfidenceCurve(spec.class_count)
         self._arrays: dict[str, Array] = {}
 
+    @cached_property
+    def _base_layer(self) -> tuple[Tensor, Tensor]:
+        return self._base_head.compute_linear_layer(self._base or {})
+
+    def _compute_base_features(self, batch: Batch, features: Tensor) -> Tensor:
+        return features if self._extract_base_features is None else self._extract_base_features(batch)
+
     def _evaluate_base(self, batch: Batch, features: Tensor) -> tuple[Array, Tensor]:
         """Return the base's features and logits. ``features`` are those of the member's model."""
-        if self._base_layer is not None:
+        if self._extract_base_features is None:
             return convert_to_numpy(features), nn.functional.linear(features, *self._base_layer)
         base_features, logits = self._base_head.compute_features(self._model, batch, self._base)
         return convert_to_numpy(base_features), logits
 
     def compute_feature_pairs(self, batch: Batch) -> Array:
         """Return the base's features beside the member's, [N, 2 D]."""
-        features = self._head.compute_features(self._model, batch)[0]
-        return np.hstack([self._evaluate_base(batch, features)[0], convert_to_numpy(features)])
+        features = self._extract_features(batch)
+        return convert_to_numpy(torch.hstack([self._compute_base_features(batch, features), features]))
 
     def add_uniform_batch(self, batch: Batch, features: Tensor) -> None:
         """Add samples of the uniform sample, with their ``features`` under the member's model."""
@@ -89,15 +97,16 @@ class FeatureCollector:
     ) -> dict[str, Array]:
         """Return the class statistics and the comparison with the base, under their update keys."""
         for batch in stratified_batches:
-            labels, base_features = batch.get_class_indices(), None
-            features = self._head.compute_features(self._model, batch)[0]
-            if self._base is not None:
-                base_features, base_logits = self._evaluate_base(batch, features)
-            self._statistics.add_samples(convert_to_numpy(features), labels, base_features)
-            if self._base is not None:  # The curve needs only one sample of each class that it still lacks.
-                classes, rows = np.unique(labels, return_index=True)
-                rows = rows[self._curve.counts[classes] == 0]
-                self._curve.add_samples(convert_to_numpy(base_logits[rows.tolist()].float()), labels[rows])
+            labels, features = batch.get_class_indices(), self._extract_features(batch)
+            if self._base is None:
+                self._statistics.add_samples(convert_to_numpy(features), labels)
+                continue
+            base_features = self._compute_base_features(batch, features)
+            self._statistics.add_samples(convert_to_numpy(features), labels, convert_to_numpy(base_features))
+            classes, rows = np.unique(labels, return_index=True)
+            rows = rows[self._curve.counts[classes] == 0]  # One sample of each class that the curve lacks.
+            base_logits = nn.functional.linear(base_features[rows.tolist()], *self._base_layer)
+            self._curve.add_samples(convert_to_numpy(base_logits), labels[rows])
         if self._base is not None:
             self._arrays |= self._curve.compute_arrays()
         if (bias_scales := (self._base_head.bias_scale, self._head.bias_scale)) != (1, 1):

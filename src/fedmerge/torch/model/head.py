@@ -4,7 +4,8 @@ The *operand* is the tensor that the head multiplies with its weight. The featur
 head's scale, so a scale, fixed or learned, belongs to the backbone.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import torch
@@ -33,11 +34,19 @@ _MIN_TOLERANCE = 4e-3  # A product in TensorFloat-32 has a relative error of abo
 _TOLERANCE_ULP_COUNT = 4
 
 
-class OperandRecorder(DependencyMode):
-    """Keeps the operand of the last product with a function of ``weight``, with its features last."""
+class _OperandFound(BaseException):
+    """Ends a forward pass. It is no ``Exception``, which the model could catch."""
 
-    def __init__(self, weight: Tensor) -> None:
+
+class OperandRecorder(DependencyMode):
+    """Keeps the operand of the last product with a function of ``weight``, with its features last.
+
+    With ``ends_pass``, the first such product raises ``_OperandFound`` instead of running.
+    """
+
+    def __init__(self, weight: Tensor, ends_pass: bool = False) -> None:
         super().__init__()
+        self._ends_pass, self.product_count = ends_pass, 0
         self._weight = weight
         self.mark_sources([weight])
         self.operand: Tensor | None = None
@@ -52,6 +61,9 @@ class OperandRecorder(DependencyMode):
                 self.operand = self.operand.movedim(1, -1)
             elif call.name in ("matmul", "mm") and operand is not factors[0]:
                 self.operand = self.operand.mT
+            self.product_count += 1
+            if self._ends_pass:
+                raise _OperandFound
         return call.run()
 
 
@@ -91,6 +103,25 @@ class HeadFunction(NamedTuple):
         with OperandRecorder(substitutes[name] if substitutes else model.get_parameter(name)) as recorder:
             logits = compute_logits(model, batch, OperationMode(), substitutes)
         return self.convert_operand(recorder.operand), logits
+
+    def prepare_extraction(
+        self, model: nn.Module, example: Batch, substitutes: Mapping[str, Tensor] | None = None
+    ) -> Callable[[Batch], Tensor]:
+        """Return a function that gives the features of ``compute_features``, without the cost of the logits.
+
+        If the weight takes part in several products for ``example``, the function runs the whole model.
+        """
+        weight = substitutes[self.head.weight] if substitutes else model.get_parameter(self.head.weight)
+
+        def record_operand(batch: Batch, ends_pass: bool) -> OperandRecorder:
+            # With statistics_inputs, a pass on those precedes the batch's own.
+            recorder = OperandRecorder(weight, ends_pass and batch.statistics_inputs is None)
+            with torch.no_grad(), recorder, suppress(_OperandFound):
+                compute_logits(model, batch, OperationMode(), substitutes)
+            return recorder
+
+        has_one_product = record_operand(example, False).product_count == 1
+        return lambda batch: self.convert_operand(record_operand(batch, has_one_product).operand)  # type: ignore[arg-type]
 
 
 def measure_head(
