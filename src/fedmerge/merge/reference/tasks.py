@@ -43,6 +43,7 @@ def list_measured_inputs(plan: MergePlan) -> list[int]:
     backbone = plan.spec.backbone
     if (
         not backbone
+        or plan.spec.classifier is None
         or plan.spec.feature_count > MAX_FEATURE_COUNT
         or is_omitted_by_all(plan, backbone.tensor_names)
     ):
