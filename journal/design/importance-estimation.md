@@ -62,3 +62,14 @@ member's by linear assignment first.
 
 No GPU was available. `tests/torch/test_gpu.py` compares a CUDA model with the CPU and has not run on one. The
 larger GPU batches and the row subsets shared between layers follow from reasoning about call overhead only.
+
+## Features without logits
+
+With 20,000 classes on 1,280 features, 17 of `finish_round`'s 31 s computed logits of the class samples, of which only one row per class was read
+(`benchmarks/member_scale.py`). The pass now ends at the head's product, and the calibration curve gets those rows from the base's features. Alternating
+runs on a loaded machine took 14.1, 13.2 and 16.0 CPU s, against 26.4, 29.2 and 30.6. Running the base again on the selected rows was rejected without
+a measurement: for a ViT, that pass costs more than all the logits that it saves.
+
+Memory is unchanged, at 6.2 times a model of 0.27 GB and 11 times this small one. By the code, the copies are the model, `isolate_model`'s snapshot, the
+update's weights, the base's substitutes, the gradients of `verify_closed_forms` and the drift correction. Sharing the snapshot with the weights, and mapping
+the base copy-on-write, are the next steps. The curve still costs one row of logits per stocked class, which is quadratic in the catalog.
