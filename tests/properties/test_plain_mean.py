@@ -53,3 +53,7 @@ def test_a_withheld_backbone_matches_the_plain_mean_that_promise_7_allows():
     federation, deficit = run_rounds(60177, 2, exempts_rare_changes=True)
     assert deficit <= MAX_ACCURACY_DEFICIT
     assert np.array_equal(*(federation.models[version]["backbone.0.weight"] for version in (0, 2)))
+
+
+def test_a_round_merges_if_most_neighboring_classes_have_equal_trained_rows():
+    assert run_rounds(122958, 1)[1] <= MAX_ACCURACY_DEFICIT

@@ -57,7 +57,7 @@ def _blend_rows(
     pairs are new classes with nearly equal trained rows.
     """
     means, trained, best = classes.means, pairs.measure_margin(trained_weight), pairs.measure_discriminant()
-    if not trained.separation > 0:
+    if not (trained.separation > 0 and trained.deviation):  # Most pairs have equal rows in a zero head.
         return means
     ratio = trained.separation / best.separation
     fraction = min(ratio * ratio, 1)
