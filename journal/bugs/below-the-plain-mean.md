@@ -39,7 +39,7 @@ The last rule gains over 1 point in 10 honest rounds and loses as much in 6.
 | 60073 | Three members stock 5 classes, and the pretrained base knows 13 others, which take a third of the test samples. The plain mean erases them. | Intended: on all 18, the version has 36 and the plain mean 22. I first blamed the members' cameras. Both forget much, since the base had 67. |
 | 70082, of later seeds | Two of three members trained the backbone, so it was withheld, but their feature maps still moved the class means. | Fixed by a step of nearly 0: 85 instead of 17. With BatchNorm that step cost up to 10 points, because the running statistics no longer adapted, so those models keep the maps. |
 
-**Still open**, on the new seeds 80000 to about 80100: 5 of 412 rounds. In the four that I examined, an exact discriminant of the merged backbone is within 3 points
+**Later**, on the new seeds 80000 to about 80100: 5 of 412 rounds. In the four that I examined, an exact discriminant of the merged backbone is within 3 points
 of that of the plain mean, so the classifier is at fault.
 
 | Seed, round | Inputs | Version | Plain mean | Exact discriminant |
@@ -49,6 +49,6 @@ of that of the plain mean, so the classifier is at fault.
 | 80084, 4 | Three of one class each, and a late one with twelve, so nothing is fitted | 56 | 69 | 81 |
 | 80088, 2 | One strongly discounted, one late and one other | 60 | 75 | 90 |
 
-The next step is to map a late input's statistics through the reference inputs, and to measure single-class members' means without a feature map.
+[The fixes of these causes](../design/plain-mean-bound.md) left 2 of 3,996 rounds.
 
 **Tests.** `test_members_with_a_single_class_match_the_plain_mean` and `test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted`.

@@ -78,6 +78,25 @@ whose retained errors grew without a limit, the other classes fell from 93 to 50
 A second cause appeared in that simulation, with 60 classes, 100 features and exact feature maps. After 24 rounds, the absent classes had
 fallen from 92 to 34. A version's covariance is damped twice, and the next merge decoded its rows with one damping. With two, they keep 74.
 
+## Absence from round 2 on
+
+A later attempt on the same task, seeds 0 to 5. Accuracy of the absent / the other classes after three absences:
+
+| Option | 15 samples, from round 2 | 150 samples, from round 2 | 15 samples, from round 4 |
+| --- | --- | --- | --- |
+| Before the absence | 53 / 56 | 67 / 65 | 66 / 68 |
+| **Unchanged** | 35 / 66 | 54 / 78 | 62 / 67 |
+| `absence_error_weight` 4 | 37 / 65 | 56 / 77 | 64 / 66 |
+| No trained part in an absent class's row | 27 / 66 | 47 / 78 | 53 / 67 |
+| Twice that part | 34 / 66 | 49 / 78 | 59 / 68 |
+| The norm is restored only up to the measured classes' | 39 / 65 | 55 / 78 | 62 / 67 |
+| That, a ridge of 2, six rounds of errors, and twice the limit of the bias | 45 / 65 | 58 / 77 | 63 / 68 |
+| The same with the step ¼ instead of ½ | 49 / 64 | 63 / 76 | 62 / 69 |
+
+An absent mean lengthens in every round: with 15 samples its squared norm reaches 44, against a true 21, because the regression follows the measured classes' growth.
+The sixth option is `experiments/absent_classes/longer_protection.patch`. On seeds 10 to 21 it gained only 5 and 1 points in the first two columns. It cost
+new products 3 points on `benchmarks.heads`, and failed two tests with rotating features, which need the low ridge. A ridge chosen by its leave-one-out error is untried.
+
 ## Open
 
 - A member with 15 samples per class that is absent from round 2 on still loses many points in three rounds. Version 1 has

@@ -99,6 +99,10 @@ I then fitted the ratio of the true to the members' deviation on about 100 class
 32 measured quantities. Every good fit reached a mean error of 0.030 to 0.035, so the one with one constant is adopted. None repairs
 the tasks with 450 images per member, where the base scores 74 on the training samples and 45 on the test set.
 
+**A second fit, with measured means.** On versions 2 to 4 of six tasks and seeds 0 to 2, the rule has a mean error of 0.030, and 10 of 54 versions
+exceed 0.05, by up to 0.04. Five log-linear models of d, φ and both separations lowered that count to between 3 and 8. On a task that was left out of
+the fit they had 10 to 27, so none was adopted. The signs differ by task and round, so the merge lacks a measurement rather than a constant.
+
 ## Next
 
 - **A regression that I found after the bits were fixed.** The scatter's weight also multiplies the noise of means with few samples,

@@ -68,3 +68,23 @@ so the weights now decide whether a backbone is frozen. Shortening a first versi
 
 If one or two members change a hidden layer, their plain mean shows each the other's change, which promise 7 forbids. The property's plain mean
 therefore keeps the base's value in such a tensor. It still includes single rows that the merge withholds, so it is slightly stricter than necessary.
+
+## Results
+
+Each range was run once, before any change that it led to. Most of the later changes are in the outlier stage and for late inputs.
+
+| Seeds | Rounds over 10 points below the plain mean | Federations with a rejection |
+| --- | --- | --- |
+| 120000 to 120199 | 1 of 800, from a discount | 0 |
+| 93000 to 94999 | 9 of 7,999 | 1 |
+| 121000 to 121199, after all fixes | 0 of 800 | 0 |
+| 122000 to 122999, after all fixes | 2 of 3,996, and 8 more against the mean with withheld layers | 0 |
+
+At that rate, about two of three ranges of 200 seeds have no violation. Seed 122958 also showed a division by zero, where most neighbouring classes had equal trained rows.
+
+| Open: seed, round | Version, plain mean | Cause |
+| --- | --- | --- |
+| 94726, 1; 122171, 2 | 49, 59; 55, 68 | Unstocked classes still take samples; without them the versions have 74 and 72. |
+| 122510, 3 | 42, 58 | The class means were predicted, not measured. An exact discriminant has 97, and the base 93. |
+| 94001, 4 | 11, 22 | Every unit of the first layer is saturated. |
+| 91283, 2 and 3 | A rejection | Unclipped SGD diverges against rows of 16 times the limit. |
