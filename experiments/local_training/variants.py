@@ -12,6 +12,7 @@ DEFAULTS = {
     "tone": 0.0, "sam": 0.0, "dropout": 0.0, "final_rate": 0.0, "decay": 0.01, "muon": 0.0, "balance": 0.0,
     "feature_noise": 0.0, "head_rate": 1.0, "late_rate": 1.0, "absent_prior": 0.1,
     "anchor": 0.0, "gap": 0.0, "invariant": 1, "weight": 0.0, "shift": 0, "beta1": 0.9,
+    "decorrelation": 0.0, "replay": 0, "replay_source": "inversion", "views": 0, "foof": 0.0, "damping": 0.1,
 }  # fmt: skip
 
 
@@ -50,7 +51,58 @@ def augment_images(options, images):
 
 
 def prepare_round(options, model, data, round_index, logit_scale):
-    return SimpleNamespace(round_index=round_index, logit_scale=logit_scale)
+    replay = None
+    if options.replay and options.replay_source == "real":  # An upper bound: one private image per class.
+        pooled = data.pool_members()
+        labels = pooled.labels.unique()
+        replay = pooled.inputs[[int((pooled.labels == label).nonzero()[0]) for label in labels]], labels
+    elif options.replay and round_index:
+        replay = invert_model(model, data.members[0].inputs, logit_scale)
+    return SimpleNamespace(round_index=round_index, logit_scale=logit_scale, replay=replay)
+
+
+def invert_model(model, images, logit_scale, count=6, step_count=25):
+    """Return ``count`` images per class: the nearest ``images``, optimised toward that class."""
+    model.eval()
+    with torch.no_grad():
+        indices = model(images.float()).log_softmax(dim=1).topk(count, dim=0).indices
+    labels = torch.arange(indices.shape[1]).repeat(count)
+    inputs = images[indices.flatten()].float()
+    change = torch.zeros_like(inputs, requires_grad=True)
+    optimizer = torch.optim.Adam([change], 0.03)
+    for _ in range(step_count):
+        loss = functional.cross_entropy(model(inputs + change) * logit_scale / 2, labels, reduction="sum")
+        (change.grad,) = torch.autograd.grad(loss + 0.02 * change.square().sum(), change)
+        optimizer.step()
+    return inputs + change.detach(), labels
+
+
+class InputWhitening:
+    """Multiplies each layer's step by the damped inverse square root of its inputs' second moment."""
+
+    def __init__(self, model, inputs, power, damping):
+        self.matrices, handles = {}, []
+
+        def record_inputs(layer, arguments):
+            rows = arguments[0].detach()
+            if isinstance(layer, torch.nn.Conv2d):
+                rows = functional.unfold(rows, layer.kernel_size, 1, layer.padding, layer.stride).mT
+            rows = rows.flatten(0, -2)
+            values, vectors = torch.linalg.eigh(rows.T @ rows / len(rows))
+            factors = (values / values.mean() + damping) ** -power
+            self.matrices[layer.weight] = vectors * (factors / factors.square().mean().sqrt()) @ vectors.T
+
+        for layer in model.modules():
+            if isinstance(layer, torch.nn.Linear | torch.nn.Conv2d) and layer is not model.classifier:
+                handles.append(layer.register_forward_pre_hook(record_inputs))
+        with torch.no_grad():
+            model.eval()(inputs)
+        for handle in handles:
+            handle.remove()
+
+    def whiten_gradients(self):
+        for weight, matrix in self.matrices.items():
+            weight.grad.copy_((weight.grad.flatten(1) @ matrix).view(weight.shape))
 
 
 @torch.no_grad()
@@ -92,6 +144,14 @@ def train_member(options, model, samples, context, corrections, step_count):
     if options.local_fit and not is_fitted:
         fit_local_classifier(model, samples, options.local_fit)
     counts = samples.labels.bincount(minlength=model.classifier.out_features)
+    replay_count = options.replay if context.replay else 0
+    if replay_count:
+        replay_weights = 1 / (counts[context.replay[1]] + 1.0)
+        replay_counts = context.replay[1].bincount(replay_weights / replay_weights.sum(), len(counts))
+        counts = counts + replay_counts * len(samples) * replay_count / options.batch
+    if options.foof:
+        inputs = augment_images(options, samples.inputs[torch.randperm(len(samples))[:1024]].float())
+        input_whitening = InputWhitening(model, inputs, options.foof, options.damping)
     if options.balance:
         weights = counts.clamp(min=1)[samples.labels] ** -options.balance
         batches = torch.multinomial(weights, step_count * options.batch, True).view(step_count, -1)
@@ -129,6 +189,10 @@ def train_member(options, model, samples, context, corrections, step_count):
         errors = torch.zeros_like(anchors)
         whitening = discriminant.compute_whitening(statistics.scatter / (statistics.counts - 1).sum())
         metric = whitening @ whitening.T / len(whitening)
+    if options.views:
+        view_head = torch.nn.Linear(model.classifier.in_features, 3 * len(counts))
+        optimizer.add_param_group({"params": list(view_head.parameters())})
+        initial_rates.append(rate)
     model.train()
 
     def transform_features(features):
@@ -148,6 +212,12 @@ def train_member(options, model, samples, context, corrections, step_count):
             penalty = options.anchor * ((errors[labels] @ metric) * features).sum(dim=1).mean()
         else:
             penalty = 0
+        if options.decorrelation:
+            penalty += options.decorrelation * torch.corrcoef(features.T).square().mean() * features.shape[1]
+        if options.views:  # A second head predicts the image's channel permutation and rotation, for each class.
+            view = int(torch.randint(1, 4, ()))
+            view_features, _ = run_model(model, inputs.roll(view, 1).rot90(view, (2, 3)))
+            penalty += 0.5 * functional.cross_entropy(view_head(view_features), labels * 3 + view - 1)
         logits = logits * (context.logit_scale / options.temperature)
         if options.gap:  # Limits the mean difference between the two largest logits.
             first, second = logits.detach()[:, counts > 0].topk(2).values.T
@@ -165,7 +235,12 @@ def train_member(options, model, samples, context, corrections, step_count):
     for factor, indices in zip(factors, batches, strict=True):
         for group, initial_rate in zip(optimizer.param_groups, initial_rates, strict=True):
             group["lr"] = initial_rate * factor
-        inputs, labels = augment_images(options, samples.inputs[indices].float()), samples.labels[indices]
+        inputs, labels = samples.inputs[indices].float(), samples.labels[indices]
+        if replay_count:
+            picks = torch.multinomial(replay_weights, replay_count, True)
+            inputs = torch.cat([inputs, context.replay[0][picks]])
+            labels = torch.cat([labels, context.replay[1][picks]])
+        inputs = augment_images(options, inputs)
         compute_loss(inputs, labels).backward()
         if options.sam:
             values = list(parameters.values())
@@ -182,6 +257,8 @@ def train_member(options, model, samples, context, corrections, step_count):
                 model.classifier.weight.grad *= counts[:, None] >= 5
                 model.classifier.bias.grad *= counts >= 5
             torch.nn.utils.clip_grad_norm_(parameters.values(), 2.0, foreach=True)
+            if options.foof:
+                input_whitening.whiten_gradients()
             if options.muon:
                 for parameter, momentum in zip(matrices, momenta, strict=True):
                     momentum.lerp_(parameter.grad, 0.1)

@@ -90,10 +90,38 @@ starts from a discriminant of the member's own features instead of random rows.
 on one seed, and no part of it more than 0.5. A temperature also asks the features to grow in every round, and I did not test that over many rounds.
 The target of 3 points below pooled training is missed.
 
+## Regularisers, replay and preconditioners
+
+These runs have `calibrated=1` on seed 0. The CNN's baseline has 79.4 after exchange 4, and the ViT's 66.5.
+
+| Change | Switch | CNN | ViT |
+| --- | --- | --- | --- |
+| Sharpness-aware training | `sam=0.5` | -0.9 | |
+| A penalty on the features' correlations, as in FedDecorr | `decorrelation=0.1` | -0.5 | |
+| Replay of the other members' classes, from images that invert the version | `replay=16` | -0.7 | |
+| Replay of one real image per class, as labelled catalog pictures would allow | `replay_source=real` | +0.2 | |
+| Rotated and recoloured images as further classes of a second head | `views=1` | -2.4 | -1.1 |
+| Gradients whitened by the layer's input covariance, with power ½; with power 1 | `foof` | +0.5; +0.1 | +1.1; +1.1 |
+| 2.5 times the rate; round momentum 1 | | | 0.0; -0.6 |
+| Muon; with the change times 1.6 | `muon=1` | | +3.9; +5.2 |
+
+Even real images of the absent classes gain nothing, so missing negatives do not explain the cost of label skew. A member may memorise one image at once.
+
+## The transformer's gap
+
+| Exchange 4, ViT | Federation | Pooled | Gap |
+| --- | --- | --- | --- |
+| AdamW, 300 steps per round | 66.5 | 79.2 | 12.7 |
+| The same without label skew; also without own cameras | 70.4; 70.0 | | 8.8; 9.2 |
+| Muon | 70.4 | 83.7 | 13.3 |
+| AdamW, 1,200 steps | 72.0 | 86.8 | 14.8 |
+| Muon, 1,200 steps | 75.8 | 85.4 | 9.6 |
+
+Cameras cost nothing and label skew 3.9. The other 9 points remain with identically distributed members: ten parallel runs and four means learn less than
+one run of ten times the length. Longer rounds do not close that. Muon helps pooled training as much, until that overfits.
+
 ## Next
 
 - **Local fit gains 5.5 points in version 1**, and 0.2 in version 4. It should matter most for a pretrained network that takes few steps,
   so measure it on `fine-grained-resnet` and `pretrained-vit`. It must leave out classes with fewer than 5 images, whose means get noise.
-- Not measured: sharpness-aware training (the proxy has the switch `sam`), tail averaging, ADMM or a quadratic model of the other members' losses,
-  tying features on the reference inputs, and replay of absent classes. Replay of features trains only the classifier, and freezing that gained nothing.
-- The gap of the ViT has not been decomposed.
+- Not measured: tail averaging, ADMM or a quadratic model of the other members' losses, and tying features on the reference inputs.
