@@ -28,7 +28,7 @@ from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import TASKS
 from fedmerge import InvalidInputError, Update, merge_updates
 from fedmerge.formats.update_schema import LEARNING_RATE_KEY, STEP_COUNT_KEY
-from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
+from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE, SINGLE_CLASSES_KEY, TRAINED_BACKBONE_KEY
 
 MAX_MEMBER_COUNT = 12
 
@@ -152,6 +152,7 @@ def score_merge(federation, base_model, updates, has_outlier_stage=True):
     """Return the merge's accuracy in percent, and the weight factor of each update."""
     count = len(updates)
     undiscounted = {"weight_factors": np.ones(count), "faults": np.zeros(count, int), "step": np.array(1.0)}
+    undiscounted |= {SINGLE_CLASSES_KEY: np.array(False), TRAINED_BACKBONE_KEY: np.array(True)}
     disable_outlier_stage = patch("fedmerge.merge.outliers.tasks._weigh_inputs", return_value=undiscounted)
     try:
         with nullcontext() if has_outlier_stage else disable_outlier_stage:

@@ -177,7 +177,7 @@ def test_commands_list_and_add_classes(create_federation, tmp_path):
     assert_command_fails("catalog_exists", "catalog add", "catalog", "name", *CATALOG[::-1], *options)
     send_request = federation.clients["member-00"]._fetch
     request = ClassList(class_names=("tea",))
-    assert_refused("permission_denied", "operator", send_request, "add_classes", CatalogChange, request)
+    assert_refused("permission_denied", "needs admin", send_request, "add_classes", CatalogChange, request)
     assert federation.operator.get_catalog().class_count == 8
 
 

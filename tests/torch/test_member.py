@@ -180,8 +180,11 @@ def test_update_that_was_saved_during_an_outage_is_rebased_by_the_cluster(start_
     assert read_update(member).base_version == 0
     alliance.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
     version = alliance.clients[3].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
-    expected = alliance.read_weight(2) + (model[0].weight.detach().numpy() - alliance.read_weight(0)) / 3
-    np.testing.assert_allclose(alliance.read_weight(version), expected, atol=1e-6)
+    step = 1 / 2  # Late inputs have at least half of the shares.
+    change = step * (model[0].weight.detach().numpy() - alliance.read_weight(0)) / 3
+    np.testing.assert_allclose(
+        alliance.read_weight(version), alliance.read_weight(2) + change, atol=step * 1e-6
+    )
 
 
 def test_change_from_before_a_rollback_is_not_moved(alliance):
