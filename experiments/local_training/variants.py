@@ -214,7 +214,7 @@ def train_member(options, model, samples, context, corrections, step_count):
             penalty = 0
         if options.decorrelation:
             penalty += options.decorrelation * torch.corrcoef(features.T).square().mean() * features.shape[1]
-        if options.views:  # A second head predicts the image's channel permutation and rotation, for each class.
+        if options.views:  # A second head predicts the class and the transformation.
             view = int(torch.randint(1, 4, ()))
             view_features, _ = run_model(model, inputs.roll(view, 1).rot90(view, (2, 3)))
             penalty += 0.5 * functional.cross_entropy(view_head(view_features), labels * 3 + view - 1)

@@ -103,6 +103,7 @@ These runs have `calibrated=1` on seed 0. The CNN's baseline has 79.4 after exch
 | Rotated and recoloured images as further classes of a second head | `views=1` | -2.4 | -1.1 |
 | Gradients whitened by the layer's input covariance, with power ½; with power 1 | `foof` | +0.5; +0.1 | +1.1; +1.1 |
 | 2.5 times the rate; round momentum 1 | | | 0.0; -0.6 |
+| The change times 1.6; times 2.5 | `outer` | | +0.7; +1.1 |
 | Muon; with the change times 1.6 | `muon=1` | | +3.9; +5.2 |
 
 Even real images of the absent classes gain nothing, so missing negatives do not explain the cost of label skew. A member may memorise one image at once.
