@@ -90,6 +90,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Replicas by zone](design/zones.md)
 - [Commit, repair and deletion of replicas](design/replica-repair.md)
 - [Versions that share their unchanged tensors](design/shared-tensors.md)
+- [Changes in 8 bits instead of weights](design/quantized-changes.md)
 - [Where specs are stored](design/spec-storage.md)
 - [Retention, and what a restart hashes](design/retention.md)
 - [The off-site archive](design/archive.md)

@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--importance", choices=["diagonal", "kronecker"], default=DEFAULT_IMPORTANCE)
     add("--start", choices=["shared", "independent"], default="shared")
     add("--realignment-count", type=int)
+    add("--whole-weights", action="store_true", help="upload exact weights instead of 8-bit changes")
     add("--rounds", type=int, default=1)
     add("--seed", type=int, default=0)
     add("--traffic", choices=["burst", "uneven"], default="burst", help="see traffic.py")
@@ -72,7 +73,12 @@ def main() -> None:
     options = parse_arguments()
     raise_open_file_limit()
     workload = Workload(
-        create_spec(options), options.importance, options.start, options.realignment_count, options.seed
+        create_spec(options),
+        options.importance,
+        options.start,
+        options.realignment_count,
+        options.seed,
+        not options.whole_weights,
     )
     profiles = create_profiles(
         options.members, options.traffic, options.window_seconds, options.slow_link_mbit_s, options.seed

@@ -52,7 +52,7 @@ def run_round(
     connection: Connection, client: Client, profile: MemberProfile, workload: Workload, directory: Path
 ) -> None:
     round_number = connection.recv()
-    update = workload.create_update(profile, round_number)
+    update = workload.create_update(profile, round_number, client)
     hash_start_time = time.monotonic()
     update.describe()
     hash_seconds = time.monotonic() - hash_start_time

@@ -39,7 +39,7 @@ def compute_offline_digest(
     from fedmerge.merge.api import merge_updates  # Keeps Numba out of the member processes.
 
     manifest = result.version.manifest
-    updates = [workload.create_update(profile, manifest.round) for profile in profiles]
+    updates = [workload.create_update(profile, manifest.round, operator) for profile in profiles]
     with tempfile.TemporaryDirectory() as directory:
         base_path = None
         if manifest.base_version is not None:

@@ -4,6 +4,7 @@
 noise that an update was sent with, so that a repeated call sends the same bytes, and never the original.
 """
 
+import json
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -24,6 +25,7 @@ from fedmerge.client.files import translate_state_errors
 from fedmerge.client.transport import logger
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.catalog import RowNames, find_rows
+from fedmerge.formats.changes import decode_tensor, pad_rows
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.files import create_directory, replace_file
 from fedmerge.formats.manifest import Manifest
@@ -38,6 +40,8 @@ if TYPE_CHECKING:
 
 _MAX_SKETCH_COUNT = 16
 _SKETCH_PREFIX = "sketch/"
+_QUANTIZED_FIELD = "quantized_names"
+"""These tensors' sketches lack the base that decodes them."""
 
 
 class Blinding(StoredRecord):
@@ -63,6 +67,13 @@ def list_replaced_manifests(chain: Sequence[Manifest]) -> list[Manifest | None]:
     return [manifest for merge_depth, manifest in merges if merge_depth == depth + 1]
 
 
+def _sketch_tensor(
+    name: str, array: Array, class_names: RowNames | None, class_tensor_names: tuple[str, ...]
+) -> Sketches:
+    is_named = name in class_tensor_names
+    return sketch_tensors(ModelArrays({name: array}, class_names if is_named else None, class_tensor_names))
+
+
 class RepeatedChanges:
     def __init__(self, client: "BaseClient") -> None:
         self._client = client
@@ -75,10 +86,16 @@ class RepeatedChanges:
         """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
         path = self._get_path(update.digest, ".sketch")
         with np.errstate(all="ignore"):  # An exploded update can overflow.
-            sketches = sketch_tensors(ModelArrays(update.tensors, update.class_names, class_tensor_names))
+            sketches = dict(
+                sketch_tensors(ModelArrays(update.tensors, update.class_names, class_tensor_names))
+            )
+            for name in update.quantized_names:  # Without the base, the call needs no download.
+                change = decode_tensor(update.arrays, name, None)
+                sketches |= _sketch_tensor(name, change, update.class_names, class_tensor_names)
         arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
         arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
         metadata = {"base_version": str(update.base_version), "base_digest": update.base_digest or ""}
+        metadata[_QUANTIZED_FIELD] = json.dumps(sorted(update.quantized_names))
         create_directory(path.parent)
         with replace_file(path, 0o600) as file:
             file.writelines(serialize_tensors(arrays, metadata))
@@ -95,7 +112,8 @@ class RepeatedChanges:
         """Return ``update`` as it was last sent."""
         if (blinding := self.read_blinding(update.digest)) is None:
             return update
-        base = self._read_base(update.base_version, update.base_digest, update.class_names)
+        published = self._read_base(update.base_version, update.base_digest)
+        base, update = self._select_classes(published, update.class_names), update.decode_changes(published)
         return blind_update(self._client.get_spec(), update, base, blinding.variances, blinding.salt)
 
     @np.errstate(all="ignore")
@@ -104,8 +122,9 @@ class RepeatedChanges:
         replaced, spec = list_replaced_manifests(chain), self._client.get_spec()
         if not replaced or (update.base_version == 0 and chain[0].version > 0):
             return update  # After an independent start, it has no base and so no known change.
-        base = self._read_base(update.base_version, update.base_digest, update.class_names)
-        model = ModelArrays(update.tensors, update.class_names, spec.class_tensor_names)
+        published = self._read_base(update.base_version, update.base_digest)
+        base, decoded = self._select_classes(published, update.class_names), update.decode_changes(published)
+        model = ModelArrays(decoded.tensors, update.class_names, spec.class_tensor_names)
         change = self._subtract_base(sketch_tensors(model), base)
         quorum = self._client.get_status().quorum
         input_count = min(len(manifest.inputs) if manifest else quorum for manifest in replaced)
@@ -124,7 +143,7 @@ class RepeatedChanges:
             "Training with a new seed avoids most of it.",
             len(variances),
         )
-        blinded = blind_update(spec, update, base, variances, chain[-1].version)
+        blinded = blind_update(spec, decoded, base, variances, chain[-1].version)
         record = Blinding(variances=dict(variances), salt=chain[-1].version, digest=blinded.digest)
         with translate_state_errors():
             create_directory((path := self._get_path(update.digest, ".json")).parent)
@@ -165,21 +184,26 @@ class RepeatedChanges:
         """Return the sketches of an earlier change, with a row for each of ``class_names``."""
         own_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None
         sketches = {key.removeprefix(_SKETCH_PREFIX): a for key, a in file.items() if key != CLASS_NAMES_KEY}
-        base = self._read_base(
-            int(file.metadata["base_version"]), file.metadata.get("base_digest"), own_names
-        )
-        change = self._subtract_base(sketches, base)
+        base = self._read_base(int(file.metadata["base_version"]), file.metadata.get("base_digest"))
+        class_tensor_names = self._client.get_spec().class_tensor_names if own_names else ()
+        for name in json.loads(file.metadata.get(_QUANTIZED_FIELD, "[]")):
+            array = pad_rows(base[name], len(sketches[ROWS_PREFIX + name]))
+            for key, sketch in _sketch_tensor(name, array, own_names, class_tensor_names).items():
+                sketches[key] = sketches[key] + sketch
+        change = self._subtract_base(sketches, self._select_classes(base, own_names))
         if class_names and own_names:
             rows = np.array(find_rows(class_names, own_names))
             for key in change.keys() & {ROWS_PREFIX + n for n in self._client.get_spec().class_tensor_names}:
                 change[key] = np.where(rows[:, None] >= 0, change[key][rows], 0)
         return change
 
-    def _read_base(self, version: int, digest: str | None, class_names: RowNames | None) -> ModelArrays:
+    def _read_base(self, version: int, digest: str | None) -> ModelArrays:
         """A restore can lose ``version`` and publish its model again, so ``digest`` identifies it."""
         numbers = (item.version for item in self._client.list_versions() if item.model_digest == digest)
         version = max(numbers, default=version)
-        model = ModelArrays.load(self._client.download_model(version))
+        return ModelArrays.load(self._client.download_model(version))
+
+    def _select_classes(self, model: ModelArrays, class_names: RowNames | None) -> ModelArrays:
         if class_names is None:
             return ModelArrays(dict(model))
         return model.apply_catalog(self._client.get_spec()).select_classes(class_names)

@@ -11,6 +11,7 @@ DtypeName = Literal["F64", "F32", "F16", "BF16", "I64", "I32", "I16", "I8", "U8"
 
 MAX_TENSOR_COUNT = 4096
 WEIGHT_PREFIX = "weight/"
+CODES_PREFIX = "change_codes/"
 """Precedes the name of a model's tensor in its key in an update."""
 
 FLOAT_DTYPES: tuple[DtypeName, ...] = ("F64", "F32", "F16", "BF16")

@@ -8,7 +8,7 @@ from pathlib import Path
 import safetensors
 
 from fedmerge.errors import ConflictError, InvalidInputError
-from fedmerge.formats.entries import WEIGHT_PREFIX
+from fedmerge.formats.entries import CODES_PREFIX, WEIGHT_PREFIX
 from fedmerge.formats.files import create_directory
 
 # Matches lines instead of parsing the file, so that damaged credentials are protected too.
@@ -51,7 +51,7 @@ def _is_update_file(path: str | os.PathLike[str]) -> bool:
             keys, metadata = file.keys(), file.metadata() or {}
     except safetensors.SafetensorError:
         return False
-    return "sample_count" in metadata and any(key.startswith(WEIGHT_PREFIX) for key in keys)
+    return "sample_count" in metadata and any(key.startswith((WEIGHT_PREFIX, CODES_PREFIX)) for key in keys)
 
 
 def prepare_output_path(

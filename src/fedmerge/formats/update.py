@@ -18,6 +18,7 @@ from fedmerge.formats.catalog import (
     encode_class_names,
     parse_class_names,
 )
+from fedmerge.formats.changes import decode_tensor, encode_changes
 from fedmerge.formats.digest import (
     BLOCK_BYTES,
     TensorDescriptor,
@@ -41,10 +42,14 @@ from fedmerge.formats.tensor_file import (
 )
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
+    CODES_PREFIX,
     FISHER_PREFIX,
+    MODEL_PREFIXES,
+    SCALES_PREFIX,
     WEIGHT_PREFIX,
     detect_importance,
     find_omitted_names,
+    find_quantized_names,
     require_class_names,
     validate_descriptor,
 )
@@ -112,7 +117,7 @@ class Update:
         """Memory-map a saved update. Error messages call the file ``source``, by default its path."""
         source = source or os.fspath(path)
         metadata, arrays = read_tensor_file(path, source, MAX_UPDATE_HEADER_BYTES)
-        if not any(key.startswith(WEIGHT_PREFIX) for key in arrays):
+        if not any(key.startswith(MODEL_PREFIXES) for key in arrays):
             raise InvalidInputError(
                 "not_an_update",
                 f"{source} is a plain checkpoint: it has no weight/ tensor. {CREATE_UPDATE_HINT}",
@@ -144,7 +149,7 @@ class Update:
 
     @property
     def tensors(self) -> dict[str, Array]:
-        """The model's own tensors, by name, without ``omitted_names``."""
+        """The model's own tensors, by name, without ``omitted_names`` and ``quantized_names``."""
         return {
             key.removeprefix(WEIGHT_PREFIX): array
             for key, array in self.arrays.items()
@@ -156,12 +161,50 @@ class Update:
         """The names of the tensors that are those of the base, and that the update does not hold."""
         return find_omitted_names(self.arrays)
 
+    @property
+    def quantized_names(self) -> frozenset[str]:
+        """The names of the tensors that the update holds as 8-bit changes from the base."""
+        return find_quantized_names(self.arrays)
+
     def resolve_tensors(self, base_tensors: Mapping[str, Array]) -> dict[str, Array]:
-        """Return the whole model: ``tensors``, and the omitted ones from ``base_tensors``."""
-        return self.tensors | {name: base_tensors[name] for name in self.omitted_names}
+        """Return the whole model: ``tensors``, and the others from ``base_tensors``, the published base."""
+        tensors = self.decode_changes(base_tensors).tensors
+        return tensors | {name: base_tensors[name] for name in self.omitted_names}
+
+    def quantize_changes(self, spec: ModelSpec, base_model: str | os.PathLike[str]) -> Self:
+        """Return this update with its large matrices as 8-bit changes from the file ``base_model``."""
+        digest = self._check_base_file(spec, base_model)
+        return self.encode_changes(spec, ModelArrays.load(base_model), digest)
+
+    def encode_changes(self, spec: ModelSpec, base_tensors: Mapping[str, Array], base_digest: str) -> Self:
+        """Like ``quantize_changes``, for ``base_tensors`` that are known to be the model ``base_digest``."""
+        changes = encode_changes(spec, self.tensors, base_tensors)
+        keys = {WEIGHT_PREFIX + name for name in find_quantized_names(changes)}
+        return self._replace_arrays(keys, changes, base_digest)
+
+    def decode_changes(self, base_tensors: Mapping[str, Array]) -> Self:
+        """Return the update with the weights that a merge decodes from ``base_tensors``."""
+        names = self.quantized_names
+        weights = {WEIGHT_PREFIX + n: decode_tensor(self.arrays, n, base_tensors[n]) for n in names}
+        keys = {prefix + name for prefix in (CODES_PREFIX, SCALES_PREFIX) for name in names}
+        return self._replace_arrays(keys, weights, self.base_digest)
+
+    def _replace_arrays(self, keys: set[str], arrays: Mapping[str, Array], base_digest: str | None) -> Self:
+        if not keys:
+            return self
+        kept = {key: array for key, array in self.arrays.items() if key not in keys}
+        version = None if self.is_base_omitted else self.base_version
+        return type(self)({**kept, **arrays}, self.sample_count, version, base_digest)
 
     def omit_unchanged_tensors(self, spec: ModelSpec, base_model: str | os.PathLike[str]) -> Self:
         """Return this update without what is bit-identical in ``base_model``, the file of its base."""
+        digest = self._check_base_file(spec, base_model)
+        names = find_omissible_names(spec, self.tensors, ModelArrays.load(base_model))
+        version = None if self.is_base_omitted else self.base_version
+        return type(self)(omit_tensors(spec, self.arrays, names), self.sample_count, version, digest)
+
+    def _check_base_file(self, spec: ModelSpec, base_model: str | os.PathLike[str]) -> str:
+        """Validate the update, and return the digest of ``base_model``."""
         self.validate(spec)
         digest = compute_file_digest(base_model)
         if self.base_digest not in (None, digest):
@@ -169,9 +212,7 @@ class Update:
                 "wrong_base_model",
                 f"{base_model} has the digest {digest}; base_digest is {self.base_digest}.",
             )
-        names = find_omissible_names(spec, self.tensors, ModelArrays.load(base_model))
-        version = None if self.is_base_omitted else self.base_version
-        return type(self)(omit_tensors(spec, self.arrays, names), self.sample_count, version, digest)
+        return digest
 
     @property
     def class_names(self) -> RowNames | None:
@@ -231,7 +272,9 @@ def validate_row_names(spec: ModelSpec, array: Array, descriptor: UpdateDescript
     hint = "The operator adds classes with `fedmerge catalog add`."
     check_known_classes(names, spec.class_names or (), "The catalog", hint)
     tensor_names = spec.class_tensor_names
-    weight = descriptor.tensors_by_key.get(WEIGHT_PREFIX + tensor_names[0])
+    weight = next(
+        filter(None, (descriptor.tensors_by_key.get(p + tensor_names[0]) for p in MODEL_PREFIXES)), None
+    )
     if weight is not None and tensor_names.count_classes(tensor_names[0], weight.shape) != len(names):
         raise InvalidInputError(
             "invalid_class_names",

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import MAX_CATALOG_BYTES
 from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.entries import CODES_PREFIX as CODES_PREFIX
 from fedmerge.formats.entries import FLOAT_DTYPES, DtypeName, TensorEntry
 from fedmerge.formats.entries import WEIGHT_PREFIX as WEIGHT_PREFIX
 from fedmerge.formats.reference import FEATURES_KEY_PATTERN, count_batches
@@ -14,6 +15,13 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import LayerSpec, ModelSpec
 
 OMITTED_PREFIX = "omitted/"
+SCALES_PREFIX = "change_scales/"
+"""With the tensor of ``CODES_PREFIX``, it replaces a weight by its quantised change from the base."""
+MODEL_PREFIXES = (WEIGHT_PREFIX, CODES_PREFIX)
+SCALE_BLOCK_LENGTH = 64
+MAX_SCALE = 2.0**64
+"""It keeps every decoded value finite."""
+MIN_QUANTIZED_ELEMENT_COUNT = 2**14
 UNBLINDED_PREFIX = "unblinded/"
 """A backbone tensor before its blinding noise. It only serves to measure the member's features."""
 FISHER_PREFIX = "fisher/"
@@ -128,6 +136,47 @@ def get_base_gradient_key(layer_name: str) -> str:
 def find_omitted_names(keys: Iterable[str]) -> frozenset[str]:
     """Return the names of the tensors that an update with ``keys`` takes from its base."""
     return frozenset(key.removeprefix(OMITTED_PREFIX) for key in keys if key.startswith(OMITTED_PREFIX))
+
+
+def find_quantized_names(keys: Iterable[str]) -> frozenset[str]:
+    """Return the names of the tensors that an update with ``keys`` holds as changes from its base."""
+    return frozenset(key.removeprefix(CODES_PREFIX) for key in keys if key.startswith(CODES_PREFIX))
+
+
+def depends_on_base(keys: Iterable[str]) -> bool:
+    """Return whether an update with ``keys`` is a model only together with its base."""
+    return any(key.startswith((OMITTED_PREFIX, CODES_PREFIX)) for key in keys)
+
+
+def list_quantizable_names(spec: ModelSpec) -> frozenset[str]:
+    """Return the large float32 matrices, except tied ones and those with the classes on a later axis."""
+    tied_names, class_names = {tensor.tied_to for tensor in spec.tensors}, spec.class_tensor_names
+    return frozenset(
+        tensor.name
+        for tensor in spec.tensors
+        if tensor.has_importance
+        and tensor.dtype == "F32"
+        and len(tensor.shape) > 1
+        and tensor.element_count >= MIN_QUANTIZED_ELEMENT_COUNT
+        and not (tensor.tied_to or tensor.name in tied_names)
+        and not (tensor.name in class_names and class_names.get_axis(tensor.name))
+    )
+
+
+def _replace_changes(spec: ModelSpec, entries: Sequence[TensorEntry]) -> Sequence[TensorEntry]:
+    """Return ``entries`` with that of a weight for each pair of codes and scales, which must be valid."""
+    by_key = {entry.key: entry for entry in entries}
+    if not (names := find_quantized_names(by_key) & list_quantizable_names(spec)):
+        return entries
+    expected, weights = {}, []
+    for name in sorted(names):
+        shape = by_key[CODES_PREFIX + name].shape
+        scale_shape = (*shape[:1], -(-math.prod(shape[1:]) // SCALE_BLOCK_LENGTH))
+        expected[CODES_PREFIX + name] = ExpectedTensor(shape, ("I8",))
+        expected[SCALES_PREFIX + name] = ExpectedTensor(scale_shape, ("BF16",))
+        weights.append(TensorEntry(key=WEIGHT_PREFIX + name, dtype="F32", shape=shape))
+    _compare_entries("update", expected, [entry for entry in entries if entry.key in expected])
+    return [*(entry for entry in entries if entry.key not in expected), *weights]
 
 
 def list_weighted_names(spec: ModelSpec, layer: LayerSpec) -> list[str]:
@@ -249,6 +298,7 @@ def validate_entries(spec: ModelSpec, importance: ImportanceKind, entries: Seque
     if names_entry := next((entry for entry in entries if entry.key == CLASS_NAMES_KEY), None):
         _validate_class_names_entry(spec, names_entry)
         entries = [entry for entry in entries if entry is not names_entry]
+    entries = _replace_changes(spec, entries)
     spec = fit_classifier(spec, entries, WEIGHT_PREFIX)
     keys = {entry.key for entry in entries}
     expected = _apply_omissions(spec, list_expected_tensors(spec, importance), find_omitted_names(keys))
@@ -355,12 +405,13 @@ def validate_descriptor(spec: ModelSpec, importance: ImportanceKind, descriptor:
     """Apply every check that needs no tensor values."""
     validate_entries(spec, importance, descriptor.tensors)
     tensors = descriptor.tensors_by_key
-    if find_omitted_names(tensors):
+    if depends_on_base(tensors):
         if descriptor.base_digest is None:
             raise InvalidInputError(
-                "missing_base_model", "The update omits tensors, but has no base_digest to name their model."
+                "missing_base_model",
+                "The update omits tensors or holds changes, but has no base_digest to name its base.",
             )
-        if not any(key.startswith(WEIGHT_PREFIX) and tensor.byte_count for key, tensor in tensors.items()):
+        if not any(key.startswith(MODEL_PREFIXES) and tensor.byte_count for key, tensor in tensors.items()):
             raise InvalidInputError("missing_tensor", "The update omits every tensor; expected at least one.")
     for tensor in spec.tensors:
         if tensor.tied_to is not None:

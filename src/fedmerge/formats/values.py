@@ -14,6 +14,8 @@ from fedmerge.formats.update_schema import (
     CLASS_MEANS_KEY,
     CLASS_STATISTIC_KEYS,
     FEATURE_MAP_KEYS,
+    MAX_SCALE,
+    SCALES_PREFIX,
     WEIGHT_PREFIX,
     is_nonnegative_statistic,
     validate_model_entries,
@@ -22,6 +24,7 @@ from fedmerge.formats.update_schema import (
 # Bounds temporary arrays. With shorter slices, parallel validation spends its time waiting for the GIL.
 _SLICE_LENGTH = 2**22
 _BFLOAT16_INFINITY_BITS = 0x7F80
+_MAX_SCALE_BITS = int(np.float32(MAX_SCALE).view(np.uint32)) >> 16
 
 
 def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
@@ -47,6 +50,8 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
         )
     if dtype not in FLOAT_DTYPES:
         return 0.0
+    if key.startswith(SCALES_PREFIX) and array.view(np.uint16).max(initial=0) > _MAX_SCALE_BITS:
+        raise InvalidInputError("invalid_file", f"Tensor {key!r} must hold scales from 0 to {MAX_SCALE:g}.")
     is_weight = key.startswith(WEIGHT_PREFIX)
     role = spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)].role if is_weight else None
     is_nonnegative = role == "running_var" if is_weight else is_nonnegative_statistic(key)

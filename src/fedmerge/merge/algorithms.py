@@ -3,18 +3,20 @@
 Only the newest entry may change, until a release ships it. Its code then moves to ``released``.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from typing import Any
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.update_schema import find_omitted_names, find_quantized_names
 from fedmerge.merge import algorithm_4
 from fedmerge.merge.classifier.heads import build_with_linear_head, drop_unused_statistics
 from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
 from fedmerge.merge.memory import MemoryEstimate, estimate_guarded_merge
+from fedmerge.merge.quantized_inputs import decode_quantized_inputs
 from fedmerge.merge.released import builder as released_builder
 from fedmerge.merge.released import memory as released_memory
 from fedmerge.merge.released.algorithm_3 import Algorithm3Rules
@@ -29,6 +31,7 @@ class Algorithm:
     ``age`` above 0. Without them, a plan must leave both fields and ``base_index`` at their defaults.
     ``blinds_repeated_merges`` permits a ``noise_variance``, and ``retires_classes`` retired classes.
     ``accepts_reduced_updates`` permits inputs that omit tensors, and ``scores_models`` scored models.
+    ``accepts_quantized_updates`` permits inputs that hold changes.
     Without ``sorts_by_order_digest``, ``InputSummary.order_digest`` is empty.
     """
 
@@ -40,12 +43,19 @@ class Algorithm:
     blinds_repeated_merges: bool = False
     retires_classes: bool = False
     accepts_reduced_updates: bool = False
+    accepts_quantized_updates: bool = False
     scores_models: bool = False
     sorts_by_order_digest: bool = False
 
     @property
     def parameters(self) -> Any:
         return self.rules.parameters
+
+    def accepts_keys(self, keys: Collection[str]) -> bool:
+        """Return whether the algorithm reads an update with ``keys``, which may depend on its base."""
+        return (self.accepts_reduced_updates or not find_omitted_names(keys)) and (
+            self.accepts_quantized_updates or not find_quantized_names(keys)
+        )
 
     def estimate_memory(
         self, spec: ModelSpec, importance: ImportanceKind, input_count: int
@@ -74,6 +84,7 @@ ALGORITHMS = {
             MergeRules(),
             algorithm_4.build_graph,
             accepts_old_bases=True,
+            accepts_quantized_updates=True,
             scores_models=True,
             sorts_by_order_digest=True,
             retires_classes=True,
@@ -103,4 +114,4 @@ def build_task_graph(plan: MergePlan, parameters: Any = None) -> TaskGraph:
     graph = build_with_linear_head(
         drop_unused_statistics(plan), lambda item: algorithm.build_graph(item, rules)
     )
-    return fuse_tiny_tasks(plan.spec, graph)
+    return fuse_tiny_tasks(plan.spec, decode_quantized_inputs(plan, graph))

@@ -66,6 +66,7 @@ class MergePlan:
     """``inputs`` is in canonical order: by sample count, descending, then by digest.
 
     ``retirement_masks`` marks the retired rows of each base model that has any, by input index.
+    ``base_class_counts`` has the classifier's row count of each base model, by input index.
     ``noise_variance`` is that of the merge request, for algorithm 3. ``scored_indices`` are negative
     input indices of further models, whose objectives the summary reports. They affect no other result.
     """
@@ -80,6 +81,7 @@ class MergePlan:
     scored_indices: tuple[int, ...] = ()
     reference_inputs: ReferenceInputs | None = None
     base_version: int = 0
+    base_class_counts: Mapping[int, int] = field(default_factory=dict, compare=False)
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

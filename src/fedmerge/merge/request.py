@@ -10,7 +10,7 @@ from fedmerge.formats.digest import UpdateDescriptor, compute_chunk_digest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, WEIGHT_PREFIX, find_omitted_names
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, WEIGHT_PREFIX, depends_on_base
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.graph import BASE_INDEX, InputSummary, MergePlan, get_canonical_sort_key
 
@@ -43,9 +43,11 @@ def create_plan(
     each base model or its spec, by input index.
     """
     algorithm = get_algorithm(request.algorithm_version)
-    if any(map(find_omitted_names, {summary.keys for summary in summaries})):
-        if not algorithm.accepts_reduced_updates:
-            message = f"algorithm_version {algorithm.version} takes no update that omits tensors."
+    for keys in filter(depends_on_base, {summary.keys for summary in summaries}):
+        if not algorithm.accepts_keys(keys):
+            message = (
+                f"algorithm_version {algorithm.version} takes no update that omits tensors or holds changes."
+            )
             raise InvalidInputError("invalid_argument", message)
         if request.base is None:
             message = "An update omits the tensors of its base. Pass that model as base_model (--base-model)."
@@ -77,5 +79,10 @@ def create_plan(
         request.noise_variance,
         reference_inputs=request.reference_inputs,
         base_version=request.base.version if request.base else 0,
+        base_class_counts={
+            index: item.class_count if isinstance(item, ModelSpec) else len(item[name])
+            for index, item in base_catalogs.items()
+            for name in spec.class_tensor_names[:1]
+        },
     )
     return plan, order

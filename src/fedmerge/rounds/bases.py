@@ -3,7 +3,7 @@
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.schema import StoredRecord
-from fedmerge.formats.update_schema import find_omitted_names
+from fedmerge.formats.update_schema import depends_on_base
 from fedmerge.metadata.keys import Key
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
@@ -41,10 +41,10 @@ async def identify_base(
     expected_digest = await _read_model_digest(reader, federation, number)
     # Base 0 of a federation without an initial model is the member's own start.
     if federation.latest_version is None or expected_digest is None:
-        if find_omitted_names(descriptor.tensors_by_key):
+        if depends_on_base(descriptor.tensors_by_key):
             raise UploadRejectedError(
                 "wrong_base_digest",
-                f"The update omits the tensors of version {number}, which has no model. Send a full update.",
+                f"The update needs the tensors of version {number}, which has no model. Send a full update.",
             )
     elif descriptor.base_digest != expected_digest:
         raise UploadRejectedError(

@@ -11,7 +11,7 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import ChunkLayout, plan_chunks
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, CODES_PREFIX, FEATURE_MAP_KEYS, WEIGHT_PREFIX
 from fedmerge.formats.values import validate_values
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.placement import LayerSpan, compute_position, compute_spans
@@ -117,5 +117,6 @@ def _find_separate_weight(spec: ModelSpec, descriptor: UpdateDescriptor) -> str 
     """
     if spec.classifier is None or FEATURE_MAP_KEYS.slopes not in descriptor.tensors_by_key:
         return None
-    weight = descriptor.tensors_by_key[WEIGHT_PREFIX + spec.class_tensor_names[0]]
+    name, tensors = spec.class_tensor_names[0], descriptor.tensors_by_key
+    weight = tensors.get(CODES_PREFIX + name) or tensors[WEIGHT_PREFIX + name]
     return weight.key if len(weight.block_digests) > 1 else None

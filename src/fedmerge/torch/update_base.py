@@ -7,10 +7,12 @@ from typing import Protocol
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.omission import find_omissible_names
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import compute_model_digest
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update import Update
+from fedmerge.formats.update_schema import WEIGHT_PREFIX, list_quantizable_names
 from fedmerge.torch.model.state import ModelSource, read_model_source
 
 
@@ -21,6 +23,25 @@ class NumberedVersion(Protocol):
     def number(self) -> int: ...
 
 
+def _read_published_base(
+    base_version: NumberedVersion | int | None, base_model: ModelSource | None, base_digest: str | None
+) -> ModelArrays | None:
+    """Return ``base_model`` only if it is the published model from which the merge will read tensors.
+
+    The number 0 also stands for a member's own start, which no cluster has.
+    """
+    is_published = hasattr(base_version, "number") or bool(base_version)
+    if base_model is None or base_digest is None or not is_published:
+        return None
+    published = read_model_source(base_model)
+    digest = (
+        compute_model_digest(published)
+        if isinstance(base_model, Mapping)
+        else compute_file_digest(base_model)
+    )
+    return published if digest == base_digest else None
+
+
 def select_omitted_names(
     base_version: NumberedVersion | int | None,
     base_model: ModelSource | None,
@@ -28,22 +49,24 @@ def select_omitted_names(
     weights: Mapping[str, Array],
     layout: ModelSpec,
 ) -> frozenset[str]:
-    """Omit tensors only if ``base_model`` is the published model from which the merge will read them.
-
-    The number 0 also stands for a member's own start, which no cluster has.
-    """
-    is_published = hasattr(base_version, "number") or bool(base_version)
-    if base_model is None or base_digest is None or not is_published:
+    if base_model is None or not (
+        names := find_omissible_names(layout, weights, read_model_source(base_model))
+    ):
         return frozenset()
-    published = read_model_source(base_model)
-    if not (names := find_omissible_names(layout, weights, published)):
-        return names
-    digest = (
-        compute_model_digest(published)
-        if isinstance(base_model, Mapping)
-        else compute_file_digest(base_model)
-    )
-    return names if digest == base_digest else frozenset()
+    return names if _read_published_base(base_version, base_model, base_digest) else frozenset()
+
+
+def quantize_update(
+    update: Update,
+    spec: ModelSpec,
+    base_version: NumberedVersion | int | None,
+    base_model: ModelSource | None,
+) -> Update:
+    """Return ``update`` with 8-bit changes, as far as ``base_model`` permits that."""
+    if list_quantizable_names(spec).isdisjoint(update.tensors):
+        return update
+    published = _read_published_base(base_version, base_model, update.base_digest)
+    return update.encode_changes(spec, published, str(update.base_digest)) if published else update
 
 
 def find_base_digest(

@@ -24,7 +24,7 @@ from fedmerge.formats.tensor_file import MAX_UPDATE_HEADER_BYTES
 from fedmerge.formats.update import Update, validate_row_names
 from fedmerge.formats.update_schema import (
     CLASS_NAMES_KEY,
-    find_omitted_names,
+    depends_on_base,
     require_class_names,
     validate_descriptor,
 )
@@ -220,12 +220,12 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
     await run_paced_computation(
         partial(validate_descriptor, spec, federation.settings.importance, descriptor)
     )
-    if find_omitted_names(descriptor.tensors_by_key):
+    if depends_on_base(descriptor.tensors_by_key):
         version = select_algorithm_version(call.node.membership.list_nodes())
-        if not get_algorithm(version).accepts_reduced_updates:
+        if not get_algorithm(version).accepts_keys(descriptor.tensors_by_key):
             raise ConflictError(
                 "unsupported_algorithm_version",
-                f"The update omits tensors, but a node implements only algorithm_version {version}. "
+                f"The update omits tensors or holds changes, but a node has algorithm_version {version}. "
                 "Send it again once the operator has upgraded every node.",
             )
     if (rank_factor := compute_rank_factor(descriptor.entries)) > 1:

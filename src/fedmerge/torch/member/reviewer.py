@@ -79,7 +79,7 @@ class VersionReviewer:
             own_score = self._create_scorer(spec).score_baseline(self.baseline).score
         elif own_update and is_merged and own_update.base_version == 0:  # A later base has others' training.
             tensors = own_update.tensors
-            if own_update.omitted_names:
+            if own_update.omitted_names or own_update.quantized_names:
                 base_path = self.client.download_model(own_update.base_version)
                 tensors = own_update.resolve_tensors(ModelArrays.load(base_path))
             own = score_model(ModelArrays(tensors, own_update.class_names, spec.class_tensor_names))

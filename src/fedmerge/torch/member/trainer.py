@@ -48,7 +48,7 @@ from fedmerge.torch.model.state import (
     unwrap_model,
 )
 from fedmerge.torch.recipe import Recipe, compute_log_prior, compute_loss, extrapolate_model, select_margin
-from fedmerge.torch.update_base import NumberedVersion
+from fedmerge.torch.update_base import NumberedVersion, quantize_update
 from fedmerge.torch.updates import create_update
 
 _ABSENT_LOG_PRIOR = -1e4
@@ -295,13 +295,16 @@ class RoundTrainer:
         loader: Iterable[Any] | None = None,
         scales_logits: bool | None = None,
         /,
+        *,
+        quantize_changes: bool = True,
         **update_options: Any,
     ) -> Update:
         """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options.
 
         With ``newer``, the update holds the member's change moved onto that version. The model is unchanged.
         ``loader`` replaces the training loader as the source of the update's samples. ``scales_logits`` tells
-        whether the training used ``compute_loss``; by default, whether this object's was called.
+        whether the training used ``compute_loss``; by default, whether this object's was called. Without
+        ``quantize_changes``, the update holds its exact weights.
         """
         current = self._get_round("finish_round")
         start, schedule = current.start, current.schedule
@@ -337,7 +340,9 @@ class RoundTrainer:
                 spec=start.spec,
                 **options,
             )
-        state = DriftState()
+        state, weights = DriftState(), weights or (update.resolve_tensors(base) if base else {})
+        if quantize_changes:
+            update = quantize_update(update, start.spec, version, model)
         if start.model is not None and schedule.rate_sums:
             arrays = update.arrays | {DRIFT_CORRECTED_KEY: np.array(True)}
             if current.class_counts is not None if scales_logits is None else scales_logits:
@@ -347,7 +352,7 @@ class RoundTrainer:
                 mean_rate = max(schedule.rate_sums.values()) / max(schedule.step_count, 1)
                 arrays[LEARNING_RATE_KEY] = np.array(mean_rate, np.float32)
             update = Update(arrays, update.sample_count, update.base_version, update.base_digest)
-            weights, pending = weights or update.resolve_tensors(base), {}
+            pending = {}
             for name in schedule.rate_sums if self.loss_function is None else ():
                 pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
                 if fraction := schedule.get_applied_fraction(name):

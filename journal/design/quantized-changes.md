@@ -1,0 +1,27 @@
+# Changes in 8 bits instead of weights
+
+**Problem.** In a round of 30 ViT members, uploads took 45 s of 96 and downloads 29 s, both bound by bytes.
+
+| Codec, in a throwaway prototype on a fine-tuned ViT | Size | Error of the merged change |
+| --- | --- | --- |
+| Lossless: difference, byte planes, zstd | 0.64 to 0.71 | 0 |
+| **8 bits, a scale per 64 values** | 0.26 | 0.2 to 0.4% |
+| 4 bits | 0.13 | 3 to 8% |
+
+## The codec
+
+- **Scales are bfloat16**, so a code times its scale is exact in float32. A fused multiply-add then gives the same bits as two operations.
+- **The product is subtracted.** Adding 0 would turn a base's -0.0 into 0.0, and an unchanged row must keep its bits.
+- **Blocks end with their row**, so a task decodes any rows, and a row that one member changed stays recognisable as such.
+- **Rows pair by index, not by class name**, and rows beyond the base's have the base 0. Every update of valid shapes then decodes, whatever the
+  catalog did, and no node reads a base to validate one.
+- **A change above half of the tensor's norm stays whole.** That covers reordered units and rows, so no member has to declare them.
+- Tensors below 16,384 elements, 16-bit ones, tied ones and buffers stay whole. They save few bytes, or have few bits to spare.
+
+## The merge
+
+One view decodes for all tasks, so a merge of changes equals that of the decoded weights. Each task also reads the base, and keeps its last
+tensor, because it needs the same rows for every input. Retention already keeps the base of each accepted upload. If an old base is lost anyway,
+the change applies to the current one, which is rebasing with the step 1. Rejecting that input would lose more.
+
+A repeated change is decoded, blinded and sent whole. Its sketch omits the base, which is added only for a comparison.
