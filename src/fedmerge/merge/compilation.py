@@ -29,6 +29,7 @@ from fedmerge.merge.kernels.averaging import (
 from fedmerge.merge.kernels.float_gemm import multiply_matrices, multiply_matrix_stacks
 from fedmerge.merge.kernels.int16_gemm import multiply_packed, pack_left, pack_right
 from fedmerge.merge.kernels.matching import quantize_costs
+from fedmerge.merge.kernels.transcendentals import compute_erf, compute_exp
 from fedmerge.system import get_core_count, get_memory_limit
 
 _MEMORY_BYTES_PER_PROCESS = 2**30
@@ -46,7 +47,7 @@ def compile_kernels(dtype: DtypeName = "F32") -> None:
             _merge_random_updates(importance, 3, dtype)
         _compile_matrix_copies(dtype)
         _compile_int16_gemm(dtype)
-        _compile_matrix_stacks(dtype)
+        _compile_backbone_kernels(dtype)
 
 
 def _merge_random_updates(importance: ImportanceKind, update_count: int, dtype: DtypeName) -> None:
@@ -63,8 +64,9 @@ def _compile_float_gemm(dtype: DtypeName) -> None:
         multiply_matrices(np.ones((1, 1), float_type), np.ones((1, 1), float_type))
 
 
-def _compile_matrix_stacks(dtype: DtypeName) -> None:
+def _compile_backbone_kernels(dtype: DtypeName) -> None:
     multiply_matrix_stacks(*np.ones((2, 1, 1, 1), np.float32))
+    compute_erf(compute_exp(np.ones(1, np.float32)))
 
 
 def _compile_int16_gemm(dtype: DtypeName) -> None:
@@ -92,7 +94,7 @@ _HELPER_JOBS: dict[str, Callable[[DtypeName], None]] = {
     "assignment": _compile_assignment,
     "int16_gemm": _compile_int16_gemm,
     "matrix_copies": _compile_matrix_copies,
-    "matrix_stacks": _compile_matrix_stacks,
+    "backbone_kernels": _compile_backbone_kernels,
     "float_gemm": _compile_float_gemm,
 }
 

@@ -1,5 +1,6 @@
 """A measured merge has the same bits for any thread count and CPU type."""
 
+import hashlib
 import math
 from pathlib import Path
 
@@ -48,6 +49,13 @@ def test_thread_count_and_cpu_target_do_not_change_the_model(tmp_path):
 def test_transcendental_function_matches_the_standard_library(function, reference, values, tolerance):
     values = values.astype(np.float32)
     np.testing.assert_allclose(function(values), list(map(reference, values.tolist())), **tolerance)
+
+
+@pytest.mark.parametrize(("function", "expected"), [(compute_exp, "b67de03b62a6e1d4"), (compute_erf, "e951987868b49f52")])
+def test_transcendental_kernel_has_the_bits_of_unfused_float32_operations(function, expected):
+    """The digests are those of the same formulas in NumPy, on every 4,099th float32 that is not NaN."""
+    values = np.arange(0, 1 << 32, 4099).astype(np.uint32).view(np.float32)
+    assert hashlib.sha256(function(values[~np.isnan(values)])).hexdigest()[:16] == expected
 
 
 def test_transcendental_functions_have_their_limits():
