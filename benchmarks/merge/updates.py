@@ -4,6 +4,9 @@ The constants follow members trained by ``benchmarks.quality``: from a shared st
 members by 0.06 to 0.42 of their deviation; from independent starts they are uncorrelated apart from a
 low-rank part; the logarithm of the Fisher has a deviation of about 1.2 over rows, 0.9 over columns and 0.6
 within. No permutation is planted, since that would make the assignment easy.
+
+As after fine-tuning, the members' Kronecker factors overlap, and most of a change lies along the member's
+own factors. The solver's offset is then 4 to 12 times its limit, where a fine-tuned ViT has 1 to 10.
 """
 
 import math
@@ -26,6 +29,7 @@ from fedmerge.formats.update_schema import (
     MAX_RANK,
     OVERCONFIDENCE_KEY,
     STEP_COUNT_KEY,
+    get_kronecker_keys,
     list_expected_tensors,
 )
 from fedmerge.importance.class_statistics import CLASS_SAMPLE_COUNT, MIN_EXACT_SAMPLE_COUNT
@@ -37,7 +41,9 @@ DRIFT = 0.3
 LEARNED_RANK = 24
 FACTOR_RANK = 32
 DEAD_UNIT_FRACTION = 0.05
-STOCKED_CLASS_FRACTION = 0.5
+STOCKED_CLASS_FRACTIONS = (0.25, 0.75)
+SHARED_FACTOR_VARIANCE = 0.5
+FACTOR_CHANGE_VARIANCE = 0.7
 ACCURACY_GAIN = 0.25
 STEP_COUNT = 1000
 BASIS_MODEL_FRACTION = 0.01
@@ -86,12 +92,15 @@ def create_member_update(
             arrays[key] = _create_fisher(expected.shape, generator)
         elif key.startswith(KRONECKER_PREFIX) and key.endswith("_basis"):
             prefix, size = key.removesuffix("_basis"), expected.shape[1]
-            deviations = np.sqrt(_create_activity(size, 1.2 if prefix.endswith("output") else 0.9, generator))
-            basis = _create_low_rank_factor(FACTOR_RANK, size, generator) * deviations
-            arrays |= {key: basis, f"{prefix}_diagonal": np.square(deviations) / 4}
+            basis, diagonal = _create_factor(prefix, size, generator)
+            if start == "shared":
+                common = _create_factor(prefix, size, np.random.default_rng([seed, zlib.crc32(key.encode())]))
+                basis = _mix_arrays(common[0], basis, SHARED_FACTOR_VARIANCE)
+            arrays |= {key: basis, f"{prefix}_diagonal": diagonal}
         elif key.endswith("input_mean"):
             arrays[key] = generator.random(expected.shape, np.float32)
-    if start == "shared":
+    if start == "shared" and base_model is not None:
+        _move_changes_along_factors(spec, base_model, arrays, generator)
         arrays[DRIFT_CORRECTED_KEY] = np.array(True)
         arrays[STEP_COUNT_KEY] = np.array(STEP_COUNT, np.float32)
         if importance == "kronecker":
@@ -100,11 +109,38 @@ def create_member_update(
     return Update(arrays, round(2e6 * 10 ** generator.random()), base_version)
 
 
+def _create_factor(prefix: str, size: int, generator: np.random.Generator) -> tuple[Array, Array]:
+    """Return the basis and the diagonal of the Kronecker factor ``prefix``."""
+    deviations = np.sqrt(_create_activity(size, 1.2 if prefix.endswith("output") else 0.9, generator))
+    return _create_low_rank_factor(FACTOR_RANK, size, generator) * deviations, np.square(deviations) / 4
+
+
+def _mix_arrays(first: Array, second: Array, first_variance: float) -> Array:
+    return math.sqrt(first_variance) * first + math.sqrt(1 - first_variance) * second
+
+
+def _move_changes_along_factors(
+    spec: ModelSpec, base_model: dict[str, Array], arrays: dict[str, Array], generator: np.random.Generator
+) -> None:
+    """Replace a part of each change by Uᵀ C V, with the bases U and V and a random C, at the same norm."""
+    for layer in spec.layers:
+        keys, weight_key = get_kronecker_keys(layer.name), f"weight/{layer.weight}"
+        if keys.input_basis not in arrays:
+            continue
+        base = base_model[str(layer.weight)].astype(np.float32, copy=False)
+        core = generator.standard_normal((FACTOR_RANK, FACTOR_RANK), np.float32)
+        learned = (arrays[keys.output_basis].T @ core @ arrays[keys.input_basis]).reshape(base.shape)
+        change = arrays[weight_key] - base
+        learned *= np.linalg.norm(change) / (np.linalg.norm(learned) or 1)
+        weights = base + _mix_arrays(learned, change, FACTOR_CHANGE_VARIANCE)
+        arrays[weight_key] = weights.astype(arrays[weight_key].dtype, copy=False)
+
+
 def _create_class_statistics(
     class_count: int, feature_count: int, rank: int, seed: int, generator: np.random.Generator
 ) -> dict[str, Array]:
     """A member stocks a random subset of the classes, and has few samples of many of them."""
-    stocked_count = math.ceil(STOCKED_CLASS_FRACTION * class_count)
+    stocked_count = math.ceil(generator.uniform(*STOCKED_CLASS_FRACTIONS) * class_count)
     counts = np.clip(np.round(generator.lognormal(2.5, 1.2, stocked_count)), 1, CLASS_SAMPLE_COUNT)
     classes = np.sort(generator.choice(class_count, stocked_count, replace=False)).astype(np.int32)
     means = np.random.default_rng(seed).random((class_count, feature_count), np.float32)[classes]
