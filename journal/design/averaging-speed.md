@@ -98,3 +98,18 @@ Kronecker preconditioner had 100% to 980%: the long offset lies in the direction
 it, but changes the model, and needs all accuracy tasks measured again.
 
 Not done: one pass for the five reads, scoring both unit orders from one term instead of a third pass, and blocks below 256 rows for a shorter critical path.
+
+## Generated updates on which the solver ends early
+
+The benchmark's members had independent factors and isotropic changes, so all four steps ran and their result was kept. This is the squared norm of the returned offset
+over its limit, in the seven layers of one ViT-B block with ten members. Fine-tuned layers had 1 to 9.8.
+
+| Variance that the members' factors share | Variance of the change along the member's factors | Offset over limit |
+| --- | --- | --- |
+| 0 | 0 | 0.07 to 0.11 |
+| 0 | 0.5; 0.9 | 1.0 to 1.2; 1.3 to 1.7 |
+| **0.5** | **0.7** | **4.0 to 6.1**, and 7 to 12 with 30 members |
+| 0.75 | 0.5; 0.9 | 10 to 15; 16 to 25 |
+
+Members that disagree along nearly parallel directions give a long offset. With 30 members, one profiled merge of that block took 6.6 CPU seconds instead of 9.8,
+and its solver 1.3 instead of 3.5. That is a change of the workload, not a gain. The two inverses take half of that, and the projections another 1.1 s.

@@ -15,6 +15,13 @@ Figures are balanced accuracies on tuning seeds, from a NumPy version of the cla
 
 A fixed batch size avoids symbolic shapes. Nodes run small backbones for every member, which works with any SDK. Members run large ones.
 
+`exp` and `erf` were many NumPy passes over cached blocks. One kernel each has the same bits on 42 million tested values. In three alternating runs, `erf` took
+8.3 to 11.6 ns per element before and 1.2 to 1.5 after, and `exp` 4.2 to 4.6 and 0.7 to 0.8. Their share of a ViT-B pass fell from 18% to 3%. Whole passes on that loaded
+machine were too noisy to show it: 0.43, 0.50 and 0.45 s per image before, and 0.41, 0.36 and 0.54 after. The matrix products are 77% of the rest.
+
+So an accepted reference costs a ViT-B round about 2,048 x 0.4 = 800 CPU seconds, or 25 s on 32 cores. Only fewer samples or integer products can lower that much.
+A rejected one costs the merge nothing: 2.6 s against 2.7 on `fine-grained-resnet`, whose members spend 11 of their 43 s on the unused features.
+
 ## Independent starts
 
 | Version 1, mean of seeds 0 to 2 | ResNet | ViT |
