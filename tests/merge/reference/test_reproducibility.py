@@ -51,7 +51,9 @@ def test_transcendental_function_matches_the_standard_library(function, referenc
     np.testing.assert_allclose(function(values), list(map(reference, values.tolist())), **tolerance)
 
 
-@pytest.mark.parametrize(("function", "expected"), [(compute_exp, "b67de03b62a6e1d4"), (compute_erf, "e951987868b49f52")])
+@pytest.mark.parametrize(
+    ("function", "expected"), [(compute_exp, "b67de03b62a6e1d4"), (compute_erf, "e951987868b49f52")]
+)
 def test_transcendental_kernel_has_the_bits_of_unfused_float32_operations(function, expected):
     """The digests are those of the same formulas in NumPy, on every 4,099th float32 that is not NaN."""
     values = np.arange(0, 1 << 32, 4099).astype(np.uint32).view(np.float32)
