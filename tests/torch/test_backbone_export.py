@@ -153,3 +153,10 @@ def test_spec_does_not_depend_on_the_values_of_the_example_or_the_weights():
     ]
     assert specs[0].backbone is not None
     assert specs[0].digest == specs[1].digest
+
+
+def test_size_limit_applies_to_the_backbone_and_not_to_the_head(monkeypatch):
+    monkeypatch.setattr("fedmerge.formats.backbone.MAX_ELEMENT_COUNT", 10_000)
+    for hidden_count, class_count, is_exported in ((8, 2000, True), (2000, 3, False)):
+        layers = nn.Linear(8, hidden_count), nn.ReLU(), nn.Linear(hidden_count, 8), nn.Linear(8, class_count)
+        assert (derive_spec(nn.Sequential(*layers), torch.randn(2, 8)).backbone is not None) == is_exported

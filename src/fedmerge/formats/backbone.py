@@ -146,12 +146,15 @@ class Backbone(Schema):
             raise ValueError("the backbone's result depends on the input other than through first_layer")
 
 
-def infer_shape(operator: str, shapes: Sequence[Shape], attributes: Sequence[int]) -> Shape:
+def infer_shape(
+    operator: str, shapes: Sequence[Shape], attributes: Sequence[int], *, limits_size: bool = True
+) -> Shape:
     """Return the result's shape for operands of ``shapes``. Raise ``ValueError`` if they do not fit."""
     shape = _apply_shape_rule(operator, shapes, attributes)
     if shape is None:
         raise ValueError(f"{operator!r} takes no operands {list(shapes)} with attributes {list(attributes)}")
-    _check_size(shape)
+    if limits_size:
+        _check_size(shape)
     return shape
 
 

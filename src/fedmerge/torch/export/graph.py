@@ -134,7 +134,9 @@ class Graph:
     ) -> Node:
         nodes = [item if isinstance(item, Node) else self.add_constant(item) for item in operands]
         operation = operator, tuple(node.index for node in nodes), tuple(attributes)
-        return self._add_node(operation, infer_shape(operator, [node.shape for node in nodes], operation[2]))
+        # The limit applies to the finished backbone, which omits the operations of a large head.
+        shape = infer_shape(operator, [node.shape for node in nodes], operation[2], limits_size=False)
+        return self._add_node(operation, shape)
 
     def find_ancestors(self, node: Node) -> set[int]:
         """Return the operations that ``node`` needs, its own included."""
