@@ -310,3 +310,11 @@ def test_isolation_visits_no_class_name():
     model.names = [f"product-{index}" for index in range(1000)]
     model.id2label = dict(enumerate(model.names))
     assert len(list_reachable_objects(model)) == object_count
+
+
+def test_update_shares_no_memory_with_the_model():
+    model = nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 3))
+    expected = model[0].weight.detach().clone()
+    update = create_update(model, [(torch.randn(9, 4), torch.arange(9) % 3)])
+    nn.init.zeros_(model[0].weight)
+    assert update.tensors["0.weight"].tolist() == expected.tolist()

@@ -72,10 +72,9 @@ from fedmerge.torch.model.losses import (
 from fedmerge.torch.model.memory import BatchSizeLimit
 from fedmerge.torch.model.state import (
     ModelSource,
-    convert_to_numpy,
     get_first_parameter,
     get_state_tensors,
-    isolate_model,
+    isolate_with_weights,
     read_model_arrays,
     read_model_source,
 )
@@ -222,9 +221,8 @@ class _UpdateBuilder:
 
     def build_update(self) -> Update:
         generator = np.random.default_rng(self._version_number or 0)  # Each round draws other samples.
-        with isolate_model(self.model, self.loader) as root:
-            # A forward pass may change tensors, so they are copied before the first one.
-            weights = {name: convert_to_numpy(tensor) for name, tensor in get_state_tensors(root).items()}
+        # A forward pass may change tensors, so they are copied before the first one.
+        with isolate_with_weights(self.model, self.loader) as (root, weights):
             if self.loss_function is None:
                 return self._build_classifier_update(root, weights, generator)
             return self._build_loss_update(root, weights, generator, self.loss_function)

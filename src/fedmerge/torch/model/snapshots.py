@@ -115,6 +115,11 @@ class TensorSnapshot:
         self._requires_grad = tensor.requires_grad
         self._gradient = tensor.grad if tensor.is_leaf else None
 
+    @property
+    def values(self) -> Tensor:
+        """The contiguous copy in host memory, which nobody may change."""
+        return self._values
+
     def has_changed(self) -> bool:
         return not _has_equal_bits(self._tensor.data, self._values)
 

@@ -34,7 +34,12 @@ from fedmerge.torch.model.hooks import suspend_hooks
 from fedmerge.torch.model.modes import has_custom_modes, set_evaluation_mode, use_training_mode
 from fedmerge.torch.model.naming import select_module_names, use_module_names
 from fedmerge.torch.model.sharding import is_sharded_module
-from fedmerge.torch.model.snapshots import list_reachable_objects, preserve_attributes, preserve_values
+from fedmerge.torch.model.snapshots import (
+    TensorSnapshot,
+    list_reachable_objects,
+    preserve_attributes,
+    preserve_values,
+)
 
 ModelSource = str | os.PathLike[str] | Mapping[str, Array]
 
@@ -45,7 +50,10 @@ _DTYPE_NAMES: dict[torch.dtype, DtypeName] = {
 
 def convert_to_numpy(tensor: Tensor) -> Array:
     """Return a C-contiguous copy in host memory."""
-    copy = tensor.detach().to("cpu", memory_format=torch.contiguous_format, copy=True)
+    return _view_as_numpy(tensor.detach().to("cpu", memory_format=torch.contiguous_format, copy=True))
+
+
+def _view_as_numpy(copy: Tensor) -> Array:
     if copy.dtype == torch.bfloat16:
         return copy.view(torch.int16).numpy().view(NUMPY_DTYPES["BF16"])
     return copy.numpy()
@@ -168,6 +176,29 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
 
     Iterating ``loader`` draws from its own generators and from those of torch, NumPy and ``random``.
     """
+    with _isolate_model(model, loader) as (root, _):
+        yield root
+
+
+@contextmanager
+def isolate_with_weights(model: nn.Module, loader: Any) -> Iterator[tuple[nn.Module, dict[str, Array]]]:
+    """Like ``isolate_model``, and also yield a copy of the state dictionary, which must not be changed.
+
+    The arrays are the copy that restores the model, unless a module's own ``train`` can change tensors.
+    """
+    with _isolate_model(model, loader) as (root, snapshots):
+        shared = {} if any(map(has_custom_modes, root.modules())) else snapshots
+        weights = {
+            name: _view_as_numpy(shared[id(tensor)].values)
+            if id(tensor) in shared
+            else convert_to_numpy(tensor)
+            for name, tensor in get_state_tensors(root).items()
+        }
+        yield root, weights
+
+
+@contextmanager
+def _isolate_model(model: nn.Module, loader: Any) -> Iterator[tuple[nn.Module, dict[int, TensorSnapshot]]]:
     with ExitStack() as stack:
         root = stack.enter_context(unwrap_model(model))
         for name, module in root.named_modules():
@@ -203,7 +234,7 @@ def isolate_model(model: nn.Module, loader: Any = None) -> Iterator[nn.Module]:
         stack.enter_context(preserve_attributes(root))
         stack.enter_context(preserve_loader_state(loader))
         set_evaluation_mode(root, snapshots)
-        yield root
+        yield root, snapshots
 
 
 @contextmanager
