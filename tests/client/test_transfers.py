@@ -180,6 +180,27 @@ def test_corrupt_replica_never_reaches_the_output_file(create_federation, shared
     assert client.download_model(0).read_bytes() == content
 
 
+def test_ranges_of_a_model_prefer_different_nodes(federation_with_model):
+    ranges = fetch_initial_version(federation_with_model.operator).ranges
+
+    assert len({item.urls[0] for item in ranges}) > 1
+
+
+def test_failed_sync_of_an_early_range_fails_the_download(federation_with_model, tmp_path, monkeypatch):
+    sync_file, failed_descriptors = os.fsync, []
+
+    def fail_first_sync(descriptor):
+        if threading.current_thread() is not threading.main_thread() and not failed_descriptors:
+            failed_descriptors.append(descriptor)
+            raise OSError(errno.EIO, "The write failed")
+        sync_file(descriptor)
+
+    monkeypatch.setattr(os, "fsync", fail_first_sync)
+    with pytest.raises(OSError, match="The write failed"):
+        federation_with_model.operator.download_model(0, tmp_path / "model")
+    assert not (tmp_path / "model").exists()
+
+
 def fetch_initial_version(client):
     return client.transport.fetch_document(
         "get_version", VersionInfo, federation=client.federation, version=0

@@ -3,6 +3,7 @@
 import hashlib
 import math
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -126,6 +127,24 @@ class _FileHasher:
         self._complete_offsets.add(complete_range.offset)
         while self._unhashed_ranges and self._unhashed_ranges[0].offset in self._complete_offsets:
             _hash_range(self.digest.update, self._descriptor, self._unhashed_ranges.popleft())
+
+
+class _FileSyncer:
+    """Writes completed ranges to the disk while later ones still arrive. Only one thread may use it."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._start_time = -math.inf
+
+    def sync_range(self, completion_time: float) -> None:
+        """An fsync that started after ``completion_time``, a monotonic time, has covered the range."""
+        if completion_time >= self._start_time:
+            self._start_time = time.monotonic()
+            try:
+                os.fsync(self._descriptor)
+            except OSError:  # A resumed download would accept cached pages that the disk lacks.
+                os.ftruncate(self._descriptor, 0)
+                raise
 
 
 @dataclass(frozen=True)
@@ -262,7 +281,9 @@ def _download_missing_ranges(
     is_resumed = os.fstat(descriptor).st_size > 0
     os.ftruncate(descriptor, file.size)
     hasher = _FileHasher(descriptor, file.ranges)
-    hash_futures: list[Future[None]] = []
+    syncer = _FileSyncer(descriptor)
+    # Their errors must be raised: the kernel reports a failed write to only one fsync of a descriptor.
+    futures: list[Future[None]] = []
 
     def complete_range(item: ModelRange) -> None:
         if verifies_ranges and not _has_range(descriptor, item):
@@ -270,13 +291,17 @@ def _download_missing_ranges(
                 "digest_mismatch",
                 f"The {item.size} bytes at offset {item.offset} of the {file} do not match their digest.",
             )
-        hash_futures.append(hash_thread.submit(hasher.add_range, item))
+        futures.append(hash_thread.submit(hasher.add_range, item))
+        futures.append(sync_thread.submit(syncer.sync_range, time.monotonic()))
 
-    with ThreadPoolExecutor(1, "fedmerge-hash") as hash_thread:
+    with (
+        ThreadPoolExecutor(1, "fedmerge-hash") as hash_thread,
+        ThreadPoolExecutor(1, "fedmerge-sync") as sync_thread,
+    ):
         missing_ranges = []
         for item in file.ranges:
             if is_resumed and _has_range(descriptor, item):
-                hash_futures.append(hash_thread.submit(hasher.add_range, item))
+                futures.append(hash_thread.submit(hasher.add_range, item))
             else:
                 missing_ranges.append(item)
         attempts = []
@@ -285,6 +310,6 @@ def _download_missing_ranges(
             attempts.append(partial(writer.write_range, verify=partial(complete_range, item)))
         completed_bytes = file.size - sum(item.size for item in missing_ranges)
         transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)
-    for future in hash_futures:
+    for future in futures:
         future.result()
     return hasher.digest.hexdigest()

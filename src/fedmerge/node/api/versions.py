@@ -12,7 +12,6 @@ from fedmerge.formats.side_outputs import FileKind
 from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
-from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import (
     BestVersion,
@@ -43,6 +42,7 @@ from fedmerge.rounds.retention import VersionRemovedError
 from fedmerge.rounds.review import evaluations, reviews, version_status
 from fedmerge.rounds.review.refits import find_refitting_version
 from fedmerge.rounds.versions import read_merged_version
+from fedmerge.storage.read_balance import rank_holders
 from fedmerge.storage.records import StoredObject
 
 _REPLAY_POLL_INTERVAL_SECONDS = 0.1
@@ -221,10 +221,15 @@ async def _describe_changed_version(call: Call, number: int) -> VersionInfo:
     return await _describe_version(call, number)
 
 
-def _list_ranges(node: NodeContext, stored_object: StoredObject) -> tuple[ModelRange, ...]:
+def _list_ranges(call: Call, stored_object: StoredObject) -> tuple[ModelRange, ...]:
+    node, chunks = call.node, stored_object.chunks
+    # A composed chunk is assembled and cached by each node that serves it, so all callers get the same node.
+    seed = stored_object.object_id + ("" if stored_object.sources else call.member or "")
+    holders = [node.storage.get_chunk_nodes(stored_object, index) for index in range(len(chunks))]
+    rankings = rank_holders(holders, [chunk.size for chunk in chunks], node.membership.is_link_slow, seed)
     ranges, offset = [], 0
-    for index, chunk in enumerate(stored_object.chunks):
-        urls = node.list_node_urls(node.storage.get_chunk_nodes(stored_object, index))
+    for chunk, names in zip(chunks, rankings, strict=True):
+        urls = node.list_node_urls(names)
         ranges.append(ModelRange(offset=offset, size=chunk.size, digest=chunk.digest, urls=urls))
         offset += chunk.size
     return tuple(ranges)
@@ -236,7 +241,7 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
     files = {}
     with suppress(VersionRemovedError):  # A member that returns late still learns its upload's version.
         files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
-    manifest, ranges = version.manifest, {kind: _list_ranges(node, file) for kind, file in files.items()}
+    manifest, ranges = version.manifest, {kind: _list_ranges(call, file) for kind, file in files.items()}
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),
