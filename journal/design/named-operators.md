@@ -14,8 +14,8 @@ that the table omits must admit only admins, so a new route cannot be opened by 
 | Tokens signed by the CA, with role and expiry | No read per request, but a removal needs a revocation list in the store anyway, and `operator add` would need `ca.pem`. |
 | **One record in the metadata store** | Chosen. Only tokens that are not a member's read it. A command's transaction guards on it, so no command commits after its operator's removal. |
 
-The initial operator cannot be removed through the API. Such a removal would be a commit that a restore can lose, and after that restore someone
-must confirm the others. Its file lies beside `ca.pem`, whose holder can do anything already.
+**Removing the initial operator** adds its hash to the revoked ones, so recoveries treat it like any removal. A flag would also block rotated tokens,
+and then nothing could confirm the operators after a recovery without logs. At first it could not be removed at all, which left one token that never ends.
 
 **Recoveries.** The record keeps every revoked hash, so merging it with a late commit log is a union, and needs no order. The members' tokens return
 with `--undo-revocations`, but removed operators do not: the likely reason for that option is a deletion by the admin who was then removed.
@@ -24,5 +24,14 @@ with `--undo-revocations`, but removed operators do not: the likely reason for t
 `operator add` would have no client to write the file. Instead the second admin repeats the command. The check runs after the handler has prepared its
 writes, so an invalid request, a dry run and a request without effect never become pending. Guarding only the deletions would protect nothing,
 because one admin could add a second one, switch the rule off, or set `--keep-inputs 1`.
+
+The first version had two bypasses. The initial operator could add an admin alone while no named one was active, so it removed them first. And the second
+admin's `operator add` wrote the new file, which gave that admin two tokens.
+
+| Option | Assessment |
+| --- | --- |
+| A removal needs two admins | With two admins, a leaked token could not be revoked. One admin could still wait for the other's expiry. |
+| An admin and those that it added count as one | After a renewal, two admins count as one, and can approve nothing. |
+| **No exemption in the API; both admins approve the new admin's token hash** | Chosen. With too few admins, `reset-second-admin` needs a node's key, which can write the store anyway. |
 
 **Failed logins** stay in the node's log. In the audit log, anyone who reaches the port could fill etcd.

@@ -11,13 +11,16 @@ from fedmerge import AuthenticationError, Client, ConflictError, PermissionDenie
 from fedmerge.client import OperatorClient
 from fedmerge.client.archive import ArchiveClient
 from fedmerge.client.operator_access import AccessClient
+from fedmerge.cluster.local import LocalCluster
 from fedmerge.membership.records import build_record_writes, read_node_records
+from fedmerge.protocol.access_messages import NewOperator
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import SPEC, Federation, get_error
 from tests.support.cluster import FaultCluster
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.operators import add_operator, get_states
+from tests.support.restores import run_cluster_command
 from tests.support.waiting import wait_until
 
 
@@ -54,7 +57,7 @@ def test_commands_add_list_and_remove_an_operator_on_every_node(cluster, tmp_pat
     assert list((tmp_path / "other").iterdir()) == []
     assert_command_fails("permission_denied", "role auditor", "operator", "remove", "ana", "--config", path)
     assert_command_fails("operator_not_found", "bo", "operator", "remove", "bo", *config)
-    assert_command_fails("initial_operator", "rotate-operator", "operator", "remove", "operator", *config)
+    assert_command_fails("initial_operator", "named admin", "operator", "remove", "operator", *config)
 
     token = OperatorClient(path).credentials.token
     with ThreadPoolExecutor(1) as pool:
@@ -150,7 +153,7 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
     )
     run_json_command("operator", "second-admin", "required", "--config", tmp_path / "ana.toml")
     actions = {
-        "add_operator": ("operator_added", lambda admin: add_operator(admin, "bo", "admin", tmp_path)),
+        "add_operator": ("operator_added", lambda admin: add_operator(admin, "bo", "auditor", tmp_path)),
         "disable_archive": ("archive_disabled", lambda admin: ArchiveClient(admin).disable_archive()),
         "prune_inputs": ("inputs_pruned", lambda admin: admin.prune_inputs(1)),
         "change_retention": ("retention_changed", lambda admin: admin.change_retention(keep_inputs=5)),
@@ -206,7 +209,70 @@ def test_request_approves_no_other_action_and_lapses_with_its_admin(start_cluste
     assert_awaits_second_admin(bo.change_retention, keep_inputs=2)
     assert initial.get_retention().keep_inputs == "all"
 
-    AccessClient(initial).remove_operator("bo")
-    assert (
-        add_operator(initial, "cy", "admin", tmp_path, name).change_retention(keep_inputs=1).keep_inputs == 1
-    )
+
+def test_admin_that_removed_the_others_needs_a_node_to_end_the_rule(cluster, tmp_path):
+    initial = OperatorClient(cluster.operator_config_path)
+    access = AccessClient(initial)
+    access.add_operator("ana", "admin", tmp_path)
+    access.change_policy(requires_second_admin=True)
+    access.remove_operator("ana")
+    assert_awaits_second_admin(access.register_token, "cy", "admin", "1" * 64)
+    assert_awaits_second_admin(access.change_policy, requires_second_admin=False)
+    assert get_states(initial) == {"operator": "active"}
+
+    run_cluster_command(cluster, "reset-second-admin")
+    entry = initial.list_audit_entries()[-1]
+    assert (entry.action, entry.actor) == ("access_policy_changed", "recovery:node-1")
+    assert get_states(add_operator(initial, "cy", "admin", tmp_path))["cy"] == "active"
+
+
+def test_second_admin_cannot_choose_the_token_of_a_new_admin(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    initial, ana_path = OperatorClient(cluster.operator_config_path), tmp_path / "ana.toml"
+    ana = add_operator(initial, "ana", "admin", tmp_path)
+    viewer = add_operator(initial, "cy", "viewer", tmp_path)
+    AccessClient(initial).change_policy(requires_second_admin=True)
+    add = ("operator", "add", "cy", "--role", "admin", "--output-dir", tmp_path / "unused")
+    assert_command_fails("token_hash_required", "create-token", *add, "--config", ana_path)
+    for admin, token_hash in ((initial, "1" * 64), (ana, "2" * 64)):
+        request = NewOperator(name="dee", role="admin", token_hash=token_hash, lifetime_seconds=None)
+        assert_awaits_second_admin(admin.transport.send_request, "add_operator", request)
+
+    path = tmp_path / "new" / "cy.toml"
+    create = ("operator", "create-token", "--config", tmp_path / "cy.toml", "--output", path)
+    add += ("--token-hash", token_hash := run_json_command(*create)["token_hash"])
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert_command_fails("output_exists", "cy.toml", *create)
+    assert_command_fails("second_admin_required", token_hash, *add, "--config", ana_path)
+    assert get_states(viewer) == dict.fromkeys(("operator", "ana", "cy"), "active")
+    run_json_command(*add, "--config", cluster.operator_config_path)
+    assert AccessClient(OperatorClient(path)).list_operators().operators[-1].role == "admin"
+    with pytest.raises(AuthenticationError, match="revoked"):
+        viewer.get_cluster_status()
+
+
+def test_initial_operator_stays_removed_until_its_token_is_rotated(tmp_path):
+    with LocalCluster(tmp_path / "cluster", node_count=2) as cluster:
+        initial = OperatorClient(cluster.operator_config_path)
+        ana = add_operator(initial, "ana", "admin", tmp_path)
+        run_json_command("operator", "remove", "operator", "--config", tmp_path / "ana.toml")
+        assert get_states(ana) == {"ana": "active"}
+        with pytest.raises(ConflictError, match="only one admin"):
+            AccessClient(ana).change_policy(requires_second_admin=True)
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        with pytest.raises(AuthenticationError, match="revoked"):
+            initial.get_cluster_status()
+        run_json_command("cluster", "rotate-operator-token", "--cluster-dir", cluster.bundles.path)
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        states = get_states(OperatorClient(cluster.operator_config_path))
+        assert states == {"operator": "active", "ana": "active"}
+
+
+def test_named_admin_adds_a_node_after_the_removal_of_the_initial_operator(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    ana = add_operator(OperatorClient(cluster.operator_config_path), "ana", "admin", tmp_path)
+    AccessClient(ana).remove_operator("operator")
+    add = ("cluster", "add-node", "127.0.0.4", "--cluster-dir", cluster.bundles.path)
+    assert_command_fails("invalid_token", "revoked", *add)
+    name = run_json_command(*add, "--config", tmp_path / "ana.toml")["name"]
+    assert name in [node.name for node in ana.get_cluster_status().nodes]

@@ -17,7 +17,8 @@ COMMANDS = """
     export, verify, audit, rollback, prune, merge, inspect, spec show, alerts, prometheus-config,
     webhook add, webhook list, webhook remove, evidence export, evidence verify, federation delete,
     federation deletions, member erase, operator add, operator list, operator remove, operator confirm,
-    operator second-admin, cluster set-public-url, cluster proxy-config
+    operator second-admin, operator create-token, cluster reset-second-admin,
+    cluster set-public-url, cluster proxy-config
 """
 
 

@@ -1,5 +1,7 @@
 """No restore makes the token of a removed operator valid again."""
 
+from contextlib import suppress
+
 import pytest
 
 from fedmerge import AuthenticationError
@@ -59,6 +61,19 @@ def test_restore_with_the_logs_keeps_the_removal_even_if_it_undoes_revocations(r
     revert_to_backup(removal.cluster, removal.backup_path)
     removal.assert_is_in_effect()
     assert AccessClient(removal.kept).list_operators().requires_second_admin
+
+
+def test_restore_of_an_earlier_backup_keeps_the_removal_of_the_initial_operator(start_cluster, tmp_path):
+    removal = Removal(start_cluster(), tmp_path)
+    AccessClient(removal.kept).remove_operator("operator")
+    revert_to_backup(removal.cluster, removal.backup_path)
+
+    def find_states():
+        with suppress(AuthenticationError):  # The suspension has not ended yet.
+            return get_states(removal.kept)
+
+    assert wait_until(find_states, "the suspension to end") == {"kept": "active"}
+    assert get_error_code(removal.initial) == "invalid_token"
 
 
 def test_restore_without_logs_suspends_the_operators_until_the_initial_one_confirms_them(removal):

@@ -57,13 +57,17 @@ def add_node(
     cluster_directory: DirectoryOption,
     is_voter: Annotated[bool, typer.Option("--voter", help="Run an etcd member on the node.")] = False,
     port: PortOption = DEFAULT_PORT,
+    credentials_path: Annotated[
+        Path | None,
+        typer.Option("--config", metavar="FILE", help="An admin's file. Default: operator.toml of DIR."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Register a node and write its bundle. It joins when it starts."""
     from fedmerge.cluster.provisioning import ClusterDirectory, locate_host
 
     directory, location = ClusterDirectory(cluster_directory), locate_host(host, port)
-    config_path = _create_administration(directory.operator_config_path).add_node(
+    config_path = _create_administration(credentials_path or directory.operator_config_path).add_node(
         directory, location, is_voter
     )
     print_result({"name": location.name, "config": str(config_path)}, as_json)

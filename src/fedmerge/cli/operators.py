@@ -39,12 +39,32 @@ def add_operator(
     output_directory: Annotated[
         Path, typer.Option("--output-dir", metavar="DIR", help="Directory for the credentials file.")
     ] = Path(),
+    token_hash: Annotated[
+        str | None,
+        typer.Option(metavar="HASH", help="From `create-token`. Replaces NAME's token, and writes no file."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add an operator, and write its credentials file NAME.toml."""
     lifetime_seconds = None if expires == "never" else parse_duration(expires, "--expires")
+    if token_hash is not None:
+        _connect(config_path).register_token(name, role, token_hash, lifetime_seconds)
+        print_result({"operator": name, "role": role}, as_json)
+        return
     path = _connect(config_path).add_operator(name, role, output_directory, lifetime_seconds)
     print_result({"operator": name, "role": role, "path": str(path)}, as_json)
+
+
+@commands.command("create-token")
+def create_operator_token(
+    config_path: ConfigOption,
+    output_path: Annotated[Path, typer.Option("--output", metavar="FILE", help="The new credentials file.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Create a token that only you know. It works once `operator add --token-hash` has registered it."""
+    from fedmerge.client.operator_access import create_token
+
+    print_result({"path": str(output_path), "token_hash": create_token(config_path, output_path)}, as_json)
 
 
 @commands.command("list")

@@ -78,6 +78,16 @@ def finish_cluster_backup(
     print_result({"backup": str(backup_path)}, as_json)
 
 
+@commands.command("reset-second-admin")
+def reset_second_admin(config_path: NodeConfigOption, as_json: JsonOption = False) -> None:
+    """Make the second admin optional with a node's own key, when fewer than two admins are left."""
+    from fedmerge.cluster.recovery.procedure import reset_access_policy
+    from fedmerge.node.config import NodeConfig
+
+    asyncio.run(reset_access_policy(NodeConfig.load(config_path)))
+    print_result({"requires_second_admin": False}, as_json)
+
+
 @commands.command("restore")
 def restore_cluster(
     config_path: NodeConfigOption,

@@ -40,6 +40,12 @@ class AccessClient:
         path, pending_path = directory / f"{name}.toml", directory / f".{name}.operator-pending"
         if os.path.lexists(path):
             raise ConflictError("output_exists", f"{path} exists; delete it or choose another directory.")
+        if role == "admin" and self.list_operators().requires_second_admin:
+            raise ConflictError(
+                "token_hash_required",
+                f"With the file of {name!r}, one admin would hold two admins' tokens. Have {name!r} run "
+                "`fedmerge operator create-token`, and pass the printed hash as --token-hash.",
+            )
         template = self._client.fetch_credentials_template()
         pending = Credentials.load(pending_path) if pending_path.exists() else None
         if pending and not pending.has_same_authority(template):
@@ -61,6 +67,21 @@ class AccessClient:
         pending_path.unlink()
         return path
 
+    def register_token(
+        self,
+        name: str,
+        role: OperatorRole,
+        token_hash: str,
+        lifetime_seconds: float | None = DEFAULT_LIFETIME_SECONDS,
+    ) -> OperatorList:
+        """Add an operator with a hash from ``create_token``, and revoke any earlier token of ``name``."""
+        _check_name(name)
+        fields = {"name": name, "role": role, "lifetime_seconds": lifetime_seconds, "token_hash": token_hash}
+        request = NewOperator.parse_document(
+            fields | {"replaces_token": True}, "invalid_request", "The operator"
+        )
+        return self._transport.fetch_document("add_operator", OperatorList, request)
+
     def remove_operator(self, name: str) -> OperatorList:
         """Revoke the operator's token on every node at once."""
         _check_name(name)
@@ -73,6 +94,19 @@ class AccessClient:
     def change_policy(self, *, requires_second_admin: bool) -> OperatorList:
         request = AccessPolicy(requires_second_admin=requires_second_admin)
         return self._transport.fetch_document("change_access_policy", OperatorList, request)
+
+
+def create_token(config_path: str | os.PathLike[str], output_path: str | os.PathLike[str]) -> str:
+    """Copy an operator's credentials file with a new token, and return its hash. No request is sent."""
+    template, path = Credentials.load(config_path), Path(output_path)
+    if template.member is not None:
+        message = f"{config_path} belongs to member {template.member!r}; expected an operator's file."
+        raise InvalidInputError("invalid_credentials", message)
+    if os.path.lexists(path):
+        raise ConflictError("output_exists", f"{path} exists; choose another output path.")
+    create_directory(path.parent)
+    template.model_copy(update={"token": (token := generate_token())}).save(path)
+    return hash_token(token)
 
 
 def _check_name(name: str) -> None:

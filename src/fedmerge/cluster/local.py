@@ -265,6 +265,8 @@ class LocalCluster:
 def _is_ready(pool: urllib3.PoolManager, node: NodeProcess, expected: Sequence[NodeProcess]) -> bool:
     try:
         response = pool.request("GET", node.config.url + ROUTES["get_cluster_status"].path)
+        if response.status == 401:  # An admin has removed the initial operator.
+            return pool.request("GET", node.config.url + ROUTES["get_readiness"].path).status == 200
     except urllib3.exceptions.HTTPError:
         return False
     if response.status != 200:

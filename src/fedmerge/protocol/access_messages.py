@@ -13,12 +13,22 @@ _MAX_LIFETIME_SECONDS = 100 * 365 * 86400
 
 
 class NewOperator(Schema):
-    """``token_hash`` is the SHA-256 of the token. With a null ``lifetime_seconds``, it never expires."""
+    """``token_hash`` is the SHA-256 of the token. With a null ``lifetime_seconds``, it never expires.
+
+    With ``replaces_token``, the token of an operator of the same name is revoked.
+    """
 
     name: Identifier
     role: OperatorRole
     token_hash: Digest
     lifetime_seconds: float | None = Field(gt=0, le=_MAX_LIFETIME_SECONDS)
+    replaces_token: bool = False
+
+    @property
+    def summary(self) -> str:
+        """What two admins must agree on. With an admin's hash in it, the second cannot choose the token."""
+        text = f"add {self.role} {self.name} with lifetime_seconds={self.lifetime_seconds}"
+        return f"{text} and token_hash={self.token_hash}" if self.role == "admin" else text
 
 
 class OperatorInfo(Schema):

@@ -21,6 +21,7 @@ from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Delete, MetadataStore, Put
 from fedmerge.metadata.transactions import Actor
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.operators.administration import change_policy
 from fedmerge.node.operators.recovery import suspend_operators
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery import continuation
@@ -73,8 +74,7 @@ async def recover_metadata(
         if record := await transaction.read_record(ARCHIVE_KEY):
             transaction.put_record(ARCHIVE_KEY, record.mark_paused(transaction.now))
 
-    loader, repository = StoreLoader(store), Repository(store, time.time)
-    repository.actor = Actor(f"recovery:{config.name}", config.address)
+    loader, repository = StoreLoader(store), _create_repository(store, config)
     await loader.load_snapshot(plan.snapshot)
     await ensure_formats(store, config)
     await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
@@ -199,3 +199,17 @@ async def _recover_federation(
 
 def _get_latest_number(federation: Federation) -> int | None:
     return federation.latest_version.number if federation.latest_version else None
+
+
+async def reset_access_policy(config: NodeConfig) -> None:
+    """Make the second admin optional, in the store of a running cluster."""
+    async with config.create_store() as store:
+        await _create_repository(store, config).run_transaction(
+            lambda transaction: change_policy(transaction, requires_second_admin=False)
+        )
+
+
+def _create_repository(store: MetadataStore, config: NodeConfig) -> Repository:
+    repository = Repository(store, time.time)
+    repository.actor = Actor(f"recovery:{config.name}", config.address)
+    return repository

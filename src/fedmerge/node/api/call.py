@@ -262,9 +262,7 @@ class Call:
             token_hash=self.token_hash,
             expires_at=transaction.now + approvals.REQUEST_LIFETIME_SECONDS,
         )
-        return await approvals.review_action(
-            transaction, request, self.node.config.operator_token_hash, self._route.name == "add_operator"
-        )
+        return await approvals.review_action(transaction, request, self.node.config.operator_token_hash)
 
     def _create_command(self) -> request_log.Command:
         fields: dict[str, object] = {

@@ -1,27 +1,28 @@
 """Handlers for named operators and for the rule that requires a second admin."""
 
 from datetime import UTC, datetime
+from functools import partial
 
 from fedmerge.membership.features import require_upgraded
 from fedmerge.node.api.call import Call
 from fedmerge.node.operators import administration, approvals, recovery
-from fedmerge.node.operators.records import INITIAL_OPERATOR, read_operator_table
+from fedmerge.node.operators.records import read_operator_table
 from fedmerge.protocol.access_messages import AccessPolicy, NewOperator, OperatorList, PendingAction
 
 
 async def list_operators(call: Call) -> OperatorList:
     table, now = await read_operator_table(call.node.repository), call.node.clock.get_time()
-    named = sorted(table.operators_by_token_hash.values(), key=lambda operator: operator.name)
+    initial_token_hash = call.node.config.operator_token_hash
     return OperatorList(
         requires_second_admin=table.requires_second_admin,
-        operators=(INITIAL_OPERATOR, *(operator.describe_operator(now) for operator in named)),
+        operators=tuple(table.describe_operators(initial_token_hash, now)),
         pending_actions=tuple(
             PendingAction(
                 action=request.action,
                 requested_by=request.operator,
                 expires_at=datetime.fromtimestamp(int(request.expires_at), UTC),
             )
-            for request in approvals.list_valid_requests(table, call.node.config.operator_token_hash, now)
+            for request in approvals.list_valid_requests(table, initial_token_hash, now)
         ),
     )
 
@@ -37,8 +38,10 @@ async def add_operator(call: Call) -> OperatorList:
 
 
 async def remove_operator(call: Call) -> OperatorList:
-    name = call.request.match_info["operator"]
-    await call.run_command(lambda transaction: administration.remove_operator(transaction, name))
+    name, initial_token_hash = call.request.match_info["operator"], call.node.config.operator_token_hash
+    await call.run_command(
+        lambda transaction: administration.remove_operator(transaction, name, initial_token_hash)
+    )
     return await list_operators(call)
 
 
@@ -48,6 +51,10 @@ async def confirm_operators(call: Call) -> OperatorList:
 
 
 async def change_access_policy(call: Call) -> OperatorList:
-    is_required = (await call.read_document(AccessPolicy)).requires_second_admin
-    await call.run_command(lambda transaction: administration.change_policy(transaction, is_required))
+    initial_token_hash = call.node.config.operator_token_hash
+    await call.run_command(
+        partial(administration.require_second_admin, initial_token_hash=initial_token_hash)
+        if (await call.read_document(AccessPolicy)).requires_second_admin
+        else partial(administration.change_policy, requires_second_admin=False)
+    )
     return await list_operators(call)

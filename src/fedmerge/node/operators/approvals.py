@@ -3,7 +3,6 @@
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.request_log import Refusal
 from fedmerge.metadata.store import Put
-from fedmerge.node.operators.administration import has_named_admin
 from fedmerge.node.operators.records import OPERATORS_KEY, ActionRequest, OperatorTable, read_operator_table
 from fedmerge.rounds.repository import Transaction
 
@@ -23,12 +22,12 @@ def list_valid_requests(table: OperatorTable, initial_token_hash: str, now: floa
 
 
 async def review_action(
-    transaction: Transaction, request: ActionRequest, initial_token_hash: str, adds_operator: bool
+    transaction: Transaction, request: ActionRequest, initial_token_hash: str
 ) -> Refusal | None:
     """Keep the action's writes if another admin has requested it. Otherwise store only ``request``."""
     table = await read_operator_table(transaction)
-    # The initial operator must be able to replace the last named admin after that one has expired.
-    if not table.requires_second_admin or (adds_operator and not has_named_admin(table, transaction.now)):
+    # The number of admins grants no exemption, because one admin can remove all the others.
+    if not table.requires_second_admin:
         return None
     earlier = list_valid_requests(table, initial_token_hash, transaction.now)
     first = next((item for item in earlier if _has_same_action(item, request)), None)

@@ -69,6 +69,12 @@ class OperatorTable(StoredRecord):
         is_initial = token_hash == initial_token_hash and token_hash not in self.revoked_token_hashes
         return INITIAL_OPERATOR if is_initial else None
 
+    def describe_operators(self, initial_token_hash: str, now: float) -> list[OperatorInfo]:
+        """Return the initial operator, unless it was removed, and then the named ones by name."""
+        named = sorted(self.operators_by_token_hash.values(), key=lambda operator: operator.name)
+        has_initial = self.find_operator(initial_token_hash, initial_token_hash, now) is INITIAL_OPERATOR
+        return [*[INITIAL_OPERATOR] * has_initial, *(operator.describe_operator(now) for operator in named)]
+
     def find_token_hash(self, name: str) -> str | None:
         return next((key for key, item in self.operators_by_token_hash.items() if item.name == name), None)
 
