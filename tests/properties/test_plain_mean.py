@@ -57,3 +57,7 @@ def test_a_withheld_backbone_matches_the_plain_mean_that_promise_7_allows():
 
 def test_a_round_merges_if_most_neighboring_classes_have_equal_trained_rows():
     assert run_rounds(122958, 1)[1] <= MAX_ACCURACY_DEFICIT
+
+
+def test_members_that_hardly_moved_do_not_decide_against_the_reference_inputs():
+    assert run_rounds(122510, 3)[1] <= MAX_ACCURACY_DEFICIT

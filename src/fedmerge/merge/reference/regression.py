@@ -1,7 +1,8 @@
 """Ridge regressions between the features that two models give to the same reference inputs."""
 
 import math
-from collections.abc import Callable
+import statistics
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_ma
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 
 _MAX_TESTED_CLASS_COUNT = 1024
+_MIN_RELATIVE_SQUARED_CHANGE = 0.01
 _ROUNDING_ERROR = 2.0**-32
 """Relative to the squared norm. Features that a member only reordered differ by float32 rounding."""
 
@@ -84,7 +86,27 @@ def covers_class_statistics(read_tensor: Callable[..., Array], features: Array) 
     return _MIN_VARIANCE_RATIO * variance < own_variance and squared_distance < _MAX_VARIANCE_RATIO * variance
 
 
-def measure_explained_variance(read_tensor: Callable[..., Array], features: Array, ridge: float) -> float:
+class ProbeScore(NamedTuple):
+    """``squared_change`` is the mean squared move of the input's class means from the base's, or NaN."""
+
+    explained_variance: float
+    squared_change: float = math.nan
+
+
+def pool_scores(scores: Sequence[ProbeScore]) -> float:
+    """Return the median explained variance, or 0, without the inputs that moved far less than the median one.
+
+    Their change is below the ridge's own error, and hardly affects the merged features.
+    """
+    changes = [score.squared_change for score in scores if not math.isnan(score.squared_change)]
+    min_change = _MIN_RELATIVE_SQUARED_CHANGE * statistics.median_high(changes or [0.0])
+    values = [score.explained_variance for score in scores if not score.squared_change < min_change]
+    return statistics.median([value for value in values if not math.isnan(value)] or [0.0])
+
+
+def measure_explained_variance(
+    read_tensor: Callable[..., Array], features: Array, ridge: float
+) -> ProbeScore:
     """Return how well the reference predicts an input's own class means from those in the base's features.
 
     ``features`` (N, 2 D) are the base's and then the input's. The result is 1 for no error, and 0 for that of
@@ -109,4 +131,5 @@ def measure_explained_variance(read_tensor: Callable[..., Array], features: Arra
     trivial = [unchanged, center] if np.count_nonzero(counts) > 1 else [unchanged]
     trivial_error = min(map(measure_error, trivial))
     is_exact = trivial_error <= _ROUNDING_ERROR * measure_error(np.zeros_like(center))
-    return math.nan if is_exact else 1 - error / trivial_error
+    squared_change = measure_error(unchanged) / (sum_floats(counts) or 1.0)
+    return ProbeScore(math.nan if is_exact else 1 - error / trivial_error, squared_change)

@@ -6,8 +6,6 @@
 If the decision's result is empty, so are all later ones, and nothing waits for the candidate's backbone.
 """
 
-import math
-import statistics
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
@@ -23,10 +21,12 @@ from fedmerge.merge.reference.passes import ForwardPasses, TensorSources, split_
 from fedmerge.merge.reference.regression import (
     COVARIANCE_KEYS,
     TEST_KEYS,
+    ProbeScore,
     Regression,
     covers_class_statistics,
     fit_regression,
     measure_explained_variance,
+    pool_scores,
     substitute_feature_map,
 )
 
@@ -209,18 +209,17 @@ class Measurement:
             return context.read_tensor(index, self._uploaded_key).astype(np.float32)
         return np.hstack([self._passes.read_features(context, str(i)) for i in self._list_models([index])])
 
-    def _score_probe(self, context: TaskContext, index: int) -> float:
+    def _score_probe(self, context: TaskContext, index: int) -> ProbeScore:
         """No feature map describes blinding noise or a newer base, so any plausible reference is better."""
         read_tensor, features = partial(context.read_tensor, index), self._read_features(context, index)
         needs_reference = self._is_blinded(context, index) or self._is_late_pass(index)
         if needs_reference and covers_class_statistics(read_tensor, features[:, : features.shape[1] // 2]):
-            return 1.0
+            return ProbeScore(1.0)
         return measure_explained_variance(read_tensor, features, self._parameters.ridge)
 
     def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
         """Return an empty result unless the reference predicts the class means of the median probe."""
-        values = [self._score_probe(context, index) for index in probes]
-        median = statistics.median([value for value in values if not math.isnan(value)] or [0.0])
+        median = pool_scores([self._score_probe(context, index) for index in probes])
         return (
             {"explained_variance": np.array(median)}
             if median >= self._parameters.min_explained_variance
