@@ -5,9 +5,9 @@ from before the classes had names, holds a prefix of it. Tasks read every such t
 of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -94,7 +94,7 @@ class _Catalog:
     def __init__(self, plan: MergePlan) -> None:
         self.plan, self.class_names = plan, plan.spec.class_names or ()
         self.axes = _list_class_axes(plan.spec)
-        self._rows: dict[tuple[int, bytes | None], _InputRows] = {}
+        self._rows: dict[bytes | int, _InputRows] = {}
 
     def get_row_source(self, index: int) -> TensorReference:
         """Return the tensor that tells which classes an input holds."""
@@ -120,17 +120,34 @@ class _Catalog:
         return [reference, self.get_row_source(index), *base_sources]
 
     def read_rows(self, context: TaskContext, index: int) -> _InputRows:
-        """The cache key includes the bytes of the names, because each task verifies only its own reads."""
+        """The cache key is the bytes of the names, because each task verifies only its own reads.
+
+        Inputs with the same names thus share one result.
+        """
         source = self.get_row_source(index)
-        encoded_names = context.read_tensor(*source).tobytes() if source.key == CLASS_NAMES_KEY else None
-        if (key := (index, encoded_names)) not in self._rows:
+        key = context.read_tensor(*source).tobytes() if source.key == CLASS_NAMES_KEY else index
+        if key not in self._rows:
             names = (
-                self.class_names[: len(context.read_tensor(*source))]
-                if encoded_names is None
-                else decode_row_names(np.frombuffer(encoded_names, np.uint8))
+                decode_row_names(np.frombuffer(key, np.uint8))
+                if isinstance(key, bytes)
+                else self.class_names[: len(context.read_tensor(*source))]
             )
-            self._rows[key] = _InputRows(np.array(find_rows(self.class_names, names)), len(names))
+            self._rows[key] = _InputRows(self._find_rows(names), len(names))
         return self._rows[key]
+
+    @cached_property
+    def _classes_by_name(self) -> dict[str | None, int]:
+        return {name: index for index, name in enumerate(self.class_names)}
+
+    def _find_rows(self, names: Sequence[str | None]) -> Array:
+        """Only a name that the catalog lacks in this Unicode form needs a pass over the whole catalog."""
+        own_rows = [row for row, name in enumerate(names) if name is not None]
+        classes = [self._classes_by_name.get(names[row], -1) for row in own_rows]
+        if -1 in classes:
+            return np.array(find_rows(self.class_names, names))
+        rows = np.full(len(self.class_names), -1)
+        rows[classes] = own_rows
+        return rows
 
 
 @dataclass(frozen=True)

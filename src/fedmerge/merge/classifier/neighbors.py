@@ -1,12 +1,21 @@
 """Distances between class means."""
 
+import math
+
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.head_rows import normalize_rows
+from fedmerge.merge.classifier.pooling import sample_evenly
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
-from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
+
+_MAX_EXACT_CLASS_COUNT, _MAX_EXACT_CANDIDATE_COUNT = 4096, 16384
+_CELL_COUNT_FACTOR = 2
+"""The number of cells is this multiple of the square root of the number of candidates."""
+_CELLS_PER_CLASS, _CELLS_PER_CANDIDATE = 8, 4
 
 
 def compute_squared_distances(left: Array, right: Array, right_norms: Array | None = None) -> Array:
@@ -21,21 +30,89 @@ def compute_squared_distances(left: Array, right: Array, right_norms: Array | No
 
 
 def find_neighbors(means: Array, classes: Array, candidates: Array, count: int) -> Array:
-    """Return the nearest other ``candidates`` of ``classes``, as (classes, min(count, candidates - 1))."""
+    """Return the nearest other ``candidates`` of ``classes``, as (classes, min(count, candidates - 1)).
+
+    With many of both, the search is approximate; see journal/design/neighbor-search.md.
+    """
+    count = min(count, candidates.size - 1)
+    if classes.size <= _MAX_EXACT_CLASS_COUNT or candidates.size <= _MAX_EXACT_CANDIDATE_COUNT:
+        return _search_exactly(means, classes, candidates, count)
+    neighbors, is_complete = _search_cells(means, classes, candidates, count)
+    if not is_complete.all():
+        neighbors[~is_complete] = _search_exactly(means, classes[~is_complete], candidates, count)
+    return neighbors
+
+
+def _select_minima(values: Array, count: int) -> tuple[Array, Array]:
+    """Return the columns and the values (M, ``count``) of each row's minima. ``values`` is overwritten."""
+    rows, shape = np.arange(len(values)), (len(values), count)
+    columns, minima = np.empty(shape, np.int64), np.empty(shape, np.float32)
+    for rank in range(count):
+        columns[:, rank] = values.argmin(axis=1)
+        minima[:, rank] = values[rows, columns[:, rank]]
+        values[rows, columns[:, rank]] = np.inf
+    return columns, minima
+
+
+def _search_exactly(means: Array, classes: Array, candidates: Array, count: int) -> Array:
     squared_norms = np.full(len(means), np.inf)
     squared_norms[candidates] = dot_rows(means, means)[candidates]
-    shape = (classes.size, min(count, candidates.size - 1))
-    neighbors = np.empty(shape, np.int64)
+    neighbors = np.empty((classes.size, count), np.int64)
 
     def search_rows(block: slice) -> None:
         distances = compute_squared_distances(means[classes[block]], means, squared_norms)
-        rows, columns = np.arange(len(distances)), classes[block]
-        for rank in range(shape[1]):
-            distances[rows, columns] = np.inf
-            neighbors[block, rank] = columns = distances.argmin(axis=1)
+        distances[np.arange(len(distances)), classes[block]] = np.inf
+        neighbors[block] = _select_minima(distances, count)[0]
 
     map_row_blocks(search_rows, (classes.size, len(means)))
     return neighbors
+
+
+def _assign_cells(means: Array, classes: Array, pivots: Array, count: int) -> list[Array]:
+    """Put each of ``classes`` in the cells of the ``count`` unit ``pivots`` with the largest cosines.
+
+    Return each cell's ascending entries: an index into ``classes`` times ``count``, plus the cell's rank.
+    """
+
+    def select_cells(block: slice) -> Array:
+        return _select_minima(multiply_matrices(-means[classes[block]], pivots.T), count)[0]
+
+    cells = np.concatenate(map_row_blocks(select_cells, (classes.size, max(pivots.shape)))).ravel()
+    entries = np.argsort(cells, kind="stable")
+    return np.split(entries, cells[entries].searchsorted(np.arange(1, len(pivots))))
+
+
+def _search_cells(means: Array, classes: Array, candidates: Array, count: int) -> tuple[Array, Array]:
+    """Return the nearest ``candidates`` that share a cell, and a mask of the ``classes`` with ``count``."""
+    pivots = normalize_rows(
+        means[sample_evenly(candidates, _CELL_COUNT_FACTOR * math.isqrt(candidates.size))]
+    )
+    class_cells = _assign_cells(means, classes, pivots, _CELLS_PER_CLASS)
+    candidate_cells = _assign_cells(means, candidates, pivots, _CELLS_PER_CANDIDATE)
+    squared_norms, shape = dot_rows(means, means), (classes.size * _CELLS_PER_CLASS, count)
+    found, distances = np.zeros(shape, np.int64), np.full(shape, np.inf, np.float32)
+
+    def search_cell(cell: int) -> None:
+        if not (members := candidates[candidate_cells[cell] // _CELLS_PER_CANDIDATE]).size:
+            return
+        member_means = means[members]
+        for block in list_row_blocks(class_cells[cell].size, members.size, size_multiple=4):
+            entries = class_cells[cell][block]
+            rows = classes[entries // _CELLS_PER_CLASS]
+            values = compute_squared_distances(means[rows], member_means, squared_norms[members])
+            values[rows[:, None] == members] = np.inf
+            columns, distances[entries] = _select_minima(values, count)
+            found[entries] = members[columns]
+
+    map_in_parallel(search_cell, range(len(pivots)), means.size)
+    found, distances = found.reshape(classes.size, -1), distances.reshape(classes.size, -1)
+    neighbors, is_complete = np.empty((classes.size, count), np.int64), np.ones(classes.size, bool)
+    for rank in range(count):
+        columns, minima = _select_minima(distances, 1)
+        neighbors[:, rank] = np.take_along_axis(found, columns, 1)[:, 0]
+        is_complete &= np.isfinite(minima[:, 0])
+        distances[found == neighbors[:, rank, None]] = np.inf  # Several cells can hold one neighbour.
+    return neighbors, is_complete
 
 
 class Neighborhoods:
