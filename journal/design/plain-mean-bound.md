@@ -81,10 +81,11 @@ Each range was run once, before any change that it led to. Most of the later cha
 | 122000 to 122999, after all fixes | 2 of 3,996, and 8 more against the mean with withheld layers | 0 |
 
 At that rate, about two of three ranges of 200 seeds have no violation. Seed 122958 also showed a division by zero, where most neighbouring classes had equal trained rows.
+On seed 122510, two of four members hardly moved, so their scores were -183 and -1,980 and vetoed the reference: 42 instead of 94. Such inputs are now left out of the
+median, which changed one other seed from 122000 to 122599, by up to 1 point for the better.
 
 | Open: seed, round | Version, plain mean | Cause |
 | --- | --- | --- |
 | 94726, 1; 122171, 2 | 49, 59; 55, 68 | Unstocked classes still take samples; without them the versions have 74 and 72. |
-| 122510, 3 | 42, 58 | The class means were predicted, not measured. An exact discriminant has 97, and the base 93. |
 | 94001, 4 | 11, 22 | Every unit of the first layer is saturated. |
 | 91283, 2 and 3 | A rejection | Unclipped SGD diverges against rows of 16 times the limit. |
