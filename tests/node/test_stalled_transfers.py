@@ -77,6 +77,17 @@ def test_coordinator_whose_transfers_stall_reports_it_and_resigns(start_cluster,
     assert federation.operator.get_status().delay_reason is None
 
 
+def test_replica_writes_that_stall_without_a_slow_mark_are_the_delay_reason(
+    start_cluster, stall_transfers, tmp_path
+):
+    cluster = start_cluster(node_count=2)  # Both have every input, and two nodes never mark a link.
+    federation, hold_path = Federation(cluster, tmp_path, spec=SPEC), cluster.write_control("hold")
+    federation.upload("abc")
+    stall_transfers(cluster, cluster.wait_for_held_merge())
+    hold_path.unlink()
+    wait_for_stall_report(federation)
+
+
 def test_stall_in_the_choice_of_noise_is_the_delay_reason(start_cluster, stall_transfers, tmp_path):
     cluster = start_cluster(node_count=4)
     federation = Federation(cluster, tmp_path, "abcd", quorum=3, spec=SPEC)

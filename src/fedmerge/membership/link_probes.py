@@ -32,7 +32,7 @@ class LinkProber:
         self._peers = peers
         self._timeout_seconds = timeout_seconds
         self._probes: dict[str, asyncio.Task[None]] = {}
-        self._broken_names: set[str] = set()
+        self._broken_names = peers.transfers.broken_names
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(_PROBE_PATH, _handle_probe)

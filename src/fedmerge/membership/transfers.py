@@ -34,6 +34,7 @@ class Transfer:
 class TransferTracker:
     def __init__(self) -> None:
         self._transfers: set[Transfer] = set()
+        self.broken_names: set[str] = set()  # The peers that ``LinkProber`` reaches with no large packet.
         self._completed_count = 0
         self._ended_byte_counts: Counter[str] = Counter()
         self._slow_until: dict[str, float] = {}

@@ -20,7 +20,12 @@ from fedmerge.node.coordinator.early_merge import EarlyMerger
 from fedmerge.node.coordinator.election import Activities, ResignLease
 from fedmerge.node.coordinator.exclusions import AvailabilityTracker, find_overflowing_inputs
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
-from fedmerge.node.coordinator.stalls import METADATA_ERROR_CODES, ResignationTimer, resign_on_stall
+from fedmerge.node.coordinator.stalls import (
+    METADATA_ERROR_CODES,
+    ResignationTimer,
+    describe_delay,
+    resign_on_stall,
+)
 from fedmerge.node.executor import outputs
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression
@@ -194,7 +199,7 @@ class RoundDriver:
                         error,
                         exc_info=not isinstance(error, FedmergeError),
                     )
-                    self._activities[seal_id] = MergeActivity(error=describe_error(error))
+                    self._activities[seal_id] = MergeActivity(error=describe_delay(self._node, error))
                     failure_count += 1
                     with suppress(FedmergeError):  # The next attempt fails in the same way.
                         if request and (report := convert_to_report(error)):

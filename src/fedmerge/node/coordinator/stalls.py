@@ -12,6 +12,7 @@ from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.transfers import STALL_TIMEOUT_SECONDS
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import Activities, ResignLease, is_lease_renewed
+from fedmerge.node.coordinator.merging import describe_error
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.records import MergeActivity
 
@@ -21,6 +22,14 @@ METADATA_ERROR_CODES = ("metadata_unavailable", "outcome_unknown")
 _RESIGNATION_TIMEOUT_SECONDS = 10.0
 _LINK_CHECK_INTERVAL_SECONDS = 1.0
 _MARK_POLL_INTERVAL_SECONDS = 0.1
+
+
+def describe_delay(node: NodeContext, error: Exception) -> ErrorDetail:
+    """A write fails at once on a link that drops large packets, so ``wait_for_stall`` misses it."""
+    detail = describe_error(error)
+    if detail.code == "insufficient_replicas" and node.peers.transfers.broken_names:
+        return ErrorDetail(code="transfers_stalled", message=detail.message)
+    return detail
 
 
 class ResignationTimer:
