@@ -50,6 +50,7 @@ def test_responses_match_their_documented_schemas(create_federation):
         ("download_mean_step", None): 404,
         ("download_reference_inputs", None): 404,
         ("download_refitted_classifier", None): 404,
+        ("download_model_change", None): 404,
     }
     for name, caller, body in calls:
         token = MonitoringClient(federation.operator).metrics_token if name == "get_metrics" else None

@@ -20,6 +20,7 @@ ROUTE_NAMES_BY_ROLES = {
         get_federation get_spec get_catalog get_training_config download_attachment get_status
         get_latest_version get_approved_version get_best_version list_versions get_version get_manifest
         get_signed_manifest get_signed_chain download_model download_refitted_classifier
+        download_model_change
     """,
     "member viewer auditor admin": """
         get_member_request_id get_upload get_signed_receipt download_reference_inputs download_mean_step

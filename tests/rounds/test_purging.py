@@ -20,7 +20,12 @@ async def test_federation_with_many_versions_and_side_outputs_is_purged(tmp_path
     manifest = lifecycle.create_manifest(SEALED, "0" * 64, START_TIME, version=0, round=0)
     records = {deletion_key: Deletion(federation=SEALED.name, requested_at=START_TIME)}
     for number in range(600):
-        fields = ("object_id", "mean_step_object_id", "refitted_classifier_object_id")
+        fields = (
+            "object_id",
+            "mean_step_object_id",
+            "refitted_classifier_object_id",
+            "model_change_object_id",
+        )
         object_ids = {field: hashlib.sha256(f"{field}{number}".encode()).hexdigest() for field in fields}
         records[keys.get_version_key(number)] = Version(manifest=manifest, **object_ids)
     create_database(tmp_path / "metadata.sqlite")

@@ -20,8 +20,8 @@ from fedmerge.client.transfer import (
     interleave_by_node,
     transfer_parts,
 )
-from fedmerge.client.transport import RetryTimer, Transport
-from fedmerge.errors import FedmergeError, IntegrityError
+from fedmerge.client.transport import RetryTimer, Transport, logger
+from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.digest import compute_chunk_digest, compute_file_digest
 from fedmerge.formats.files import commit_file
 from fedmerge.formats.manifest import Manifest
@@ -187,10 +187,12 @@ def download_file(
     on_progress: ProgressCallback | None,
     path: Path,
     source_path: Path | None = None,
+    is_base: bool = False,
 ) -> None:
     """Write a version's file to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept.
 
-    ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``.
+    ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``. With
+    ``is_base``, it is the version's base, so the model change supplies most others.
     """
     ranges: tuple[ModelRange, ...] = info.ranges if kind == "model" else getattr(info, f"{kind}_ranges")
     size = info.model_size if kind == "model" else sum(item.size for item in ranges)
@@ -201,11 +203,14 @@ def download_file(
         if path.exists() and path.stat().st_size == file.size and compute_file_digest(path) == file.digest:
             partial_path.unlink()
             return
-        if source_path and info.unchanged_mask and os.fstat(descriptor).st_size == 0:
-            from fedmerge.client.reuse import copy_unchanged_tensors  # It imports NumPy.
+        if source_path and os.fstat(descriptor).st_size == 0:
+            from fedmerge.client.reuse import write_known_tensors  # It imports NumPy.
 
+            change_path = _download_change(transport, info, on_progress, path) if is_base else None
             header = _download_header(transport, file, descriptor)
-            copied = copy_unchanged_tensors(source_path, partial_path, header, info.unchanged_mask)
+            copied = write_known_tensors(source_path, partial_path, header, info.unchanged_mask, change_path)
+            if change_path:
+                change_path.unlink()
             _download_gaps(transport, file, descriptor, [range(len(header)), *copied], on_progress)
         # The file's digest covers every range, so their own digests are needed only to locate a corrupt one.
         digest = _download_missing_ranges(transport, file, descriptor, on_progress, verifies_ranges=False)
@@ -219,6 +224,20 @@ def download_file(
                 f"{file.kind}_digest {file.digest}.",
             )
         commit_file(descriptor, partial_path, path)
+
+
+def _download_change(
+    transport: Transport, info: VersionInfo, on_progress: ProgressCallback | None, model_path: Path
+) -> Path | None:
+    """Return None if no node can serve the model change. The caller holds the lock of ``model_path``."""
+    path = get_partial_path(model_path).with_suffix(".change")
+    try:
+        download_file(transport, info, "model_change", on_progress, path)
+    except (IntegrityError, NotFoundError, UnavailableError) as error:
+        logger.warning("Downloading all of version %d, without its model change: %s", info.number, error)
+        get_partial_path(path).unlink(missing_ok=True)
+        return None
+    return path
 
 
 def _download_parts(

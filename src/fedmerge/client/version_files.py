@@ -46,7 +46,17 @@ class VersionFiles:
         if not info.ranges:
             raise ConflictError("version_removed", f"The cluster no longer keeps version {info.number}.")
         source_path = self._find_earlier_model(info, output_path) if kind == "model" else None
-        write_file = partial(download_file, self.transport, info, kind, on_progress, source_path=source_path)
+        base_path = get_model_path(self._get_cache_directory("model"), str(info.manifest.base_digest))
+        is_base = kind == "model" and bool(info.model_change_ranges) and base_path.is_file()
+        write_file = partial(
+            download_file,
+            self.transport,
+            info,
+            kind,
+            on_progress,
+            source_path=base_path if is_base else source_path,
+            is_base=is_base,
+        )
         if output_path:
             write_file(Path(output_path))
             return Path(output_path)

@@ -30,6 +30,7 @@ class Manifest(StoredDocument):
     inputs and no objectives. ``carried_inputs`` are earlier updates of absent members that the merge used.
     ``mean_step_digest`` and ``refitted_classifier_digest`` are the SHA-256 of the merge's side outputs, if it
     has them. The refitted classifier belongs to the model ``base_digest``, not to ``model_digest``.
+    ``model_change_digest`` is that of the side output from which a holder of the base builds the model.
     ``noise_variance`` is that of the merge request.
 
     The first version after a loss of metadata has ``first_lost_version``. The numbers from there to its own
@@ -47,6 +48,7 @@ class Manifest(StoredDocument):
     model_digest: Digest
     mean_step_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     refitted_classifier_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
+    model_change_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     spec_digest: Digest
     reference_inputs_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     parent_digest: Digest | None = None

@@ -7,7 +7,7 @@ response field ``<kind>_ranges``.
 
 from typing import Literal, get_args
 
-SideOutputKind = Literal["mean_step", "refitted_classifier"]
+SideOutputKind = Literal["mean_step", "refitted_classifier", "model_change"]
 FileKind = Literal["model", SideOutputKind]
 
 SIDE_OUTPUT_KINDS: tuple[SideOutputKind, ...] = get_args(SideOutputKind)

@@ -18,6 +18,7 @@ from fedmerge.formats.settings import ImportanceKind, MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind, SideOutputKind, describe_kind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import TensorFile, compute_model_digest
+from fedmerge.formats.update_schema import find_quantized_names
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, build_task_graph, get_algorithm
 from fedmerge.merge.graph import (
     Arrays,
@@ -80,6 +81,7 @@ class MergeResult:
     mean_objective: float | None = None
     input_scale: float | None = None
     model_objectives: tuple[float, ...] = ()
+    model_change: TensorFile | None = None
 
     @property
     def side_outputs(self) -> dict[SideOutputKind, TensorFile]:
@@ -121,6 +123,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
     arrays = {name: results[key][name] for name, key in graph.output_keys.items()}
     steps = {name: array for key in graph.mean_step_keys for name, array in results[key].items()}
     refitted = {name: array for key in graph.refit_keys for name, array in results[key].items()}
+    changes = {name: array for key in graph.change_keys for name, array in results[key].items()}
     return MergeResult(
         tensors=ModelArrays.from_metadata(arrays, graph.metadata, "the merged model"),
         objective=float(summary["objective"]),
@@ -129,6 +132,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         input_reports=graph.read_reports(summary),
         mean_step=MeanStep(steps, graph.metadata) if steps else None,
         refitted_classifier=RefittedClassifier(refitted, graph.metadata) if refitted else None,
+        model_change=TensorFile(changes, {}) if find_quantized_names(changes) else None,
         omitted_names=frozenset(compress(graph.output_keys, summary.get("is_omitted", ()))),
         input_scale=float(summary["input_scale"]) if "input_scale" in summary else None,
         mean_objective=float(summary["mean_objective"]) if "mean_objective" in summary else None,

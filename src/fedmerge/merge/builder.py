@@ -30,6 +30,7 @@ from fedmerge.merge.memory import estimate_component_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_reports
 from fedmerge.merge.preparation import InputPreparer
+from fedmerge.merge.quantized_outputs import has_model_change, select_model_change
 from fedmerge.merge.reads import join_reads
 from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, Measurement, list_measured_inputs
 from fedmerge.merge.rules import MergeRules
@@ -58,6 +59,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
     outlier_key, objective_keys, output_tasks = (outliers, *late_tasks)[-1].key, [], []
     output_keys: dict[str, str] = {}
+    has_change = has_model_change(plan)
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
     candidate_keys: dict[str, Sequence[str]] = {}
     for component in sorted(list_components(plan.spec), key=partial(supports_discriminant, plan)):
@@ -77,7 +79,9 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
             reads = _list_model_reads([BASE_INDEX], component)
             output_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
         else:
-            output_tasks += _build_output_tasks(plan, component, sources, tasks[-1].dependencies[:2])
+            output_tasks += _build_output_tasks(
+                plan, component, sources, tasks[-1].dependencies[:2], has_change
+            )
             candidate_keys |= dict.fromkeys(component.tensor_names, tasks[-1].dependencies[:2])
     function = partial(apply_guard, plan, outlier_key, objective_keys)
     tasks.append(Task(GUARD_KEY, function, dependencies=(*objective_keys, outlier_key)))
@@ -90,6 +94,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
         partial(read_input_reports, plan),
         mean_step_keys=tuple(task.key for task in output_tasks if task.key.startswith("mean_step/")),
+        change_keys=tuple(task.key for task in output_tasks if task.key.startswith("change/")),
         refit_keys=tuple(task.key for task in output_tasks if task.key.startswith("refit/")),
     )
 
@@ -184,12 +189,18 @@ def _run_part(
 
 
 def _build_output_tasks(
-    plan: MergePlan, component: Component, sources: dict[str, str], candidate_keys: Sequence[str]
+    plan: MergePlan,
+    component: Component,
+    sources: dict[str, str],
+    candidate_keys: Sequence[str],
+    has_change: bool,
 ) -> list[Task]:
     """``sources`` maps the name of each published tensor, tied ones included, to that in the candidates."""
     selectors: dict[str, Callable[[Arrays], Arrays]] = {
         "publish": partial(_select_tensors, WEIGHT_PREFIX, sources)
     }
+    if has_change and set(sources).isdisjoint(plan.spec.class_tensor_names):
+        selectors["change"] = partial(select_model_change, plan.spec, component.tensor_names)
     if list_mean_step_tensors(plan, component):
         selectors["mean_step"] = select_mean_step
     if supports_discriminant(plan, component):

@@ -68,6 +68,7 @@ def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
         tasks=tasks,
         output_keys={name: _get_batch_key(locations, key) for name, key in graph.output_keys.items()},
         mean_step_keys=tuple(dict.fromkeys(_get_batch_key(locations, key) for key in graph.mean_step_keys)),
+        change_keys=tuple(dict.fromkeys(_get_batch_key(locations, key) for key in graph.change_keys)),
         refit_keys=tuple(dict.fromkeys(_get_batch_key(locations, key) for key in graph.refit_keys)),
     )
 

@@ -160,10 +160,16 @@ class TaskGraph:
     metadata: Mapping[str, str] = field(default_factory=dict)
     mean_step_keys: tuple[str, ...] = ()
     refit_keys: tuple[str, ...] = ()
+    change_keys: tuple[str, ...] = ()
+    """Their results are the tensors of the model change, if any of them is quantised."""
 
     @property
     def side_output_keys(self) -> dict[SideOutputKind, tuple[str, ...]]:
-        return {"mean_step": self.mean_step_keys, "refitted_classifier": self.refit_keys}
+        return {
+            "mean_step": self.mean_step_keys,
+            "refitted_classifier": self.refit_keys,
+            "model_change": self.change_keys,
+        }
 
     @property
     def result_keys(self) -> tuple[str, ...]:

@@ -23,6 +23,7 @@ from fedmerge.merge.mean_step import compute_mean_step
 from fedmerge.merge.objective import ComponentObjective
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.preparation import InputPreparer
+from fedmerge.merge.quantized_outputs import quantize_candidate
 
 _MEAN_PREFIX = "plain_mean/"
 
@@ -54,12 +55,16 @@ class ComponentGuard:
         values = [objective.evaluate(tensors) for tensors in proposals]
         index = min(range(len(values)), key=values.__getitem__)
         self._check_range(inputs, proposals[index], values)
-        objectives = [values[index], values[-2 if self.is_aligned else index], values[-1]]
+        tensors, changes = quantize_candidate(inputs.plan, context, proposals[index])
+        if not changes or not (value := objective.evaluate(tensors)) <= min(values[1], values[-1]):
+            tensors, changes, value = proposals[index], {}, values[index]  # It stays below the plain mean.
+        objectives = [value, values[-2] if self.is_aligned else value, values[-1]]
         objectives += [objective.evaluate(self._read_model(context, i)) for i in inputs.plan.scored_indices]
         needs_mean = not self.is_aligned and self.preparer.has_moved_units(context)
         return {
             "objectives": np.array(objectives),
-            **{WEIGHT_PREFIX + name: a for name, a in (proposals[index] | objective.side_tensors).items()},
+            **{WEIGHT_PREFIX + name: a for name, a in (tensors | objective.side_tensors).items()},
+            **changes,
             **{_MEAN_PREFIX + name: array for name, array in proposals[1].items() if needs_mean},
             **compute_mean_step(inputs, self.preparer.component),
         }

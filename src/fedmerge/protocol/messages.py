@@ -247,6 +247,7 @@ class VersionInfo(Schema):
     refitted_classifier_ranges: tuple[ModelRange, ...] = Field(
         default=(), exclude_if=lambda ranges: not ranges
     )
+    model_change_ranges: tuple[ModelRange, ...] = Field(default=(), exclude_if=lambda ranges: not ranges)
     refitted_by: int | None = None
     unchanged_mask: str | None = Field(default=None, pattern="^[0-9a-f]+$", exclude_if=lambda mask: not mask)
 

@@ -159,6 +159,8 @@ _ROUTES = (
           "Download a model as a safetensors file. Supports Range.", response=bytes),
     Route("download_mean_step", "GET", _VERSION + "/mean-step", "member_or_operator",
           "Download a version's mean step as a safetensors file. Supports Range.", response=bytes),
+    Route("download_model_change", "GET", _VERSION + "/model-change", "reader",
+          "Download a version's 8-bit change from its base. Supports Range.", response=bytes),
     Route("download_refitted_classifier", "GET", _VERSION + "/refitted-classifier", "reader",
           "Download the classifier that a version's merge fitted to its base model. Supports Range.",
           response=bytes),

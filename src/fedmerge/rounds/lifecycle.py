@@ -220,6 +220,7 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
         "carried_inputs",
         "input_scale",
         "mean_step_digest",
+        "model_change_digest",
         "refitted_classifier_digest",
         "noise_variance",
     )

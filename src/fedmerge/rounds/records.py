@@ -319,6 +319,7 @@ class Version(StoredRecord):
     mean_step_object_id: str | None = None
     rollback_reason: str | None = None
     refitted_classifier_object_id: str | None = None
+    model_change_object_id: str | None = None
     unchanged_mask: str | None = None
     model_layout: FileLayout | None = None
     rejected_digests: dict[str, dict[str, tuple[str, ...]]] = {}  # noqa: RUF012 (by member and code)

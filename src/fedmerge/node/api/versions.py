@@ -97,6 +97,10 @@ async def download_mean_step(call: Call) -> web.StreamResponse:
     return await _send_version_file(call, "mean_step")
 
 
+async def download_model_change(call: Call) -> web.StreamResponse:
+    return await _send_version_file(call, "model_change")
+
+
 async def download_refitted_classifier(call: Call) -> web.StreamResponse:
     return await _send_version_file(call, "refitted_classifier")
 
@@ -251,6 +255,7 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
         ranges=ranges.get("model", ()),
         mean_step_ranges=ranges.get("mean_step", ()),
         refitted_classifier_ranges=ranges.get("refitted_classifier", ()),
+        model_change_ranges=ranges.get("model_change", ()),
         refitted_by=await find_refitting_version(node.get_version, call.federation, number),
         unchanged_mask=version.unchanged_mask,
     )
