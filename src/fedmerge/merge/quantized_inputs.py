@@ -3,9 +3,10 @@
 If an input's old base is lost, its change applies to the plan's base, as rebasing would do.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
+from itertools import groupby
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from fedmerge.formats.changes import decode_change
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import CODES_PREFIX, SCALES_PREFIX, WEIGHT_PREFIX, find_quantized_names
 from fedmerge.merge.graph import BASE_INDEX, MergePlan, Rows, TaskGraph, TensorReference, select_rows
+from fedmerge.merge.reads import ReadBlock, ReadBlocks, get_read_keys, list_blocks
 from fedmerge.merge.views import ContextView, apply_view
 
 _MAX_CACHED_BASE_BYTES = 32 * 2**20
@@ -26,15 +28,16 @@ def decode_quantized_inputs(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     if not keys:
         return graph
     changes = _Changes(plan, keys)
-    list_sources, tasks = cache(changes.list_sources), []
+    quantized_keys, tasks = frozenset().union(*set(keys.values())), []
     for task in graph.tasks.values():
-        if any(map(changes.is_quantized, task.reads)):
-            unlikely = {source for read in task.unlikely_reads for source in list_sources(read)}
+        if not quantized_keys.isdisjoint(get_read_keys(task.reads)):
+            unlikely = {source for read in task.unlikely_reads for source in changes.list_sources(read)}
             if unlikely:
                 likely_reads = (read for read in task.reads if read not in task.unlikely_reads)
-                unlikely.difference_update(*map(list_sources, likely_reads))
-            tasks.append(replace(task, unlikely_reads=frozenset(unlikely)))
-    return apply_view(graph, tasks, partial(_DecodingContext, changes=changes), list_sources)
+                unlikely.difference_update(*map(changes.list_sources, likely_reads))
+            reads = ReadBlocks(tuple(dict.fromkeys(changes.iterate_source_blocks(task.reads))))
+            tasks.append(replace(task, reads=reads, unlikely_reads=frozenset(unlikely)))
+    return apply_view(graph, tasks, partial(_DecodingContext, changes=changes))
 
 
 @dataclass(frozen=True)
@@ -44,12 +47,24 @@ class _Changes:
     plan: MergePlan
     keys: Mapping[int, frozenset[str]]
 
-    def is_quantized(self, reference: TensorReference) -> bool:
-        return reference.key in self.keys.get(reference.input_index, ())
+    def iterate_source_blocks(self, reads: Iterable[TensorReference]) -> Iterator[ReadBlock]:
+        """Yield the sources of ``reads``. Neighbouring inputs with the same keys and base share a block."""
+
+        def get_encoding(index: int) -> object:
+            return index in self.keys and (self.keys[index], self.plan.get_base_index(index))
+
+        for block in list_blocks(reads):
+            for _, group in groupby(block.input_indices, get_encoding):
+                indices = tuple(group)
+                sources = [
+                    s for key in block.keys for s in self.list_sources(TensorReference(indices[0], key))
+                ]
+                yield from (ReadBlock((index,), (key,)) for index, key in sources if index != indices[0])
+                yield ReadBlock(indices, tuple(key for index, key in sources if index == indices[0]))
 
     def list_sources(self, reference: TensorReference) -> list[TensorReference]:
         """Return the base's tensor, the codes and the scales, or else only ``reference``."""
-        if not self.is_quantized(reference):
+        if reference.key not in self.keys.get(reference.input_index, ()):
             return [reference]
         (index, key), base_index = reference, self.plan.get_base_index(reference.input_index)
         name = key.removeprefix(WEIGHT_PREFIX)
