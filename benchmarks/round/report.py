@@ -75,6 +75,7 @@ def summarize_round(result: RoundResult) -> dict[str, float | int | str | bool |
         "node_peak_mb": result.node_peak_bytes and result.node_peak_bytes / 1e6,
         "member_peak_beyond_update_mb": result.member_growth_bytes / 1e6,
         "aligned": manifest.aligned,
+        "has_model_change": manifest.model_change_digest is not None,
         "model_digest": manifest.model_digest,
     }
     return {name: round(value, 2) if isinstance(value, float) else value for name, value in figures.items()}

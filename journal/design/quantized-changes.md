@@ -25,3 +25,13 @@ tensor, because it needs the same rows for every input. Retention already keeps 
 the change applies to the current one, which is rebasing with the step 1. Rejecting that input would lose more.
 
 A repeated change is decoded, blinded and sent whole. Its sketch omits the base, which is added only for a comparison.
+
+## Downloads
+
+The guard quantises the best proposal of each layer and scores it again, so the manifest's objective is that of the published bytes. It keeps the exact tensors if the
+rounded ones score worse than the plain mean. With diagonal importance that mean is the minimum, so those versions always travel whole. So does the classifier, which
+later tasks still change.
+
+The codes are a side output, and so are stored, archived, expired and replayed like the mean step. Nodes also store the whole model, for members without the base, which
+adds about a quarter to a version. The small tensors are in the side output too, because each would otherwise cost a request. The client needs no trust in the
+change: it verifies the model's digest, and repairs any range from the model itself.

@@ -212,6 +212,9 @@ def download_file(
             if change_path:
                 change_path.unlink()
             _download_gaps(transport, file, descriptor, [range(len(header)), *copied], on_progress)
+            if compute_file_digest(partial_path) == file.digest:
+                commit_file(descriptor, partial_path, path)
+                return
         # The file's digest covers every range, so their own digests are needed only to locate a corrupt one.
         digest = _download_missing_ranges(transport, file, descriptor, on_progress, verifies_ranges=False)
         if digest != file.digest:
