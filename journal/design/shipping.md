@@ -29,3 +29,9 @@ a store would need more than the logits.
 
 **Read-only tokens** have a table of their own, so that a node of an earlier release refuses them instead of taking them for the member's. Handlers see a name that no
 member can have, so a route that admits them by mistake still shows nothing private.
+
+**`verify` read the revision that the export named**, so another revision's normalisation passed. It now reads the revision of the export's version.
+
+**An unattended run**, once, from a wheel, on `cluster up --metadata etcd`: three members with a small MLP ran 21 rounds of `iterate_rounds`, and one exported in each round.
+That member was killed five times, all nodes twice (down for 70 s and 5 s), and the coordinator was paused twice and killed once. Every version had three inputs, no member
+exited by itself, and the last export verified with a read-only token. The three takeovers took 1.8 to 1.9 s, at a load of 45 to 72 on 32 cores.

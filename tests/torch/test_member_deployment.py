@@ -81,6 +81,12 @@ def test_export_has_the_measured_threshold_and_verifies_until_it_is_changed(crea
         (directory / name).write_bytes(content.replace(old, new))
         assert_command_fails("digest_mismatch", name, *verify)
         (directory / name).write_bytes(content)
+    later_revision = {"training_config": {"size": 7}, "training_config_revision": 2}
+    for changes in (later_revision, {"training_config_revision": 2}, {"federation": "other"}):
+        (directory / "fedmerge.json").write_text(json.dumps(description | changes))
+        assert_command_fails("digest_mismatch", next(iter(changes)), *verify)
+    (directory / "fedmerge.json").write_text(json.dumps(description))
+    assert {path.stat().st_mode for path in directory.iterdir()} == {attachment.stat().st_mode}
     alliance.operator.roll_back(0)
     assert "withdrawn" in run_command(*verify).stderr
     with pytest.raises(fedmerge.ConflictError, match="version_withdrawn"):

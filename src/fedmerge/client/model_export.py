@@ -61,6 +61,8 @@ def commit_export(staging_directory: Path, directory: Path, export: ModelExport)
     with replace_file(directory / DESCRIPTION_NAME, 0o666) as file:
         file.write(f"{export.model_dump_json(indent=1)}\n".encode())
     for name in files:
+        # Some writers ignore the umask and use mode 0600, so a store's service account could not read them.
+        shutil.copymode(directory / DESCRIPTION_NAME, staging_directory / name)
         with (staging_directory / name).open("rb") as file:
             commit_file(file.fileno(), staging_directory / name, directory / name)
     return export
@@ -78,13 +80,15 @@ def verify_export(client: "BaseClient", directory: Path, expected: Version | int
             f"No statement in {directory / EVIDENCE_NAME} signs the manifest of version {export.version}."
         )
         raise IntegrityError("invalid_signature", message)
-    revision = client.get_training_config(revision=export.training_config_revision)
+    revision = client.get_training_config(version=version)
     model = ModelArrays.load(model_path)
     published_values = {
+        "federation": client.federation,
         "manifest_digest": client.get_version(export.version).manifest.digest,
         "refitted_by": version.refitted_by,
         "class_names": model.apply_catalog(client.get_spec() if export.class_names else None).class_names,
         "training_config": revision.config,
+        "training_config_revision": revision.revision,
         # The export adds the class names to the model's configuration.
         "files": export.files
         | {a.name: a.digest for a in revision.attachments if a.name != MODEL_CONFIG_NAME},
