@@ -7,6 +7,7 @@ from torch.utils import data
 from fedmerge import InvalidInputError
 from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS as KEYS
+from fedmerge.importance import OverconfidenceCurve
 from fedmerge.torch import create_update
 
 CLASS_COUNT = 3000
@@ -98,3 +99,22 @@ def test_class_samples_cost_no_logits_of_the_members_model():
     update = create_update(model, loader, base_model=base, importance_sample_count=100)
     assert update.arrays["class_statistics/counts"].tolist() == [20] * 50
     assert sum(row_counts) < 300  # The uniform sample under both models, and a few pairs.
+
+
+def test_subset_of_a_large_catalog_gives_the_curve_of_all_classes(monkeypatch):
+    """The base knows only the 500 frequent classes, so a subset without weights would hide its errors."""
+    labels = np.arange(2000)
+    logits = 9 * np.eye(2000, dtype=np.float32)[labels % 500]
+    curves, added_counts = [], []
+    for logit_count in (2000 * 2000, 100 * 2000):
+        monkeypatch.setattr("fedmerge.importance.base_comparison._MAX_ADDED_LOGIT_COUNT", logit_count)
+        curve = OverconfidenceCurve(2000)
+        curve.add_samples(logits[:500], labels[:500])
+        curve.limit_added_classes(labels >= 0)
+        rows = curve.select_missing_samples(labels)
+        curve.add_samples(logits[rows], labels[rows])
+        curves.extend(curve.compute_arrays().values())
+        added_counts.append(len(rows))
+    assert added_counts == [1500, 100]
+    # Only Laplace's term differs: the subset has 2000² / (500 + 100 x 15²) effective samples.
+    np.testing.assert_allclose(curves[1] - curves[0], 1 / (2000**2 / 23_000 + 2) - 1 / 2002, atol=1e-6)

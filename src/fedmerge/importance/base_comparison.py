@@ -5,6 +5,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY, LOGIT_SCALES, OVERCONFIDENCE_KEY
 
+_MAX_ADDED_LOGIT_COUNT = 2**28
 _MIN_EXPONENT = -80.0  # Lower ones give subnormal numbers, which are slow.
 
 
@@ -25,6 +26,25 @@ class OverconfidenceCurve:
     def __init__(self, class_count: int) -> None:
         self.counts = np.zeros(class_count, np.int64)
         self._sums = np.zeros((class_count, len(LOGIT_SCALES)))
+        self._weights = np.ones(class_count)
+
+    def limit_added_classes(self, is_stocked: Array) -> None:
+        """Let a random subset stand for the stocked classes without a sample, if their logits are too many.
+
+        Each costs a logit of every class. The subset's weights are the inverse of its share.
+        """
+        classes = np.flatnonzero(is_stocked & (self.counts == 0))
+        if (limit := max(_MAX_ADDED_LOGIT_COUNT // len(self.counts), 1)) < len(classes):
+            self._weights[classes] = 0
+            self._weights[np.random.default_rng(0).choice(classes, limit, replace=False)] = (
+                len(classes) / limit
+            )
+
+    def select_missing_samples(self, labels: Array) -> Array:
+        """Return the index of one of ``labels`` for each class that the curve still needs."""
+        classes, indices = np.unique(labels, return_index=True)
+        selected: Array = indices[(self.counts[classes] == 0) & (self._weights[classes] > 0)]
+        return selected
 
     def add_samples(self, base_logits: Array, labels: Array) -> None:
         """Add float32 ``base_logits`` [N, C], without a log prior, and integer ``labels`` [N]."""
@@ -42,6 +62,7 @@ class OverconfidenceCurve:
         and the logits would grow in every round.
         """
         classes = np.flatnonzero(self.counts)
-        effective_count = classes.size / np.mean(1 / self.counts[classes])
-        curve = (self._sums[classes] / self.counts[classes, None]).mean(axis=0) + 1 / (effective_count + 2)
+        counts, weights = self.counts[classes], self._weights[classes]
+        effective_count = weights.sum() / np.average(weights / counts, weights=weights)
+        curve = np.average(self._sums[classes] / counts[:, None], 0, weights) + 1 / (effective_count + 2)
         return {OVERCONFIDENCE_KEY: curve.astype(np.float32)}

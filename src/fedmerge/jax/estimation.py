@@ -242,7 +242,6 @@ class ImportanceEstimator:
             base_features = None
             if base:
                 base_features, base_logits = self._evaluate_model(base, inputs)
-                classes, rows = np.unique(labels, return_index=True)
-                rows = rows[curve.counts[classes] == 0]
+                rows = curve.select_missing_samples(labels)
                 curve.add_samples(base_logits[rows], labels[rows])
             statistics.add_samples(self._evaluate_model(tensors, inputs)[0], labels, base_features)

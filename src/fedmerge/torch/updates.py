@@ -334,9 +334,7 @@ class _UpdateBuilder:
         sample_count = sample.total_count if sample_count is None else sample_count
         importance_arrays = estimator.compute_arrays() | input_scale.compute_arrays()
         if collector is not None:
-            missing_counts = collector.finish_uniform_sample()
-            if counts is not None:
-                missing_counts[counts == 0] = 0
+            missing_counts = collector.finish_uniform_sample(counts)
             stratified: Iterable[Batch] = ()
             fraction = sample.selected_count / sample.total_count
             if (fraction < 1 or isinstance(loader, SelectedSamples)) and missing_counts.any():

@@ -78,7 +78,7 @@ class FeatureCollector:
         self._rows.append((*row, base_features, *predictions))
         self._curve.add_samples(convert_to_numpy(base_logits.float()), row[0])
 
-    def finish_uniform_sample(self) -> Array:
+    def finish_uniform_sample(self, class_counts: Array | None) -> Array:
         """Return how many samples of each class ``compute_arrays`` should get."""
         labels, features, *base_columns = map(np.concatenate, zip(*self._rows, strict=True))
         base_features = None
@@ -86,7 +86,11 @@ class FeatureCollector:
             base_features, member_predictions, base_predictions = base_columns
             self._arrays = compute_accuracy_gain(member_predictions, base_predictions, labels)
         self._statistics = ClassStatistics(features, labels, self._class_count, base_features)
-        return self._statistics.count_missing_samples()
+        missing_counts = self._statistics.count_missing_samples()
+        if class_counts is not None:
+            missing_counts[class_counts == 0] = 0
+            self._curve.limit_added_classes(class_counts > 0)
+        return missing_counts
 
     def compute_arrays(
         self,
@@ -103,8 +107,7 @@ class FeatureCollector:
                 continue
             base_features = self._compute_base_features(batch, features)
             self._statistics.add_samples(convert_to_numpy(features), labels, convert_to_numpy(base_features))
-            classes, rows = np.unique(labels, return_index=True)
-            rows = rows[self._curve.counts[classes] == 0]  # One sample of each class that the curve lacks.
+            rows = self._curve.select_missing_samples(labels)
             base_logits = nn.functional.linear(base_features[rows.tolist()], *self._base_layer)
             self._curve.add_samples(convert_to_numpy(base_logits), labels[rows])
         if self._base is not None:
