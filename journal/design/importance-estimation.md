@@ -70,6 +70,13 @@ With 20,000 classes on 1,280 features, 17 of `finish_round`'s 31 s computed logi
 runs on a loaded machine took 14.1, 13.2 and 16.0 CPU s, against 26.4, 29.2 and 30.6. Running the base again on the selected rows was rejected without
 a measurement: for a ViT, that pass costs more than all the logits that it saves.
 
-Memory is unchanged, at 6.2 times a model of 0.27 GB and 11 times this small one. By the code, the copies are the model, `isolate_model`'s snapshot, the
-update's weights, the base's substitutes, the gradients of `verify_closed_forms` and the drift correction. Sharing the snapshot with the weights, and mapping
-the base copy-on-write, are the next steps. The curve still costs one row of logits per stocked class, which is quadratic in the catalog.
+With 200,000 classes, of which 28,572 are stocked, that left 626 s: the calibration curve needs a row of logits for each stocked class. Above 2²⁸ logits, a
+random subset of the classes that the uniform sample lacks now stands for them, with inverse weights, which gave 219 s (one run each; the second also has the
+changes below). Its effect on a federation's calibration was not measured, because no accuracy task reaches the limit.
+
+The update's weights are now the snapshot that restores the model. In three alternating pairs with a model of 0.54 GB, the peak fell from 5.1, 5.1 and 7.2 times
+the model to 4.1, 4.2 and 6.3. The cause of the third pair's higher level is unknown. The target of 3 is not met. By the code, what remains is the base's substitutes,
+two copies of the drift correction, and for a large head a batch's logits and probes. Substitutes on the read-only map were rejected, since a forward pass that
+writes a tensor would crash the process.
+
+The benchmark also showed that `derive_spec` gave such a model no backbone: the size limit applied to the head's operations, which the backbone omits.
