@@ -113,3 +113,18 @@ over its limit, in the seven layers of one ViT-B block with ten members. Fine-tu
 
 Members that disagree along nearly parallel directions give a long offset. With 30 members, one profiled merge of that block took 6.6 CPU seconds instead of 9.8,
 and its solver 1.3 instead of 3.5. That is a change of the workload, not a gain. The two inverses take half of that, and the projections another 1.1 s.
+
+With 30 ViT-B members and 20,000 classes, the tasks take 85 CPU seconds, 35 of them in matrix products: 61 for the blocks' layers, 10 for the classifier, and 13 for the
+separation test and the outlier stage. That is 2.7 s on 32 cores. The longest task is the classifier's, with 7.9 CPU seconds, and a layer takes at most 1.9.
+
+## Four steps also for few members
+
+A layer counted as large only with 256 factor rows, which takes eight members. With fewer, a layer with a BatchNorm ran up to 200 steps in float32. Now only the int16
+products need those rows. A ResNet-50 of five generated members took 52.6 and 53.0 CPU seconds before and 13.6 and 13.3 after, in simultaneous runs, and 46.4 and 11.7 in another pair.
+
+| Trained members, each round merged both ways | Accuracy with up to 200 steps | With four |
+| --- | --- | --- |
+| `fine-grained-resnet`, three members, rounds 1 and 2 | 13.3, 20.2 | 13.3, 20.2 |
+| `late-members`, four current members, two seeds of two rounds | 18.5, 30.3, 20.2, 37.3 | 18.6, 30.3, 20.4, 37.2 |
+| The demo's MLP at width 384, four independent starts, three seeds | 41.6, 37.8, 41.4 | 41.8, 38.6, 41.6 |
+| The same from a shared start | 56.1, 55.9, 58.2 | The same |

@@ -1,7 +1,13 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from fedmerge import Update
+from fedmerge.merge.algorithm_4 import build_graph
 from fedmerge.merge.algorithms import get_algorithm
+from fedmerge.merge.api import create_merge_result, prepare_merge
+from fedmerge.merge.local_executor import run_task_graph
 from tests.merge.averaging.support import (
     SHARES,
     create_batch_norm_spec,
@@ -259,3 +265,16 @@ def test_exploded_member_has_a_bounded_effect(key_part, is_classifier):
     members[3] = {key: array * 1e4 if key_part in key else array for key, array in members[3].items()}
     merged = merge_members(spec, members, [100] * 12, base_model).tensors["weight"]
     assert np.linalg.norm(merged - expected) < 0.5 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize(("row_count", "is_large"), [(255, False), (256, True)])
+def test_large_layer_of_few_inputs_gets_four_solver_steps(row_count, is_large):
+    spec = create_linear_spec((row_count, 256))
+    updates = [Update(arrays, 100) for arrays in create_members(spec, "kronecker", rank=16)]
+    plan, read_tensor = prepare_merge(spec, updates, None)
+    rules, digests = get_algorithm(plan.algorithm_version).rules, set()
+    for step_count in (4, 200):
+        parameters = replace(rules.parameters, max_solver_step_count=step_count)
+        graph = build_graph(plan, replace(rules, parameters=parameters))
+        digests.add(create_merge_result(graph, run_task_graph(graph, read_tensor, 1)).model_digest)
+    assert (len(digests) == 1) == is_large

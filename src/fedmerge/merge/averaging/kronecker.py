@@ -42,7 +42,7 @@ class KroneckerLayer:
         self._factors = factors = LayerFactors(inputs, layer, folded.has_bias, parameters)
 
         self._mean, elementwise_value = folded.average(factors.row_weights, factors.column_weights)
-        self._is_large = min(*self._mean.shape, len(factors.output_basis)) >= parameters.min_large_layer_size
+        self._is_large = min(self._mean.shape) >= parameters.min_large_layer_size
         self._output_means, self._output_variances = np.empty((2, len(inputs.indices), folded.row_count))
         self._objective = KroneckerObjective(
             factors.output_factors,
@@ -51,7 +51,7 @@ class KroneckerLayer:
             self._mean,
             elementwise_value,
             self._project_member,
-            is_quantized=self._is_large,
+            is_quantized=self._is_large and len(factors.output_basis) >= parameters.min_large_layer_size,
         )
         self._offset, self._trust = (
             self._solve_offset(has_shared_base)

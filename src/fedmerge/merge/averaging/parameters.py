@@ -21,8 +21,8 @@ class AveragingParameters:
     solver_tolerance: float = 1e-6
     """The solver stops after a step that lowers J by less than this fraction."""
     min_large_layer_size: int = 256
-    """A layer with this many rows, columns and factor rows is large. Its solver multiplies in int16; see
-    journal/design/int16-solver.md."""
+    """A layer with this many rows and columns is large. With as many factor rows, its solver multiplies in
+    int16; see journal/design/int16-solver.md."""
     large_layer_step_count: int = 4
 
     max_offset_ratio: float = 2.0
