@@ -68,8 +68,14 @@ def create_member_update(
     seed: int = 0,
     base_version: int | None = None,
     base_model: dict[str, Array] | None = None,
+    stocked_rows: Array | None = None,
+    catalog_rows: Array | None = None,
 ) -> Update:
-    """Return one member's update. Passing ``create_base_model(spec, seed)`` saves half of the time."""
+    """Return one member's update. Passing ``create_base_model(spec, seed)`` saves half of the time.
+
+    ``stocked_rows`` are the classifier's rows that have statistics, by default a random subset.
+    ``catalog_rows`` has the catalog's index of each row, if that is not the row's own.
+    """
     generator = np.random.default_rng([seed, member_index])
     if start == "shared" and base_model is None:
         base_model = create_base_model(spec, seed)
@@ -85,7 +91,9 @@ def create_member_update(
         if key == CLASS_MEANS_KEY:
             rank = int(BASIS_MODEL_FRACTION * model_bytes / (2 * expected.shape[1]))
             rank = min(max(rank, MAX_RANK), expected.shape[1])
-            arrays |= _create_class_statistics(*expected.shape, rank, seed, generator)
+            arrays |= _create_class_statistics(
+                *expected.shape, rank, seed, generator, stocked_rows, catalog_rows
+            )
             if start == "shared":
                 arrays |= _create_feature_map(*arrays[CLASS_STATISTIC_KEYS.means].shape, rank, generator)
         elif key.startswith("fisher/") and expected.is_required:
@@ -137,13 +145,23 @@ def _move_changes_along_factors(
 
 
 def _create_class_statistics(
-    class_count: int, feature_count: int, rank: int, seed: int, generator: np.random.Generator
+    class_count: int,
+    feature_count: int,
+    rank: int,
+    seed: int,
+    generator: np.random.Generator,
+    stocked_rows: Array | None,
+    catalog_rows: Array | None,
 ) -> dict[str, Array]:
     """A member stocks a random subset of the classes, and has few samples of many of them."""
     stocked_count = math.ceil(generator.uniform(*STOCKED_CLASS_FRACTIONS) * class_count)
+    stocked_count = stocked_count if stocked_rows is None else len(stocked_rows)
     counts = np.clip(np.round(generator.lognormal(2.5, 1.2, stocked_count)), 1, CLASS_SAMPLE_COUNT)
-    classes = np.sort(generator.choice(class_count, stocked_count, replace=False)).astype(np.int32)
-    means = np.random.default_rng(seed).random((class_count, feature_count), np.float32)[classes]
+    if stocked_rows is None:
+        stocked_rows = np.sort(generator.choice(class_count, stocked_count, replace=False))
+    classes = stocked_rows.astype(np.int32)
+    indices = classes if catalog_rows is None else catalog_rows[classes]
+    means = np.random.default_rng(seed).random((indices.max() + 1, feature_count), np.float32)[indices]
     means += DRIFT * generator.random(means.shape, np.float32)
     deviations = np.sqrt(_create_activity(feature_count, 0.9, generator))
     basis, keys = _create_low_rank_factor(rank, feature_count, generator) * deviations, CLASS_STATISTIC_KEYS

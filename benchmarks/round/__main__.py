@@ -16,6 +16,7 @@ from itertools import compress
 from pathlib import Path
 
 from benchmarks.merge.models import add_model_arguments, create_spec
+from benchmarks.round.catalog import CatalogSchedule
 from benchmarks.round.driver import Barrier, create_federation, prepare_updates, run_round, start_members
 from benchmarks.round.report import check_manifest, compute_offline_digest, require_equal, summarize_round
 from benchmarks.round.traffic import create_profiles
@@ -42,6 +43,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--window-seconds", type=float, default=20, help="uneven traffic: the time in which uploads start")
     add("--slow-link-mbit-s", type=float, default=200, help="uneven traffic: the rate of the slow links")
     add("--late-seconds", type=float, default=0, help="the last member starts its upload after this time")
+    add = parser.add_argument_group("catalog").add_argument
+    add("--named-classes", type=int, help="resize the classifier to this many classes, and name them")
+    add("--stocked-fraction", type=float, default=0.15, help="of the classes, for each member")
+    add("--changed-fraction", type=float, default=0.005, help="of the classes, added and retired per round")
+    add("--own-rows", action="store_true", help="a member's classifier has only its stocked classes")
     add = parser.add_argument_group("cluster on this machine").add_argument
     add("--nodes", type=int, default=3)
     add("--metadata", choices=["sqlite", "etcd"], default="sqlite")
@@ -72,13 +78,19 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     options = parse_arguments()
     raise_open_file_limit()
+    spec, catalog = create_spec(options), None
+    if class_count := options.named_classes:
+        spec = spec.resize_classifier(class_count)
+        changed_count = round(options.changed_fraction * class_count)
+        catalog = CatalogSchedule(class_count, changed_count, options.stocked_fraction, options.own_rows)
     workload = Workload(
-        create_spec(options),
+        spec,
         options.importance,
         options.start,
         options.realignment_count,
         options.seed,
         not options.whole_weights,
+        catalog,
     )
     profiles = create_profiles(
         options.members, options.traffic, options.window_seconds, options.slow_link_mbit_s, options.seed
@@ -121,6 +133,8 @@ def main() -> None:
             present_profiles = profiles[options.absent_members if round_number > 1 else 0 :]
             if is_first_machine and present_profiles != profiles:  # The last upload then seals the round.
                 operator.change_round(len(present_profiles), 0.001, allow_small_quorum=True)
+            if is_first_machine and catalog:
+                catalog.change_catalog(operator, round_number)
             prepare_updates(list(members.values()), round_number)
             barrier.wait_for_all(f"ready{round_number}")
             if fault_timer is not None and round_number == 1:

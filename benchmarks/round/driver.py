@@ -10,6 +10,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+from benchmarks.round.cpu import CpuSampler
 from benchmarks.round.member import MemberResult, run_member
 from benchmarks.round.memory import MemorySampler
 from benchmarks.round.traffic import MemberProfile
@@ -34,6 +35,9 @@ class RoundResult:
     sealed_at: float
     published_at: float
     node_peak_bytes: int | None
+    node_cpu_seconds: float | None
+    task_cpu_seconds: float | None
+    member_cpu_seconds: float
     member_growth_bytes: int
     merge_loopback_bytes: int | None
 
@@ -79,7 +83,7 @@ def create_federation(
         write_model_file(initial_path, initial_model)
     operator.create_federation(
         operator.federation,
-        workload.spec,
+        workload.create_initial_spec(),
         [profile.name for profile in profiles],
         len(profiles),
         DEADLINE_SECONDS,
@@ -144,7 +148,12 @@ def run_round(
     results: dict[int, MemberResult] = {}
     times: dict[str, float] = {}
     loopback_bytes = [0]
-    with MemorySampler(node_pids) as node_memory, MemorySampler(members) as member_memory:
+    with (
+        MemorySampler(node_pids) as node_memory,
+        MemorySampler(members) as member_memory,
+        CpuSampler(node_pids) as node_cpu,
+        CpuSampler(members) as member_cpu,
+    ):
         start_time = time.monotonic()
         for connection in members.values():
             connection.send(start_time)
@@ -178,6 +187,9 @@ def run_round(
         times["sealed"],
         times["published"],
         max(node_memory.peak_bytes.values(), default=None),
+        node_cpu.own_seconds if node_pids else None,
+        node_cpu.descendant_seconds if node_pids else None,
+        member_cpu.own_seconds,
         max(peak - member_memory.initial_bytes[pid] for pid, peak in member_memory.peak_bytes.items()),
         loopback_bytes[-1] - loopback_bytes[0] if node_pids else None,
     )

@@ -45,7 +45,7 @@ def compute_offline_digest(
         if manifest.base_version is not None:
             base_path = operator.download_model(manifest.base_version, Path(directory, "base"))
         return merge_updates(
-            workload.spec, updates, base_model=base_path, settings=manifest.settings
+            operator.get_spec(manifest.spec_digest), updates, base_model=base_path, settings=manifest.settings
         ).model_digest
 
 
@@ -72,6 +72,9 @@ def summarize_round(result: RoundResult) -> dict[str, float | int | str | bool |
         "download_seconds_max": max(download_seconds),
         "start_to_last_download_seconds": max(member.downloaded_at for member in members),
         "merge_loopback_mb": result.merge_loopback_bytes and result.merge_loopback_bytes / 1e6,
+        "node_cpu_seconds": result.node_cpu_seconds,
+        "task_cpu_seconds": result.task_cpu_seconds,
+        "member_cpu_seconds": result.member_cpu_seconds,
         "node_peak_mb": result.node_peak_bytes and result.node_peak_bytes / 1e6,
         "member_peak_beyond_update_mb": result.member_growth_bytes / 1e6,
         "aligned": manifest.aligned,
