@@ -35,3 +35,16 @@ later tasks still change.
 The codes are a side output, and so are stored, archived, expired and replayed like the mean step. Nodes also store the whole model, for members without the base, which
 adds about a quarter to a version. The small tensors are in the side output too, because each would otherwise cost a request. The client needs no trust in the
 change: it verifies the model's digest, and repairs any range from the model itself.
+
+## Measured
+
+| Measurement | Exact | Quantised |
+| --- | --- | --- |
+| `benchmarks.quality`, `synthetic-mlp`, exchange 4 on seeds 100 and 101 | 87.06, 87.93 | 86.93, 87.94 |
+| The same, exchange 12 | 91.35, 91.71 | 91.43, 92.00 |
+| `benchmarks.round --width 1024 --members 4 --nodes 3 --threads 1`: an update, with its importance | 112 MB | 37 MB |
+| The same, one run on a loaded machine: to the last receipt; CPU time of the run | 2.1 s; 98 s | 0.9 s; 97 s |
+| The same, another run: the median download over loopback | 0.49 s | 0.61 s |
+
+Over loopback, decoding and a second file cost a download more than its bytes save, so the gain needs a real link. Not measured: the other accuracy tasks,
+a round of 30 ViT members, and the bases that nodes exchange in a realigned round. Flower's and JAX's members still upload exact weights.
