@@ -130,6 +130,10 @@ class StorageCluster:
     async def start_node(self, name, **settings):
         @web.middleware
         async def stall_requests(request, handler):
+            # Unlike a process's exit, the runner's cleanup leaves a connection that is in its TLS handshake.
+            if listener.fileno() == -1 and request.transport:
+                request.transport.abort()
+                raise web.HTTPServiceUnavailable
             if "/storage/" in request.path:
                 await wait_until_async(lambda: name not in self.stalled_names)
             return await handler(request)
