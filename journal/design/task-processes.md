@@ -65,3 +65,11 @@ Those runs took 15% more CPU time in all, start-up included.
 
 The 13.9 s were spread evenly: the start took 2.1 to 3.2 s, the classifier 7 to 8 s on one node, and the output 2.2 to 3.3 s. With the
 coordinator killed, publication took 24.5 s. [early-merge.md](early-merge.md) continues from there.
+
+## Small tensors
+
+With 200 members and layers of 59 units, reading took 57% of the tasks' time: each read of a few hundred bytes copied and verified a segment of
+256 KiB, and a task reads each tensor several times. A task now keeps up to 32 MiB of verified tensors of at most 64 KiB, and their last segment.
+
+All tasks of 60 members and 30 such layers, on one thread at a load above 100, took 6.0, 5.9 and 6.1 CPU seconds before, and 4.3, 4.2 and 4.3 after,
+with the same digest. The two caches were not measured apart.

@@ -8,10 +8,15 @@ import numpy as np
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.dtypes import Array
-from fedmerge.merge.graph import Arrays, Rows
+from fedmerge.merge.graph import Arrays, Rows, select_rows
 from fedmerge.node.executor.extents import read_rows
 from fedmerge.node.executor.job import ChunkReference, Extent, InputCatalog
 from fedmerge.storage.checksums import SEGMENT_BYTES, SegmentChecksums
+
+# A read copies and verifies whole segments, which costs a small tensor far more than its own bytes.
+_MAX_CACHED_TENSOR_BYTES = SEGMENT_BYTES // 4
+_MAX_CACHED_BYTES = 32 * 2**20
+_CACHED_TENSOR_OVERHEAD_BYTES = 512
 
 
 class OpenChunk(NamedTuple):
@@ -37,6 +42,9 @@ class VerifyingContext:
         self._open_chunk = open_chunk
         self._load_result = load_result
         self._results: dict[str, Arrays] = {}
+        self._small_tensors: dict[tuple[int, str], Array] = {}
+        self._cached_byte_count = 0
+        self._last_segment: tuple[tuple[ChunkReference, int], memoryview] | None = None
 
     def get_result(self, task_key: str) -> Arrays:
         if task_key not in self._results:
@@ -44,23 +52,51 @@ class VerifyingContext:
         return self._results[task_key]
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
-        location = self._catalog.locations[input_index][key]
-        array = read_rows(location, rows, partial(self._read_extent, input_index))
-        array.flags.writeable = False
-        return array
+        if (tensor := self._small_tensors.get((input_index, key))) is None:
+            location = self._catalog.locations[input_index][key]
+            is_small = location.entry.byte_count <= _MAX_CACHED_TENSOR_BYTES
+            read_extent = partial(self._read_extent, input_index, is_small)
+            if not is_small:
+                return _make_read_only(read_rows(location, rows, read_extent))
+            self._cache_tensor(input_index, key, tensor := read_rows(location, None, read_extent))
+        return _make_read_only(select_rows(tensor, rows))
 
-    def _read_extent(self, input_index: int, extent: Extent) -> memoryview:
-        payload, checksums = self._open_chunk(ChunkReference(input_index, extent.chunk_index))
+    def _cache_tensor(self, input_index: int, key: str, tensor: Array) -> None:
+        """A task passes over the inputs of one layer many times, and then moves to the next layer."""
+        if self._cached_byte_count > _MAX_CACHED_BYTES:
+            self._small_tensors, self._cached_byte_count = {}, 0
+        self._small_tensors[input_index, key] = _make_read_only(tensor)
+        self._cached_byte_count += tensor.nbytes + _CACHED_TENSOR_OVERHEAD_BYTES
+
+    def _read_extent(self, input_index: int, is_small: bool, extent: Extent) -> memoryview:
+        payload, checksums = self._open_chunk(chunk := ChunkReference(input_index, extent.chunk_index))
         part = slice(extent.offset, extent.offset + extent.size)
         if checksums is None:
             return payload[part]
-        copy = checksums.read_verified(
-            lambda offset, size: _copy_bytes(payload[offset : offset + size]), part
-        )
-        if copy is None:
-            raise UnavailableError("chunk_unavailable", "An input chunk changed after its verification.")
+        index, offset = divmod(extent.offset, SEGMENT_BYTES)
+        if is_small and 0 < extent.size <= SEGMENT_BYTES - offset:  # A layer's small tensors are adjacent.
+            if (segment := self._last_segment) is None or segment[0] != (chunk, index):
+                whole_segment = slice(index * SEGMENT_BYTES, (index + 1) * SEGMENT_BYTES)
+                segment = self._last_segment = (
+                    (chunk, index),
+                    _read_verified(payload, checksums, whole_segment),
+                )
+            return _copy_bytes(segment[1][offset : offset + extent.size])
+        copy = _read_verified(payload, checksums, part)
         # A view of a small extent would keep its whole segments in memory.
         return _copy_bytes(copy) if extent.size < 2 * SEGMENT_BYTES else copy
+
+
+def _read_verified(payload: memoryview, checksums: SegmentChecksums, part: slice) -> memoryview:
+    copy = checksums.read_verified(lambda offset, size: _copy_bytes(payload[offset : offset + size]), part)
+    if copy is None:
+        raise UnavailableError("chunk_unavailable", "An input chunk changed after its verification.")
+    return copy
+
+
+def _make_read_only(array: Array) -> Array:
+    array.flags.writeable = False
+    return array
 
 
 def _copy_bytes(data: memoryview) -> memoryview:
