@@ -1,0 +1,48 @@
+# What limits a round's uploads and downloads
+
+All figures are from 4 local nodes on a 32-core Xeon with a load average of 40 to 120. None was repeated on an idle machine.
+
+## Downloads: one node served most ranges
+
+A record lists a chunk's replicas by name, and the SDK asks the first URL of a range. With three replicas on four nodes, the first node
+is first for three quarters of the ranges, the second for the rest, and profiles of the other two had no download. With two replicas, the first
+node's share was one half, so the third replica of a version made downloads slower.
+
+`storage/read_balance.py` now puts first the holder with the fewest assigned bytes, and a node with a slow link last. Ties depend on the member,
+which spreads a model of one chunk too. A shuffle in the SDK would not help earlier SDKs, and could not avoid a slow link.
+
+The SDK also ran its only fsync after the last byte, which took 1.5 s of a 10 s download. A thread now syncs while ranges arrive.
+
+`python -m benchmarks.round --spec vit.json --members 10 --nodes 4 --threads 2 --metadata etcd --check manifest`, with whole downloads of
+406 MB, alternating. All nine digests were equal.
+
+| Slowest download | Seconds |
+| --- | --- |
+| Replicas by name | 13.0, 13.8, 14.2 |
+| Balanced | 7.7, 8.0, 7.1 |
+| Balanced, with early syncs (chosen) | 7.4, 6.9, 3.9 |
+
+The load fell during the last run, so the gain of the early syncs is uncertain.
+
+## Rooflines
+
+Event loop times are from `python -m benchmarks.transfer --nodes 4`. The last column is arithmetic for 30 members.
+
+| Phase | Resource | Cost | Lower bound |
+| --- | --- | --- | --- |
+| Download of 406 MB | Four event loops | 1.4 s/GB | 4.3 s |
+| | The members' shared disk | 2 GB/s | 6.1 s |
+| Upload of 453 MB | Four event loops | 5.2 s/GB | 18 s |
+| | The disk, two replicas | 2 GB/s | 14 s |
+| Upload of 150 MB (8-bit changes) | Four event loops | 7.0 s/GB, in a round on etcd | 7.9 s |
+
+## Uploads: unchanged
+
+With 30 members, the busiest event loops ran 85 to 93% of the time. `perf` gives the C library 31% of their samples, almost all in seven copies and
+fills of each byte, libcrypto 26% and the interpreter 19%. No single cause is large, and these options remain, in single measurements:
+
+- **aiofastnet 1.2** as the listeners' transport lowered the loops' time from 5.2 to 4.0 s/GB for uploads, and from 1.4 to 1.1 for downloads.
+  It replaces the handling of every connection's close and abort, and has not been run against the fault tests.
+- **Balanced forwarding.** The four nodes received 880 to 978 MB, but forwarded 515, 667, 1 and 687 MB. Their loops took 3.2, 3.6, 1.9 and
+  3.7 s, so equal shares would save 16%. That conflicts with the order in [placement.md](placement.md), which was chosen for slow links.
+- **`readchunk` instead of `read`** would save one copy, 4 to 5% of the samples.
