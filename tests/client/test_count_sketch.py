@@ -1,9 +1,11 @@
 """A CountSketch keeps the inner products of dense and sparse arrays."""
 
+import zlib
+
 import numpy as np
 import pytest
 
-from fedmerge.client.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch
+from fedmerge.client.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch, sketch_named_rows
 from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 
@@ -28,3 +30,13 @@ def test_sketch_includes_the_last_element(dtype_name):
         difference = compute_count_sketch(values) - base_sketch
         assert difference.size == min(size, MAX_BUCKET_COUNT)
         assert np.abs(difference).sum() == 2**-10
+
+
+@pytest.mark.parametrize("row_count", [1, 40, 3000])
+def test_named_rows_are_added_with_the_sign_and_group_of_their_checksum(row_count):
+    rows = np.random.default_rng(0).standard_normal((row_count, 5), np.float32)
+    names, sums = [None, *(f"\xe9{index}" for index in range(1, row_count))], np.zeros((251, 5), np.float32)
+    for name, row in zip(names, rows, strict=True):
+        checksum = zlib.crc32(str(name).encode())
+        sums[checksum % 251] += row if checksum >> 31 else -row
+    np.testing.assert_array_equal(sketch_named_rows(rows, names), compute_count_sketch(sums))

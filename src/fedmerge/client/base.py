@@ -52,6 +52,8 @@ from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
 from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
 
+_MAX_CACHED_SPEC_COUNT = 4
+
 
 def _create_poll_query(deadline: float, **parameters: int) -> Query:
     """Return the query of a long poll that ends by the ``time.monotonic()`` value ``deadline``."""
@@ -135,15 +137,16 @@ class BaseClient:
     def get_spec(self, digest: str | None = None) -> ModelSpec:
         """Return the federation's current spec, or the one with ``digest``."""
         digest = digest or self.get_federation().spec_digest
-        if digest not in self._specs:
+        if (spec := self._specs.get(digest)) is None:
             spec = self.transport.fetch_document(
                 "get_spec", ModelSpec, query={"digest": digest}, federation=self.federation
             )
             if spec.digest != digest:
                 message = f"The cluster sent a spec with the digest {spec.digest}; expected {digest}."
                 raise IntegrityError("digest_mismatch", message)
-            self._specs[digest] = spec
-        return self._specs[digest]
+            # Each catalog change adds a spec. The dictionary is replaced, because threads share it.
+            self._specs = dict([*self._specs.items(), (digest, spec)][-_MAX_CACHED_SPEC_COUNT:])
+        return spec
 
     def get_catalog(self) -> Catalog:
         """Return the classifier's current row count, and its class names if the spec has any."""

@@ -61,10 +61,11 @@ def sketch_each_row(rows: Array) -> Array:
 
 def sketch_named_rows(rows: Array, names: Sequence[str | None]) -> Array:
     """Return a sketch that depends neither on the order of ``rows`` nor on further rows of zeros."""
-    hashes = np.array([zlib.crc32(str(name).encode()) for name in names])
-    signs, groups = (2 * (hashes >> 31) - 1).astype(np.float32), hashes % _ROW_GROUP_COUNT
+    hashes = np.fromiter(map(zlib.crc32, map(str.encode, map(str, names))), np.int64, len(names))
+    signs, groups = (2 * (hashes >> 31) - 1).astype(np.float32), (hashes % _ROW_GROUP_COUNT).astype(np.uint8)
     matrix = rows.reshape(len(names), -1)
     sums = np.zeros((_ROW_GROUP_COUNT, matrix.shape[1]), np.promote_types(rows.dtype, np.float32))
-    for group in np.unique(groups):
-        sums[group] = (signs[groups == group, None] * matrix[groups == group]).sum(axis=0)
+    stops = np.cumsum(np.bincount(groups))
+    for group, indices in enumerate(np.split(np.argsort(groups, kind="stable"), stops[:-1])):
+        sums[group] = (signs[indices, None] * matrix[indices]).sum(axis=0)
     return compute_count_sketch(sums)

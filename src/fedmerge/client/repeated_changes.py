@@ -85,13 +85,12 @@ class RepeatedChanges:
     def save_sketch(self, update: Update, class_tensor_names: tuple[str, ...]) -> None:
         """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
         path = self._get_path(update.digest, ".sketch")
+        class_names = update.class_names
         with np.errstate(all="ignore"):  # An exploded update can overflow.
-            sketches = dict(
-                sketch_tensors(ModelArrays(update.tensors, update.class_names, class_tensor_names))
-            )
+            sketches = dict(sketch_tensors(ModelArrays(update.tensors, class_names, class_tensor_names)))
             for name in update.quantized_names:  # Without the base, the call needs no download.
                 change = decode_tensor(update.arrays, name, None)
-                sketches |= _sketch_tensor(name, change, update.class_names, class_tensor_names)
+                sketches |= _sketch_tensor(name, change, class_names, class_tensor_names)
         arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
         arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
         metadata = {"base_version": str(update.base_version), "base_digest": update.base_digest or ""}

@@ -5,7 +5,8 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
-from typing import TypeVar
+from itertools import repeat
+from typing import Any, TypeVar
 
 from fedmerge.errors import InvalidInputError, LimitExceededError
 
@@ -19,7 +20,7 @@ RowNames = tuple[str | None, ...]
 Name = TypeVar("Name", bound=str | None)
 
 _MAX_LISTED_NAME_COUNT = 20
-_INVALID_NAME = re.compile(r"^\s|\s$|[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
+_INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
 
 
 def parse_class_names(names: Iterable[str], subject: str = "class_names") -> tuple[str, ...]:
@@ -34,26 +35,43 @@ def parse_class_names(names: Iterable[str], subject: str = "class_names") -> tup
     return parsed
 
 
+def _join_valid_names(names: Sequence[Any]) -> str | None:
+    """Return the concatenated ``names``, or None if one is invalid. No Python code runs per name."""
+    try:
+        text = "".join(names)
+    except TypeError:
+        return None
+    is_valid = (
+        all(names)
+        and max(map(len, names)) <= MAX_CLASS_NAME_LENGTH
+        and (text.isprintable() or not _INVALID_CHARACTER.search(text))
+        and sum(map(len, map(str.strip, names))) == len(text)
+    )
+    return text if is_valid else None
+
+
 def validate_class_names(names: Sequence[object], subject: str) -> None:
     if not names:
         raise InvalidInputError("invalid_class_names", f"{subject} is empty; expected at least one name.")
-    for name in names:
+    if (text := _join_valid_names(names)) is None:
+        name = next(name for name in names if _join_valid_names([name]) is None)
         if not isinstance(name, str):
             raise InvalidInputError(
                 "invalid_class_names",
                 f"{subject} holds {name!r:.80} of type {type(name).__name__}; expected a string. "
                 "A GTIN must be text, because a number has lost its leading zeros.",
             )
-        if not 0 < len(name) <= MAX_CLASS_NAME_LENGTH or _INVALID_NAME.search(name):
-            raise InvalidInputError(
-                "invalid_class_names",
-                f"{subject} holds {name!r:.80}; expected 1 to {MAX_CLASS_NAME_LENGTH} characters, without "
-                "control characters and without whitespace at either end.",
-            )
-    if duplicates := [str(name) for name, count in Counter(names).items() if count > 1]:
+        raise InvalidInputError(
+            "invalid_class_names",
+            f"{subject} holds {name!r:.80}; expected 1 to {MAX_CLASS_NAME_LENGTH} characters, without "
+            "control characters and without whitespace at either end.",
+        )
+    if len(set(names)) < len(names):
+        duplicates = [str(name) for name, count in Counter(names).items() if count > 1]
         raise InvalidInputError("duplicate_class", f"{subject} repeats {format_class_names(duplicates)}.")
-    # A safetensors header holds the list as a string, and so escapes it a second time.
-    size = len(json.dumps(encode_class_names(names), ensure_ascii=False).encode())
+    # A safetensors header holds the list as a string, and so escapes it a second time. A name then has two
+    # escaped quotes and a comma, and each of its own quotes and backslashes takes four bytes.
+    size = len(text.encode()) + 3 * (text.count('"') + text.count("\\")) + 5 * len(names) + 3
     if size > MAX_CATALOG_BYTES:
         raise LimitExceededError(
             "catalog_too_large",
@@ -77,16 +95,22 @@ def decode_class_names(text: str | bytes, subject: str) -> RowNames:
     return tuple(names)
 
 
+def is_prefix(names: tuple[str | None, ...], known_names: tuple[str | None, ...]) -> bool:
+    """Recognise the catalog and its earlier states, which is ten times as fast as hashing their names."""
+    return names == known_names[: len(names)]
+
+
 def match_class_names(names: Iterable[Name], known_names: Iterable[str | None]) -> tuple[Name | str, ...]:
     """Replace each of ``names`` that ``known_names`` has only in another Unicode normalization form.
 
     Earlier releases stored catalogs that are not in NFC. Exact matches take precedence, and no known name is
     used twice, so distinct names stay distinct.
     """
-    requested, known = tuple(names), dict.fromkeys(known_names)
-    if not (unknown := {name for name in requested if name and name not in known}):
+    requested, known = tuple(names), tuple(known_names)
+    if is_prefix(requested, known) or not (
+        unknown := (exact := set(requested)).difference(known, (None, ""))
+    ):
         return requested
-    exact = set(requested)
     unused = {unicodedata.normalize("NFC", name): name for name in known if name and name not in exact}
     return tuple(
         unused.pop(unicodedata.normalize("NFC", str(name)), name) if name in unknown else name
@@ -98,7 +122,11 @@ def check_known_classes(
     names: Iterable[str | None], known_names: Collection[str | None], subject: str, hint: str = ""
 ) -> None:
     """Raise ``unknown_class`` with the ``names`` that ``subject``, such as "The catalog", lacks."""
+    if is_prefix(names := tuple(names), tuple(known_names)):
+        return
     known = {None, *known_names}
+    if known.issuperset(names):
+        return
     if unknown := [str(name) for name in match_class_names(names, known_names) if name not in known]:
         raise InvalidInputError(
             "unknown_class", f"{subject} lacks {format_class_names(unknown)}. {hint}".strip()
@@ -107,8 +135,13 @@ def check_known_classes(
 
 def find_rows(names: Iterable[str | None], row_names: Sequence[str | None]) -> list[int]:
     """Return the index of each of ``names`` in ``row_names``, or -1 if it is absent or None."""
-    indices = {name: index for index, name in enumerate(row_names) if name is not None}
-    return [-1 if name is None else indices.get(name, -1) for name in match_class_names(names, indices)]
+    requested = tuple(names)
+    if not requested:
+        return []
+    indices = dict(zip(row_names, range(len(row_names)), strict=True))
+    indices.pop(None, None)
+    rows = list(map(indices.get, requested, repeat(-1)))
+    return list(map(indices.get, match_class_names(requested, indices), repeat(-1))) if -1 in rows else rows
 
 
 def format_class_names(names: Sequence[str]) -> str:

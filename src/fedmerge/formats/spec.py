@@ -15,6 +15,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.backbone import Backbone
 from fedmerge.formats.catalog import (
     check_known_classes,
+    encode_class_names,
     find_rows,
     match_class_names,
     parse_class_names,
@@ -217,6 +218,11 @@ class ModelSpec(StoredDocument):
             == (self.tensors_by_name[head.magnitude].element_count,)
             == (class_count,)
         )
+
+    @cached_property
+    def encoded_class_names(self) -> bytes:
+        """The catalog, as an update with all of its rows names them."""
+        return encode_class_names(self.class_names or ()).encode()
 
     @cached_property
     def retired_rows(self) -> tuple[int, ...]:

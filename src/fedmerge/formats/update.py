@@ -268,9 +268,12 @@ def decode_row_names(array: Array) -> RowNames:
 
 def validate_row_names(spec: ModelSpec, array: Array, descriptor: UpdateDescriptor) -> None:
     """Raise ``InvalidInputError`` unless ``array`` gives each classifier row a class of the catalog."""
-    names = decode_row_names(array)
+    catalog = spec.class_names or ()
+    # A member's classifier usually has the rows of the catalog, whose names are valid.
+    is_catalog = bool(catalog) and array.tobytes() == spec.encoded_class_names
+    names = catalog if is_catalog else decode_row_names(array)
     hint = "The operator adds classes with `fedmerge catalog add`."
-    check_known_classes(names, spec.class_names or (), "The catalog", hint)
+    check_known_classes(names, catalog, "The catalog", hint)
     tensor_names = spec.class_tensor_names
     weight = next(
         filter(None, (descriptor.tensors_by_key.get(p + tensor_names[0]) for p in MODEL_PREFIXES)), None
