@@ -60,12 +60,23 @@ def read_row_weights(context: TaskContext, plan: MergePlan, index: int, name: st
     return None if is_held.all() else np.where(is_held, 1.0, ABSENT_ROW_WEIGHT)
 
 
-def _list_class_axes(spec: ModelSpec) -> dict[str, int]:
+def list_class_axes(spec: ModelSpec) -> dict[str, int]:
     """Return the axis that indexes the classes, for each tensor key that has one."""
     factors = get_kronecker_keys(str(spec.classifier))
     keys = [prefix + name for prefix in (WEIGHT_PREFIX, FISHER_PREFIX) for name in spec.class_tensor_names]
     keys += [factors.output_diagonal, CLASS_COUNTS_KEY, CLASS_MEANS_KEY]
     return dict.fromkeys(keys, 0) | {factors.output_basis: 1}
+
+
+def find_held_rows(context: TaskContext, plan: MergePlan, index: int, name: str, rows: Rows) -> Array | None:
+    """Return a mask of the ``rows`` of tensor ``name`` that an input holds; None without a catalog."""
+    return context.read_tensor(index, _ROWS_KEY, rows) >= 0 if is_class_tensor(plan, name) else None
+
+
+def find_first_held_row(context: TaskContext, plan: MergePlan, index: int, name: str) -> int:
+    """Return the first row of tensor ``name`` that an input holds; 0 for a base or without a catalog."""
+    is_held = find_held_rows(context, plan, index, name, None) if index >= 0 else None
+    return 0 if is_held is None else int(is_held.argmax())
 
 
 def _compute_mean_row(array: Array) -> Array:
@@ -86,6 +97,7 @@ class _InputRows(NamedTuple):
 
     rows: Array
     stored_count: int
+    is_in_catalog_order: bool
 
 
 class _Catalog:
@@ -93,7 +105,8 @@ class _Catalog:
 
     def __init__(self, plan: MergePlan) -> None:
         self.plan, self.class_names = plan, plan.spec.class_names or ()
-        self.axes = _list_class_axes(plan.spec)
+        self.axes = list_class_axes(plan.spec)
+        self.classes = np.arange(len(self.class_names))
         self._rows: dict[bytes | int, _InputRows] = {}
 
     def get_row_source(self, index: int) -> TensorReference:
@@ -132,7 +145,8 @@ class _Catalog:
                 if isinstance(key, bytes)
                 else self.class_names[: len(context.read_tensor(*source))]
             )
-            self._rows[key] = _InputRows(self._find_rows(names), len(names))
+            rows = self._find_rows(names)
+            self._rows[key] = _InputRows(rows, len(names), np.array_equal(rows, np.arange(len(names))))
         return self._rows[key]
 
     @cached_property
@@ -168,16 +182,26 @@ class _CatalogReader(ContextView):
             return self.context.read_tensor(input_index, key, rows)
         if input_index not in self._input_rows:
             self._input_rows[input_index] = self.catalog.read_rows(self.context, input_index)
-        own_rows, stored_count = self._input_rows[input_index]
+        own_rows, stored_count, is_in_catalog_order = self._input_rows[input_index]
         if key == _ROWS_KEY:
             return select_rows(own_rows, rows)
         if key == CLASS_STATISTIC_KEYS.classes:
             return _translate_rows(self.context.read_tensor(input_index, key, rows), own_rows)
         axis = self.catalog.axes[key]
-        if np.array_equal(own_rows, np.arange(stored_count)):
+        if is_in_catalog_order:
             return self.context.read_tensor(input_index, key, rows)
-        classes = select_rows(np.arange(own_rows.size), None if axis else rows)
+        classes = select_rows(self.catalog.classes, None if axis else rows)
         is_absent = own_rows[classes] < 0
+        is_filled = input_index >= 0 and not self.is_alignment and key.startswith(WEIGHT_PREFIX)
+        base_index = self.catalog.get_fill_index(input_index) if is_filled else None
+        if base_index is not None and is_absent.any():
+            base_rows = self.read_tensor(base_index, key, rows)
+            if is_absent.all():  # The task then fetches none of the input's chunks.
+                return base_rows
+            held_rows = self.context.read_tensor(input_index, key, own_rows[classes[~is_absent]])
+            ordered = np.array(base_rows, held_rows.dtype)
+            ordered[~is_absent] = held_rows
+            return ordered
         # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
         sources = np.where(is_absent, classes % stored_count, own_rows[classes])
         if axis:
@@ -189,10 +213,8 @@ class _CatalogReader(ContextView):
         ordered = np.require(ordered, requirements="W")
         if input_index < 0:
             ordered[is_absent] = self._read_mean_row(TensorReference(input_index, key))
-        elif self.is_alignment or not key.startswith(WEIGHT_PREFIX):
+        elif not is_filled:
             np.moveaxis(ordered, axis, 0)[is_absent] = 0
-        elif (base_index := self.catalog.get_fill_index(input_index)) is not None:
-            ordered[is_absent] = self.read_tensor(base_index, key, classes[is_absent])
         return ordered
 
     def _read_mean_row(self, reference: TensorReference) -> Array:

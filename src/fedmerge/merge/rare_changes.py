@@ -71,14 +71,16 @@ def _count_changes(inputs: AlignedInputs, name: str, rows: slice) -> tuple[Array
     tensor, is_hiding = inputs.get_tensor_spec(name), find_hiding_inputs(inputs.shares)
     counts, hiding_counts = np.zeros((2, math.prod(tensor.shape[:1])), int)
     selected = np.arange(counts.size)[rows]
-    for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:])):
+    for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:]), size_multiple=4):
         undecided = selected[block]
         for index in inputs.indices:  # Usually three inputs decide every row.
             order = compute_axis_index(tensor, 0, inputs.permutations[index])
-            values = _read_rows(inputs, index, name, undecided if order is None else order[undecided])
-            is_changed = (values != _read_base_rows(inputs, index, name, undecided)).any(axis=1)
-            counts[undecided] += is_changed
-            hiding_counts[undecided] += is_changed & is_hiding[index]
+            if not (held := inputs.select_held_rows(index, name, undecided)).size:
+                continue
+            values = _read_rows(inputs, index, name, held if order is None else order[held])
+            is_changed = (values != _read_base_rows(inputs, index, name, held)).any(axis=1)
+            counts[held] += is_changed
+            hiding_counts[held] += is_changed & is_hiding[index]
             if not (undecided := undecided[hiding_counts[undecided] < MIN_CONTRIBUTOR_COUNT]).size:
                 break
     return counts, hiding_counts

@@ -5,7 +5,7 @@ need a few bytes from every chunk on the other, so a *relay* task copies those b
 never changes what a task reads. See journal/design/classifier-tasks.md.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -21,6 +21,7 @@ from fedmerge.formats.update_schema import (
     WEIGHT_PREFIX,
 )
 from fedmerge.merge.averaging.inputs import get_prefix_rows
+from fedmerge.merge.catalog import find_first_held_row
 from fedmerge.merge.graph import (
     Arrays,
     MergePlan,
@@ -34,14 +35,22 @@ from fedmerge.merge.graph import (
 from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view
 
+_RowLister = Callable[[TaskContext, TensorReference], Sequence[slice | None]]
+
 
 def relay_weight_prefixes(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     """Relay the first rows of the weights, with which the discriminant's tasks detect a frozen layer."""
     if not (weights := _list_separate_weights(plan)):
         return graph
     tasks = [task for task in graph.tasks.values() if FEATURE_MAP_KEYS.slopes in get_read_keys(task.reads)]
-    rows = get_prefix_rows(plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]])
-    return _add_relay(graph, "relay/prefixes", tasks, weights, rows)
+    return _add_relay(graph, "relay/prefixes", tasks, weights, partial(_list_compared_rows, plan))
+
+
+def _list_compared_rows(plan: MergePlan, context: TaskContext, read: TensorReference) -> list[slice | None]:
+    """Return the rows with which ``AlignedInputs`` starts to compare two inputs."""
+    name = plan.spec.class_tensor_names[0]
+    row = find_first_held_row(context, plan, read.input_index, name)
+    return [get_prefix_rows(plan.spec.tensors_by_name[name]), slice(row, row + 1)]
 
 
 def relay_class_vectors(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
@@ -52,7 +61,7 @@ def relay_class_vectors(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     keys |= {WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names}
     tasks = [task for task in graph.tasks.values() if {weights[0].key} < get_read_keys(task.reads) <= keys]
     reads = (read for task in tasks for read in task.reads if read.input_index >= 0 and read not in weights)
-    return _add_relay(graph, "relay/vectors", tasks, dict.fromkeys(reads), None)
+    return _add_relay(graph, "relay/vectors", tasks, dict.fromkeys(reads), lambda context, read: [None])
 
 
 def _list_separate_weights(plan: MergePlan) -> list[TensorReference]:
@@ -67,35 +76,48 @@ def _list_separate_weights(plan: MergePlan) -> list[TensorReference]:
 
 
 def _add_relay(
-    graph: TaskGraph, key: str, tasks: Sequence[Task], reads: Collection[TensorReference], rows: slice | None
+    graph: TaskGraph,
+    key: str,
+    tasks: Sequence[Task],
+    reads: Collection[TensorReference],
+    list_rows: _RowLister,
 ) -> TaskGraph:
-    """Return ``graph`` in which ``tasks`` get ``rows`` of ``reads`` from the new task ``key``."""
+    """Return ``graph`` in which ``tasks`` get ``list_rows`` of ``reads`` from the new task ``key``."""
     if not tasks:
         return graph
     names = {read: str(position) for position, read in enumerate(reads)}
-    relay = Task(key, partial(_copy_rows, names, rows), tuple(reads))
+    relay = Task(key, partial(_copy_rows, names, list_rows), tuple(reads))
     readers = (
         replace(task, dependencies=(*task.dependencies, key), unlikely_reads=frozenset(reads))
         for task in tasks
     )
-    graph = apply_view(graph, readers, partial(_RelayedContext, task_key=key, names=names, relayed_rows=rows))
+    graph = apply_view(graph, readers, partial(_RelayedContext, task_key=key, names=names))
     return replace(graph, tasks={key: relay, **graph.tasks})
 
 
-def _copy_rows(names: Mapping[TensorReference, str], rows: slice | None, context: TaskContext) -> Arrays:
-    return {name: np.array(context.read_tensor(*read, rows)) for read, name in names.items()}
+def _get_entry_name(name: str, rows: slice | None) -> str:
+    return name if rows is None else f"{name}/{rows.start}-{rows.stop}"
+
+
+def _copy_rows(names: Mapping[TensorReference, str], list_rows: _RowLister, context: TaskContext) -> Arrays:
+    return {
+        _get_entry_name(name, rows): np.array(context.read_tensor(*read, rows))
+        for read, name in names.items()
+        for rows in list_rows(context, read)
+    }
 
 
 @dataclass(frozen=True)
 class _RelayedContext(ContextView):
     task_key: str
     names: Mapping[TensorReference, str]
-    relayed_rows: slice | None
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         name = self.names.get(TensorReference(input_index, key))
-        if name is not None and self.relayed_rows is None:
-            return select_rows(self.get_result(self.task_key)[name], rows)
-        if name is not None and isinstance(rows, slice) and rows == self.relayed_rows:
-            return self.get_result(self.task_key)[name]
+        if name is not None:
+            relayed = self.get_result(self.task_key)
+            if name in relayed:
+                return select_rows(relayed[name], rows)
+            if isinstance(rows, slice) and (entry_name := _get_entry_name(name, rows)) in relayed:
+                return relayed[entry_name]
         return self.context.read_tensor(input_index, key, rows)

@@ -40,8 +40,7 @@ def apply_view(
     """
     wrapped_tasks = {
         task.key: replace(
-            task,
-            function=partial(_run_task, task, create_view),
+            add_view(task, create_view),
             reads=tuple(dict.fromkeys(source for read in task.reads for source in list_sources(read)))
             if list_sources
             else task.reads,
@@ -49,6 +48,11 @@ def apply_view(
         for task in tasks
     }
     return replace(graph, tasks={**graph.tasks, **wrapped_tasks})
+
+
+def add_view(task: Task, create_view: Callable[[TaskContext], TaskContext]) -> Task:
+    """Return ``task`` reading through a view that needs no further tensors."""
+    return replace(task, function=partial(_run_task, task, create_view))
 
 
 def is_alignment_task(task: Task) -> bool:

@@ -64,3 +64,18 @@ def test_classes_at_the_origin_of_a_large_catalog_get_distinct_neighbors():
     means[missing] = means[measured[:3000]] = 0
     found = find_neighbors(means, missing, measured, NEIGHBOR_COUNT)
     assert_distinct_other_candidates(found, missing, measured)
+
+
+def test_a_class_with_too_few_candidates_in_its_cells_gets_the_exact_neighbors(monkeypatch):
+    means, missing, measured = create_catalog(400)
+    monkeypatch.setattr(neighbors, "_MAX_EXACT_CLASS_COUNT", 0)
+    monkeypatch.setattr(neighbors, "_MAX_EXACT_CANDIDATE_COUNT", 0)
+    monkeypatch.setattr(neighbors, "_CELLS_PER_CLASS", 1)
+    monkeypatch.setattr(neighbors, "_CELLS_PER_CANDIDATE", 1)
+    monkeypatch.setattr(neighbors, "_CELL_COUNT_FACTOR", 6)
+    _, is_complete = neighbors._search_cells(means, missing, measured, NEIGHBOR_COUNT)
+    assert 0 < np.count_nonzero(is_complete) < missing.size
+    found = find_neighbors(means, missing, measured, NEIGHBOR_COUNT)
+    assert_distinct_other_candidates(found, missing, measured)
+    expected = find_reference_neighbors(means, missing[~is_complete], measured)
+    assert np.array_equal(found[~is_complete], expected)

@@ -16,6 +16,9 @@ class AlignmentParameters:
     With a base, the units with an ambiguous match count instead of the moved ones.
     """
 
+    max_class_count: int = 16384
+    """With a base, a classifier with more rows is matched on a sample of at most this many."""
+
     defer_refinement: bool = False
     """Without a base, and with realignment, only one last sweep runs the refinement pass.
 

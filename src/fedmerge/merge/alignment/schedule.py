@@ -20,6 +20,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.alignment import ambiguity, distances
 from fedmerge.merge.alignment import tasks as functions
 from fedmerge.merge.alignment.attachments import Step, list_steps
+from fedmerge.merge.alignment.class_sample import ClassSample
 from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
 from fedmerge.merge.alignment.separation import (
@@ -80,6 +81,8 @@ class Alignment:
 
 def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: AlignmentParameters) -> Alignment:
     """Return the tasks that align every input; none without a group, or for a single input without a base."""
+    sample = ClassSample.from_plan(plan, parameters.max_class_count)
+    plan = sample.create_plan()
     forward_steps, refinement_steps = list_steps(plan.spec)
     if (len(plan.inputs) < 2 and not plan.has_base) or not refinement_steps:
         return Alignment((), {})
@@ -91,7 +94,7 @@ def build_alignment(plan: MergePlan, shares: Sequence[float], parameters: Alignm
         result_keys = _add_stages(schedule, plan, forward_steps, refinement_steps, parameters)
     keys = tuple(result_keys.values())
     moved = Task(MOVED_KEY, partial(functions.find_moved_groups, keys), dependencies=keys)
-    return Alignment((*schedule.tasks, moved), result_keys)
+    return Alignment(sample.wrap_tasks((*schedule.tasks, moved)), result_keys)
 
 
 def _add_stages(

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import ml_dtypes
 import numpy as np
@@ -11,7 +12,7 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.catalog import read_row_weights
+from fedmerge.merge.catalog import find_first_held_row, find_held_rows, read_row_weights
 from fedmerge.merge.graph import Arrays, MergePlan, Rows, TaskContext
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, PermutedMatrix, copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import sum_rows
@@ -120,7 +121,7 @@ class AlignedInputs:
         return array.reshape(len(array), get_matrix_shape(tensor)[1])
 
     def _read_row_aligned(
-        self, index: int, name: str, rows: slice, prefix: str
+        self, index: int, name: str, rows: slice | Array, prefix: str
     ) -> tuple[Array, Array | None]:
         """Return the stored rows that align to ``rows``, and the index that aligns their columns."""
         tensor, permutations = self.get_tensor_spec(name), self.permutations[index] if index >= 0 else {}
@@ -132,7 +133,9 @@ class AlignedInputs:
         )
         return matrix, compute_column_index(tensor, permutations)
 
-    def read_aligned_rows(self, index: int, name: str, rows: slice, prefix: str = WEIGHT_PREFIX) -> Array:
+    def read_aligned_rows(
+        self, index: int, name: str, rows: slice | Array, prefix: str = WEIGHT_PREFIX
+    ) -> Array:
         """Return ``rows`` of one input's aligned tensor or Fisher, in the form of ``get_matrix_shape``."""
         matrix, column_index = self._read_row_aligned(index, name, rows, prefix)
         return matrix if column_index is None else matrix.take(column_index, 1)
@@ -158,14 +161,29 @@ class AlignedInputs:
             return None
         return weights[None] if len(self.get_tensor_spec(name).shape) < 2 else weights[rows, None]
 
+    def select_held_rows(self, index: int, name: str, rows: Array) -> Array:
+        """Return the ``rows`` that an input holds. Any other row reads as the base's, if there is one."""
+        is_held = find_held_rows(self.context, self.plan, index, name, rows)
+        return rows if is_held is None else rows[is_held]
+
     def read_prefix(self, index: int, name: str) -> Array:
         """Return the first elements of an aligned tensor, within which trained tensors differ."""
         rows = get_prefix_rows(self.get_tensor_spec(name))
         return self.read_aligned_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
 
+    def _has_equal_prefix(self, first: int, second: int, name: str) -> bool:
+        """Inputs that lack the first classes have the base's prefix, so their first held row counts too."""
+        if not np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name)):
+            return False
+        row = min(find_first_held_row(self.context, self.plan, index, name) for index in (first, second))
+        read_row = partial(self.read_aligned_rows, name=name, rows=slice(row, row + 1))
+        return row == 0 or np.array_equal(read_row(first), read_row(second))
+
     def has_equal_tensor(self, first: int, second: int, name: str) -> bool:
         """Return whether two inputs or bases hold the same aligned tensor."""
-        return np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name)) and all(
+        if first == second:
+            return True
+        return self._has_equal_prefix(first, second, name) and all(
             np.array_equal(
                 self.read_aligned_rows(first, name, rows), self.read_aligned_rows(second, name, rows)
             )
@@ -186,9 +204,7 @@ class AlignedInputs:
 
     def is_frozen(self, name: str) -> bool:
         """Return whether all inputs hold the same aligned tensor."""
-        if not any(self.permutations) and not np.array_equal(
-            self.read_prefix(0, name), self.read_prefix(self.indices[-1], name)
-        ):
+        if not any(self.permutations) and not self._has_equal_prefix(0, self.indices[-1], name):
             return False
         shape = get_matrix_shape(self.get_tensor_spec(name))
         for rows in list_row_blocks(*shape):

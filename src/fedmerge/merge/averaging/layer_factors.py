@@ -17,6 +17,29 @@ _MIN_RELATIVE_DIAGONAL = 1e-9
 """Keeps the preconditioner bounded in a row that no input holds."""
 
 
+def _compute_row_weights(
+    inputs: AlignedInputs, layer: LayerSpec, index: int, diagonal: Array, parameters: AveragingParameters
+) -> Array:
+    """Return the damped diagonal of n_k G_k from the normalised ``diagonal`` of G_k."""
+    row_weights = (diagonal + parameters.output_damping) * inputs.shares[index]
+    factors = read_row_weights(inputs.context, inputs.plan, index, layer.weight)
+    return np.asarray(row_weights if factors is None else row_weights * factors)
+
+
+def read_mean_weights(inputs: AlignedInputs, layer: LayerSpec) -> tuple[Array, Array]:
+    """Return ``LayerFactors.row_weights`` and ``column_weights``, with one input's bases per thread."""
+
+    def read_weights(index: int) -> tuple[Array, Array]:
+        moments, gradients = read_factors(inputs, index, layer, layer.bias is not None)
+        diagonal = gradients.diagonal * gradients.compute_inverse_mean()
+        columns = moments.second_moment.normalize().add_damping(inputs.parameters.input_damping).diagonal
+        return _compute_row_weights(inputs, layer, index, diagonal, inputs.parameters), columns
+
+    element_count = inputs.get_tensor_spec(str(layer.weight)).element_count
+    rows, columns = zip(*map_in_parallel(read_weights, inputs.indices, element_count), strict=True)
+    return np.array(rows), np.array(columns)
+
+
 class LayerFactors:
     """``input_factors`` are the damped A_k, and ``output_factors`` the damped n_k G_k.
 
@@ -40,9 +63,7 @@ class LayerFactors:
         self.output_basis = Factor.average(normalized, inputs.shares).basis
         self.output_factors = []
         for index, rows in enumerate(list_rank_slices(normalized)):
-            diagonal = (normalized[index].diagonal + parameters.output_damping) * inputs.shares[index]
-            if (weights := read_row_weights(inputs.context, inputs.plan, index, layer.weight)) is not None:
-                diagonal *= weights
+            diagonal = _compute_row_weights(inputs, layer, index, normalized[index].diagonal, parameters)
             self.output_factors.append(Factor(self.output_basis[rows], diagonal))
 
     @property

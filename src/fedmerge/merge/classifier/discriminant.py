@@ -9,6 +9,7 @@ from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianC
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks, transform_rows
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
@@ -33,16 +34,17 @@ def compute_discriminant(
     maps the separation of the result's ``Margin`` to its deviation.
     """
     means = classes.means
-    squared_norms = dot_rows(means, means)
+    squared_norms = compute_squared_norms(means)
     rows = means if trained_weight is None else _blend_rows(classes, pairs, trained_weight, squared_norms)
-    weight = classes.whitening.restore_weight(rows)
+    weight = np.empty_like(means) if rows is means else rows
+    map_class_blocks(lambda block: classes.whitening.restore_weight(rows[block]), rows.shape, weight)
     bias = parameters.uncertainty_bias * np.minimum(classes.errors, squared_norms)
     # A class that was never described lies at the origin, and would take the samples between all others.
     bias -= np.maximum(squared_norms, squared_norms[classes.measured_classes].min()) / 2
     bias -= multiply_vector(weight, classes.center)
     margin = pairs.measure_margin(weight)
     scale = choose_deviation(margin.separation) / (margin.deviation or 1.0)
-    weight *= np.float32(scale)
+    transform_rows(lambda block: block * np.float32(scale), weight)
     return weight, scale * (bias - sum_floats(bias) / len(bias))
 
 
@@ -62,7 +64,9 @@ def _blend_rows(
     ratio = trained.separation / best.separation
     fraction = min(ratio * ratio, 1)
     rows = classes.whitening.whiten_weight(trained_weight)
-    mean_row = (sum_rows(rows[classes.measured_classes]) / classes.measured_classes.size).astype(np.float32)
+    measured = classes.measured_classes
+    sums = map_row_blocks(lambda block: sum_rows(rows[measured[block]]), (measured.size, rows.shape[1]))
+    mean_row = (sum_rows(np.array(sums)) / measured.size).astype(np.float32)
 
     def project_rows(block: slice) -> None:
         rows[block] -= mean_row
@@ -70,10 +74,10 @@ def _blend_rows(
         rows[block] -= lengths.astype(np.float32)[:, None] * means[block]
 
     map_row_blocks(project_rows, rows.shape)
-    squared_changes = np.maximum(dot_rows(rows, rows), _TINY)
-    factors = np.minimum(np.median(squared_changes[classes.measured_classes]) / squared_changes, 1)
-    rows *= (factors * (fraction * trained.separation / trained.deviation)).astype(np.float32)[:, None]
-    rows += means
+    squared_changes = np.maximum(compute_squared_norms(rows), _TINY)
+    factors = np.minimum(np.median(squared_changes[measured]) / squared_changes, 1)
+    scales = (factors * (fraction * trained.separation / trained.deviation)).astype(np.float32)[:, None]
+    map_class_blocks(lambda block: rows[block] * scales[block] + means[block], rows.shape, rows)
     separation = pairs.measure_whitened_margin(rows).separation
     return rows if separation >= _MIN_BLENDED_SEPARATION_RATIO * best.separation else means
 

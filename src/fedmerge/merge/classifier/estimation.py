@@ -20,6 +20,7 @@ from fedmerge.merge.classifier.pooling import (
     sample_classes,
     sample_evenly,
 )
+from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks, transform_rows
 from fedmerge.merge.classifier.transport import transport_vectors
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
@@ -59,7 +60,8 @@ def estimate_classes(
     center = (sum_rows(pooled.means) / class_count).astype(np.float32)
 
     def whiten_means(group: ClassMeans) -> ClassMeans:
-        return group._replace(means=whitening.whiten_features(np.subtract(group.means, center, group.means)))
+        transform_rows(lambda means: whitening.whiten_features(means - center), group.means)
+        return group
 
     pooled = whiten_means(pooled)
     rows = _decode_rows(base_weight, whitening, parameters)
@@ -145,8 +147,10 @@ def _center_rows(rows: Array) -> Array:
 
 def find_encoded_classes(rows: Array) -> Array:
     """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
-    centered = _center_rows(rows)
-    squared_norms = dot_rows(centered, centered)
+    center = (sum_rows(rows) / len(rows)).astype(np.float32)
+    squared_norms = map_class_blocks(
+        lambda block: compute_squared_norms(rows[block] - center), rows.shape, np.empty(len(rows))
+    )
     return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
 
 
@@ -225,9 +229,9 @@ def _correct_prior(
     ``fitted_counts`` (C,) weights the classes in the mean squared difference and in the variances.
     """
     sample, weights = sample_classes(fitted_counts, parameters)
-    variance = dot_all(weights.astype(np.float64), dot_rows(pooled.means, pooled.means)[sample]) + _EPSILON
-    differences, is_measured = np.subtract(pooled.means, means, pooled.means), pooled.counts > 0
-    squared_differences = dot_rows(differences, differences)
+    variance = dot_all(weights.astype(np.float64), compute_squared_norms(pooled.means[sample])) + _EPSILON
+    differences = map_class_blocks(lambda rows: pooled.means[rows] - means[rows], means.shape, pooled.means)
+    is_measured, squared_differences = pooled.counts > 0, compute_squared_norms(differences)
     prior_error = dot_all(weights.astype(np.float64), squared_differences[sample])
     prior_errors = np.maximum(squared_differences - errors, prior_error) + _EPSILON
     fractions = is_measured * prior_errors / (prior_errors + errors * max(1 - prior_error / variance, 0))
@@ -236,7 +240,7 @@ def _correct_prior(
     errors[~is_measured] = prior_error * math.sqrt(min(coverage / _FULL_BIAS_COVERAGE, 1))
     # A regression shortens the means. The resulting rise of their biases would identify an absent
     # member's classes, so they regain the part of the variance that the priors of measured classes lack.
-    prior_variance = dot_all(weights.astype(np.float64), dot_rows(means, means)[sample])
+    prior_variance = dot_all(weights.astype(np.float64), compute_squared_norms(means[sample]))
     scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
     if not is_trained and prior_error >= variance:  # A random row would put its class beside a measured one.
         scales[~is_measured] = 0

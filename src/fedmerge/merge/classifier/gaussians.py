@@ -7,7 +7,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.float_gemm import LOWER_RIGHT, UPPER_RIGHT, multiply_matrices
 from fedmerge.merge.kernels.floats import sum_floats
 
 Head = tuple[Array, Array]
@@ -19,7 +19,10 @@ MIN_RELATIVE_VARIANCE = 1 / (1 << 18)
 
 @dataclass(frozen=True)
 class Whitening:
-    """float32 (D, D) matrices with rootᵀ root = S and inverse_rootᵀ inverse_root = S⁻¹."""
+    """float32 (D, D) matrices with rootᵀ root = S and inverse_rootᵀ inverse_root = S⁻¹.
+
+    ``inverse_root`` is lower triangular.
+    """
 
     root: Array
     inverse_root: Array
@@ -33,14 +36,14 @@ class Whitening:
         return cls(multiply_matrices(inverse_root, damped), inverse_root)
 
     def whiten_features(self, features: Array) -> Array:
-        return multiply_matrices(features, self.inverse_root.T)
+        return multiply_matrices(features, self.inverse_root.T, structure=UPPER_RIGHT)
 
     def whiten_weight(self, weight: Array) -> Array:
         """Return the rows that give the logits of ``weight`` (C, D) from whitened features."""
         return multiply_matrices(weight, self.root.T)
 
     def restore_weight(self, whitened_weight: Array) -> Array:
-        return multiply_matrices(whitened_weight, self.inverse_root)
+        return multiply_matrices(whitened_weight, self.inverse_root, structure=LOWER_RIGHT)
 
 
 class GaussianClasses(NamedTuple):

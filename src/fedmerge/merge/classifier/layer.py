@@ -6,7 +6,7 @@ from itertools import chain, groupby
 
 import numpy as np
 
-from fedmerge.formats.dtypes import Array
+from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.head_rows import compute_row_norms, normalize_rows
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import (
@@ -18,7 +18,7 @@ from fedmerge.formats.update_schema import (
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
-from fedmerge.merge.averaging.inputs import AlignedInputs, round_to_tensor
+from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, get_matrix_shape, round_to_tensor
 from fedmerge.merge.classifier.calibration import measure_calibration
 from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
 from fedmerge.merge.classifier.estimation import estimate_classes, find_encoded_classes
@@ -38,8 +38,13 @@ from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.plain_mean import assemble_mean
 from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
 from fedmerge.merge.classifier.prediction import estimate_absence_error, predict_classes
+from fedmerge.merge.classifier.row_operations import map_class_blocks, transform_rows
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
-from fedmerge.merge.classifier.training_scale import apply_training_scale, compute_training_scale
+from fedmerge.merge.classifier.training_scale import (
+    apply_training_scale,
+    compute_training_scale,
+    sample_features,
+)
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.classifier.unit_rows import fit_unit_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
@@ -148,7 +153,8 @@ def fit_first_classifier(
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     calibration = partial(measure_calibration(inputs, pairs, weight, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-    scale = compute_training_scale(discriminant[0], classes, classes, True, parameters)
+    features = sample_features(classes, parameters)
+    scale = compute_training_scale(discriminant[0], features, features, True, parameters)
     apply_training_scale(inputs.plan, discriminant, scale, weight, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
@@ -171,8 +177,9 @@ def merge_classifier(
     The former include the result of ``apply_training_scale``, for the mean step.
     """
     weight = inputs.get_tensor_spec(str(layer.weight))
-    base_weight = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + weight.name).astype(np.float32)
-    trained_weight, base_weight = base_weight, _compute_effective_rows(inputs, base_weight)
+    read_base_rows = partial(inputs.read_stored_rows, BASE_INDEX, weight.name)
+    trained_weight = map_class_blocks(read_base_rows, weight.shape, np.empty(weight.shape, np.float32))
+    base_weight = _compute_effective_rows(inputs, trained_weight)
     base_bias_scale, bias_scale = read_bias_scales(inputs)
     base_bias = np.zeros(len(base_weight))
     if layer.bias is not None:
@@ -185,7 +192,8 @@ def merge_classifier(
     is_encoded = find_encoded_classes(base_weight)
     inherited = infer_inherited_errors(classes, neighborhoods, base_weight, base_bias, parameters)
     add_errors = partial(accumulate_errors, classes, neighborhoods.missing_classes, inherited)
-    classes = base_classes = add_errors(0.0, parameters)
+    classes = add_errors(0.0, parameters)
+    features = base_features = sample_features(classes, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     calibration = measure_calibration(inputs, pairs, base_weight, parameters)
 
@@ -205,6 +213,8 @@ def merge_classifier(
         else:
             classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
+        features = sample_features(classes, parameters)
+    del add_errors  # It holds the last reference to the means (C, D) in the base's features.
     add_trained_changes(inputs, trained_weight)
     base_weight = _compute_effective_rows(inputs, trained_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
@@ -212,7 +222,7 @@ def merge_classifier(
         discriminant, partial(_read_mean_head, inputs, layer), classes, is_encoded, parameters
     )
     scale = compute_training_scale(
-        discriminant[0], base_classes, classes, inputs.has_trained_backbone, parameters
+        discriminant[0], base_features, features, inputs.has_trained_backbone, parameters
     )
     tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, parameters)
     return (
@@ -224,7 +234,7 @@ def merge_classifier(
 
 def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -> Head:
     """Return the weight and the bias that the merged model's ``tensors`` apply to its features."""
-    weight = _compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32))
+    weight = _compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32, copy=False))
     if layer.bias is None:
         return weight, np.zeros(len(weight))
     return weight, read_bias_scales(inputs)[1] * tensors[layer.bias].astype(np.float64)
@@ -232,10 +242,16 @@ def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -
 
 def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec) -> Head:
     """Return the plain mean of the inputs' heads with the step 1."""
+
+    def remove_step(name: str, matrix: Array, rows: slice) -> Array:
+        base = inputs.read_stored_rows(BASE_INDEX, name, rows).astype(np.float32, copy=False)
+        return np.asarray(base + (matrix[rows] - base) / np.float32(inputs.step))
+
     tensors = assemble_mean(inputs, layer)
     for name, array in tensors.items():
-        base = inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name).astype(np.float32)
-        tensors[name] = base + (array.astype(np.float32) - base) / np.float32(inputs.step)
+        matrix = array.astype(np.float32, copy=False).reshape(get_matrix_shape(inputs.get_tensor_spec(name)))
+        map_class_blocks(partial(remove_step, name, matrix), matrix.shape, matrix)
+        tensors[name] = matrix.reshape(array.shape)
     return _convert_to_head(inputs, layer, tensors)
 
 
@@ -278,5 +294,7 @@ def _create_tensors(
         weight = normalize_rows(fit_unit_rows(weight, bias, classes, parameters), norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
-    tensors[head.weight] = weight
-    return {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
+    tensors = {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
+    tensor = inputs.get_tensor_spec(head.weight)
+    transform_rows(lambda rows: clip_to_dtype(rows, tensor), weight)
+    return tensors | {head.weight: weight.astype(NUMPY_DTYPES[tensor.dtype], copy=False)}

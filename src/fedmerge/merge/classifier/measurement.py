@@ -16,8 +16,8 @@ from fedmerge.merge.classifier.gaussians import GaussianClasses, Whitening
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, average_means, compute_covariance
+from fedmerge.merge.classifier.prediction import move_means
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all
 from fedmerge.merge.reference.regression import Regression
 from fedmerge.merge.reference.tasks import LATE_SUFFIX, REGRESSIONS_PREFIX, decode_regressions
 from fedmerge.merge.shares import normalize_weights
@@ -79,16 +79,13 @@ def map_base_classes(
         offset += share * regression.offset
         covariance += share * regression.covariance
     residuals = [_map_residuals(inputs, member, regression.matrix[size:]) for member, regression in measured]
-    counts, shifts = average_means(residuals, base.means.shape)
-    covariance += compute_covariance(residuals, shifts, 1, parameters)
+    shifts = average_means(residuals, base.means.shape)
+    covariance += compute_covariance(residuals, shifts.means, 1, parameters)
     root = multiply_matrices(base.whitening.root, matrix)
     whitening = Whitening.from_covariance(
         multiply_by_transpose(root, covariance), parameters.covariance_damping
     )
-    shifts *= (counts / (counts + 1)).astype(np.float32)[:, None]
-    neighborhoods.add_average(shifts, shifts)
-    means = whitening.whiten_features(multiply_matrices(base.means, root, add_to=shifts))
-    contraction = dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
+    means, contraction = move_means(base.means, root, shifts, neighborhoods, whitening)
     center = multiply_matrices(base.center[None], matrix)[0] + offset
     return base._replace(whitening=whitening, center=center, means=means, errors=contraction * base.errors)
 

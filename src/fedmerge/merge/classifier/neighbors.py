@@ -7,6 +7,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head_rows import normalize_rows
 from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
@@ -56,11 +57,17 @@ def _select_minima(values: Array, count: int) -> tuple[Array, Array]:
 
 def _search_exactly(means: Array, classes: Array, candidates: Array, count: int) -> Array:
     squared_norms = np.full(len(means), np.inf)
-    squared_norms[candidates] = dot_rows(means, means)[candidates]
+    squared_norms[candidates] = compute_squared_norms(means)[candidates]
     neighbors = np.empty((classes.size, count), np.int64)
 
     def search_rows(block: slice) -> None:
-        distances = compute_squared_distances(means[classes[block]], means, squared_norms)
+        queries = means[classes[block]]
+        distances = np.empty((len(queries), len(means)), np.float32)
+
+        def compute_columns(columns: slice) -> Array:
+            return compute_squared_distances(queries, means[columns], squared_norms[columns]).T
+
+        map_class_blocks(compute_columns, means.shape, distances.T)
         distances[np.arange(len(distances)), classes[block]] = np.inf
         neighbors[block] = _select_minima(distances, count)[0]
 
@@ -89,7 +96,7 @@ def _search_cells(means: Array, classes: Array, candidates: Array, count: int) -
     )
     class_cells = _assign_cells(means, classes, pivots, _CELLS_PER_CLASS)
     candidate_cells = _assign_cells(means, candidates, pivots, _CELLS_PER_CANDIDATE)
-    squared_norms, shape = dot_rows(means, means), (classes.size * _CELLS_PER_CLASS, count)
+    squared_norms, shape = compute_squared_norms(means), (classes.size * _CELLS_PER_CLASS, count)
     found, distances = np.zeros(shape, np.int64), np.full(shape, np.inf, np.float32)
 
     def search_cell(cell: int) -> None:
@@ -126,13 +133,23 @@ class Neighborhoods:
     def __init__(self, estimates: Array, means: Array, measured: Array, count: int) -> None:
         self.missing_classes = np.setdiff1d(np.arange(len(means)), measured)
         neighbors = find_neighbors(estimates, self.missing_classes, measured, count)
-        rows = estimates[self.missing_classes]
-        differences = (rows - means[column] for column in neighbors.T)
-        distances = np.array([*(dot_rows(item, item) for item in differences), dot_rows(rows, rows)])
+
+        def compute_distances(block: slice) -> Array:
+            rows = estimates[self.missing_classes[block]]
+            differences = (rows - means[column] for column in neighbors[block].T)
+            return np.column_stack([*(dot_rows(item, item) for item in differences), dot_rows(rows, rows)])
+
+        distances = np.empty((neighbors.shape[1] + 1, len(neighbors)))
+        map_class_blocks(compute_distances, (len(neighbors), means.shape[1]), distances.T)
         weights = 1 / np.square(distances + np.finfo(np.float32).tiny)
         self.columns = list(zip(neighbors.T, weights[:-1] / sum_rows(weights), strict=True))
 
     def add_average(self, source: Array, target: Array, factor: float = 1.0) -> None:
         """Add ``factor`` times the neighbours' mean row of ``source`` to each missing row of ``target``."""
-        for neighbors, weights in self.columns:
-            add_scaled_rows(source, factor * weights, target, self.missing_classes, neighbors)
+
+        def add_block(block: slice) -> None:  # No neighbour is missing, so ``source`` may be ``target``.
+            for neighbors, weights in self.columns:
+                scales = factor * weights[block]
+                add_scaled_rows(source, scales, target, self.missing_classes[block], neighbors[block])
+
+        map_row_blocks(add_block, (self.missing_classes.size, source.shape[1]))

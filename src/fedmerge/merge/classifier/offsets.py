@@ -14,6 +14,7 @@ from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.classifier.neighbors import compute_squared_distances
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import ClassMeans, InputStatistics, average_means, sample_evenly
+from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
@@ -71,7 +72,7 @@ def remove_member_offsets(
         return member._replace(statistics=member.statistics._replace(read_means=compute_offsets))
 
     offsets = average_means(list(map(replace_means, members, coefficients)), pooled.means.shape)
-    np.subtract(pooled.means, offsets.means, pooled.means)
+    map_class_blocks(lambda rows: pooled.means[rows] - offsets.means[rows], pooled.means.shape, pooled.means)
 
 
 def _compute_basis(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:

@@ -14,7 +14,8 @@ from fedmerge.merge.classifier.calibration import compute_sample_fraction
 from fedmerge.merge.classifier.gaussians import GaussianClasses, Whitening
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import InputStatistics, average_means, compute_covariance
+from fedmerge.merge.classifier.pooling import ClassMeans, InputStatistics, average_means, compute_covariance
+from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats
@@ -39,27 +40,44 @@ def predict_classes(
     """
     matrix, offset = _average_maps(inputs, weight, members)
     residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
-    counts, shifts = average_means(residuals, weight.shape)
+    shifts = average_means(residuals, weight.shape)
     root = multiply_matrices(base.whitening.root, matrix)
-    covariance = multiply_by_transpose(root, add_to=compute_covariance(residuals, shifts, 1, parameters))
+    covariance = multiply_by_transpose(
+        root, add_to=compute_covariance(residuals, shifts.means, 1, parameters)
+    )
     multiply_by_transpose(_compute_center_deviations(inputs, weight, members, base.center), add_to=covariance)
     whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
-    shifts *= (counts / (counts + 1)).astype(np.float32)[:, None]
-    neighborhoods.add_average(shifts, shifts)
-    holder_errors = np.zeros(len(shifts))
-    if len(shifts) <= parameters.small_sample_size:
+    holder_errors = np.zeros(len(base.means))
+    if len(base.means) <= parameters.small_sample_size:
         changes = _follow_holders(inputs, weight, members, base, (matrix, offset))
         changes = whitening.whiten_features(changes)
         # The move's direction is unreliable, so only its squared norm is used, in the class's bias.
         holder_errors = dot_rows(changes, changes) / parameters.uncertainty_bias
-    means = whitening.whiten_features(multiply_matrices(base.means, root, add_to=shifts))
-    contraction = dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
+    means, contraction = move_means(base.means, root, shifts, neighborhoods, whitening)
     return base._replace(
         whitening=whitening,
         center=multiply_matrices(base.center[None], matrix)[0] + offset,
         means=means,
         errors=contraction * base.errors + holder_errors,
     )
+
+
+def move_means(
+    base_means: Array, root: Array, shifts: ClassMeans, neighborhoods: Neighborhoods, whitening: Whitening
+) -> tuple[Array, float]:
+    """Return the whitened ``base_means`` · ``root`` + the shrunk ``shifts``, which it overwrites.
+
+    The second result is the ratio of its squared norm to that of ``base_means``.
+    """
+    means, fractions = shifts.means, (shifts.counts / (shifts.counts + 1)).astype(np.float32)[:, None]
+    map_class_blocks(lambda rows: means[rows] * fractions[rows], means.shape, means)
+    neighborhoods.add_average(means, means)
+
+    def move_block(rows: slice) -> Array:
+        return whitening.whiten_features(multiply_matrices(base_means[rows], root, add_to=means[rows]))
+
+    map_class_blocks(move_block, means.shape, means)
+    return means, dot_all(means, means) / (dot_all(base_means, base_means) or 1.0)
 
 
 def estimate_absence_error(

@@ -10,16 +10,20 @@ from fedmerge.merge.averaging.class_statistics import list_classifier_reads, rea
 from fedmerge.merge.averaging.components import Component, ComponentPart
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.rebasing import list_rebasing_reads
+from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.kernels.averaging import add_scaled_rows
-from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
+from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
 
 _PART_SIZE_MULTIPLE = 8  # About 16 MiB of each input. It does not affect the result.
+_MAX_PART_COUNT = 16  # Each part reads and sorts every input's classes.
 
 
 def list_part_rows(plan: MergePlan, component: Component) -> list[slice]:
     row_count, column_count = plan.spec.tensors_by_name[str(component.layers[0].weight)].shape
-    return list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
+    blocks = list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
+    step = max(1, -(-len(blocks) // _MAX_PART_COUNT))
+    return [slice(blocks[i].start, blocks[i : i + step][-1].stop) for i in range(0, len(blocks), step)]
 
 
 def list_row_parts(plan: MergePlan, component: Component) -> list[ComponentPart]:
@@ -51,19 +55,23 @@ def _sum_changes(component: Component, rows: slice, inputs: AlignedInputs) -> Ar
     classes_by_input = {index: read_stocked_classes(inputs, index)[0] for index in indices}
     change = np.empty((rows.stop - rows.start, inputs.get_tensor_spec(name).shape[1]), NUMPY_DTYPES["BF16"])
 
-    def sum_block(block: slice) -> None:
+    def sum_block(block: slice) -> Array:
         start, stop = rows.start + block.start, rows.start + block.stop
         base = inputs.read_stored_rows(BASE_INDEX, name, slice(start, stop)).astype(np.float32)
         total = np.zeros_like(base)
         for index, classes in classes_by_input.items():
             stocked = classes[slice(*classes.searchsorted([start, stop]))] - start
             shares = np.full(stocked.size, inputs.shares[index])
-            trained = inputs.read_float32_matrix(index, name, slice(start, stop))
-            add_scaled_rows(trained, shares, total, stocked, stocked)
+            if 2 * stocked.size > stop - start:  # A slice is read without a copy.
+                trained = inputs.read_float32_matrix(index, name, slice(start, stop))
+                add_scaled_rows(trained, shares, total, stocked, stocked)
+            elif stocked.size:
+                trained = inputs.read_aligned_rows(index, name, start + stocked)
+                add_scaled_rows(trained.astype(np.float32, copy=False), shares, total, stocked)
             add_scaled_rows(base, -shares, total, stocked, stocked)
-        change[block] = total
+        return total
 
-    map_row_blocks(sum_block, change.shape)
+    map_class_blocks(sum_block, change.shape, change)
     return {"classes": np.arange(rows.start, rows.stop), "change": change}
 
 

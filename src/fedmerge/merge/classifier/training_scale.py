@@ -5,6 +5,7 @@ smoothing or a high learning rate. If the merge lengthened the rows in return, t
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,10 +23,25 @@ _MIN_ROW_NORM = 0.5
 """About that of PyTorch's default initialisation. Against shorter rows, the loss hardly sees the labels."""
 
 
+class FeatureSample(NamedTuple):
+    """The centred, unwhitened ``means`` of a few measured classes, and the trace of their covariance."""
+
+    means: Array
+    within_class_variance: float
+
+
+def sample_features(classes: GaussianClasses, parameters: ClassifierParameters) -> FeatureSample:
+    sample, root = (
+        sample_evenly(classes.measured_classes, parameters.small_sample_size),
+        classes.whitening.root,
+    )
+    return FeatureSample(multiply_matrices(classes.means[sample], root), dot_all(root, root))
+
+
 def compute_training_scale(
     weight: Array,
-    base: GaussianClasses,
-    predicted: GaussianClasses,
+    base: FeatureSample,
+    predicted: FeatureSample,
     has_trained_backbone: bool,
     parameters: ClassifierParameters,
 ) -> float:
@@ -34,12 +50,8 @@ def compute_training_scale(
     It is 1 for a frozen backbone whose feature maps show no change beyond rounding errors. The maps alone do
     not tell, because SGD hardly moves a backbone with small initial weights.
     """
-    sample = sample_evenly(base.measured_classes, parameters.small_sample_size)
-    base_means, means = (
-        multiply_matrices(item.means[sample], item.whitening.root) for item in (base, predicted)
-    )
-    feature_norm = math.sqrt(_compute_variance(means) + dot_all(base.whitening.root, base.whitening.root))
-    change = math.sqrt(_compute_variance(means - base_means))
+    feature_norm = math.sqrt(_compute_variance(predicted.means) + base.within_class_variance)
+    change = math.sqrt(_compute_variance(predicted.means - base.means))
     is_unchanged = predicted is not base and change < math.sqrt(MIN_RELATIVE_VARIANCE) * feature_norm
     if is_unchanged and not has_trained_backbone:
         return 1.0

@@ -7,6 +7,7 @@ from fedmerge.merge.classifier.gaussians import GaussianClasses
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_classes
+from fedmerge.merge.classifier.row_operations import map_class_blocks, transform_rows
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
@@ -27,9 +28,8 @@ def transport_vectors(sources: Array, means: Array, counts: Array, parameters: C
     source_center, mean_center = (
         multiply_matrices(weights[None], rows[classes]) for rows in (sources, means)
     )
-    sources -= source_center
     roots = np.sqrt(weights)[:, None]
-    design, targets = roots * sources[classes], roots * (means[classes] - mean_center)
+    design, targets = roots * (sources[classes] - source_center), roots * (means[classes] - mean_center)
     variance = dot_all(design, design) or 1.0
     scale = np.float32(max(dot_all(design, targets), 0) / variance)
     targets -= scale * design
@@ -41,8 +41,9 @@ def transport_vectors(sources: Array, means: Array, counts: Array, parameters: C
     moments = multiply_matrices(design.T, targets)
     matrix = multiply_matrices(root.T, moments)
     matrix[np.diag_indices(len(matrix))] += scale
-    predictions = multiply_matrices(sources, matrix)
-    predictions += mean_center
+    predictions = transform_rows(
+        lambda rows: multiply_matrices(rows - source_center, matrix) + mean_center, sources
+    )
     neighborhoods = Neighborhoods(predictions, means, np.flatnonzero(counts), parameters.neighbor_count)
     neighborhoods.add_average(means, predictions)
     neighborhoods.add_average(predictions, predictions, factor=-1)
@@ -65,18 +66,28 @@ def infer_inherited_errors(
     The transport's residuals measure only this round's error. The errors of earlier rounds without samples
     show in the base: its boundary between such a class and a neighbour lies beyond their midpoint.
     """
-    means, missing = classes.means, neighborhoods.missing_classes
-    total = np.zeros(missing.size)
-    for neighbors, weights in neighborhoods.columns:
-        rows, differences = base_weight[missing] - base_weight[neighbors], means[missing] - means[neighbors]
-        logits = base_bias[missing] - base_bias[neighbors] + multiply_vector(rows, classes.center)
-        rows = classes.whitening.whiten_weight(rows)
-        slopes = dot_rows(rows, differences)
-        logits += dot_rows(rows, means[missing]) - slopes / 2
-        biases = logits * np.maximum(slopes, 0) / (dot_rows(rows, rows) + _TINY)
-        # The base's boundary lies beyond the neighbour itself if that is a new class.
-        total += weights * np.minimum(biases, dot_rows(differences, differences) / 2)
-    return np.maximum(total, 0) / parameters.uncertainty_bias
+    means, missing_count = classes.means, neighborhoods.missing_classes.size
+
+    def sum_biases(block: slice) -> Array:
+        missing = neighborhoods.missing_classes[block]
+        total = np.zeros(missing.size)
+        for all_neighbors, all_weights in neighborhoods.columns:
+            neighbors, weights = all_neighbors[block], all_weights[block]
+            rows, differences = (
+                base_weight[missing] - base_weight[neighbors],
+                means[missing] - means[neighbors],
+            )
+            logits = base_bias[missing] - base_bias[neighbors] + multiply_vector(rows, classes.center)
+            rows = classes.whitening.whiten_weight(rows)
+            slopes = dot_rows(rows, differences)
+            logits += dot_rows(rows, means[missing]) - slopes / 2
+            biases = logits * np.maximum(slopes, 0) / (dot_rows(rows, rows) + _TINY)
+            # The base's boundary lies beyond the neighbour itself if that is a new class.
+            total += weights * np.minimum(biases, dot_rows(differences, differences) / 2)
+        return total
+
+    biases = map_class_blocks(sum_biases, (missing_count, means.shape[1]), np.empty(missing_count))
+    return np.maximum(biases, 0) / parameters.uncertainty_bias
 
 
 def accumulate_errors(

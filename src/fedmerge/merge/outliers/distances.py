@@ -10,7 +10,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
-from fedmerge.merge.kernels.floats import dot_all, sum_floats, sum_squares_and_distance
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_squares_and_distance
 from fedmerge.merge.omission import is_omitted
 from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 from fedmerge.merge.permutation import is_identity
@@ -52,11 +52,34 @@ def _measure_parameters(inputs: AlignedInputs, names: list[str]) -> Array:
 def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
     plan, tensor = inputs.plan, inputs.get_tensor_spec(name)
 
-    def read_base(index: int, rows: slice) -> Array:
+    def read_base(index: int, rows: slice | Array) -> Array:
         with np.errstate(over="ignore"):
             return inputs.read_stored_rows(index, name, rows).astype(np.float32, copy=False)
 
+    def compute_row_squares(index: int) -> Array:
+        blocks = (read_base(index, rows) for rows in list_streaming_blocks(*get_matrix_shape(tensor)))
+        return np.concatenate([dot_rows(block, block) for block in blocks])
+
+    partial_indices = {
+        index
+        for index in inputs.indices
+        if len(tensor.shape) > 1 and inputs.read_row_weights(index, name, slice(None)) is not None
+    }
+    base_squares = {i: compute_row_squares(i) for i in list_base_indices(plan) if partial_indices}
+
+    def compare_held_rows(index: int, base_index: int, rows: slice) -> tuple[float, float]:
+        """Read only the classes that the input holds. The base's rows stand in for the others."""
+        held = inputs.select_held_rows(index, name, np.arange(rows.start, rows.stop))
+        absent_norm = sum_floats(np.delete(base_squares[base_index][rows], held - rows.start))
+        if not held.size:
+            return absent_norm, 0.0
+        values = inputs.read_aligned_rows(index, name, held).astype(np.float32, copy=False)
+        norm, distance = sum_squares_and_distance(values, read_base(base_index, held))
+        return norm + absent_norm, distance
+
     def compare_rows(index: int, base_index: int | None, rows: slice) -> tuple[float, float]:
+        if base_index is not None and index in partial_indices:
+            return compare_held_rows(index, base_index, rows)
         values = read_base(index, rows) if index < 0 else inputs.read_float32_matrix(index, name, rows)
         base = values if base_index is None else read_base(base_index, rows)
         if index >= 0 and (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
