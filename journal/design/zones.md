@@ -47,8 +47,9 @@ counts with its last answer, and reports a failed disk itself. `cluster nodes` s
 
 Two attempts at `python -m tests.history zones --nodes 9` on about 2.5 cores did not finish. The first
 [found a stall](../bugs/stale-backlog-after-a-pause.md), and the second was too starved to reach a fault. With a share of 18 cores at a load
-average of 40 to 70, the unchanged product and timeouts passed on 3b470d3; docs/reference/guarantees.md has the figures. The final audit took 22 of its
-52 minutes in two processes, because each request waits for several round trips. It now has eight, which was not timed.
+average of 40 to 70, the unchanged product and timeouts passed on 3b470d3: 185 rounds, 1,039 receipts, and a first receipt within 3.6 s of each fault. The final audit took 22 of its
+52 minutes in two processes, because each request waits for several round trips. It now has eight. Seed 2 passed on 89e1e2a in 32
+minutes; docs/reference/guarantees.md has its figures.
 
 ## Not measured
 
