@@ -33,6 +33,20 @@ the cores that it could use, so it is a lower bound.
 
 The fits are sequential over members, but independent between features. Each thread therefore sweeps over its own columns.
 
+## Large catalogs
+
+`benchmarks.merge.large_catalog` with 60,000 classes and 45 updates of 15% each. The discriminant's task took only 35 of 500 thread-seconds:
+
+| Cost | Thread-seconds | Cause | Change |
+| --- | --- | --- | --- |
+| `has_dissenting_minority`, in every task | 146 | Inputs that lack class 0 have equal prefixes, so whole tensors were compared, past the relay | The first held row is compared and relayed too |
+| Row sums, the plain mean and outlier distances | 140 | Each input was expanded to the whole catalog | They read only held rows |
+| Matching | 100 | Classes x features² per input | With a base, a scaled sample of at most 16,384 rows |
+
+The discriminant's passes now run in place by row blocks, and skip the zero half of the whitening matrix. In single runs at a load of 85 to 120,
+the merge fell from 348 to 94 core-seconds and from 3.9 to 2.5 GB; the first run also compiled kernels. The model and its side outputs kept
+their digests. With 200,000 classes and 20 updates, it takes 158 core-seconds and 7.4 GB; the earlier code was stopped after 1,300.
+
 ## Left
 
 The task is still the longest, and it gets only its share of a node's cores. The refitted classifier and the prediction are independent
