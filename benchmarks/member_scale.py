@@ -1,6 +1,6 @@
 """CPU time and peak memory of a member's round, with a large head or a large backbone.
 
-    python -m benchmarks.member_scale head|backbone [--classes N] [--layers N] [--profile]
+    python -m benchmarks.member_scale head|backbone [--classes N] [--layers N] [--rounds N] [--profile]
 
 ``head`` has 200,000 named classes on 1,280 features, of which the member stocks 15%. ``backbone`` has 300 M
 parameters in square layers. Memory is the process's anonymous memory above that before the model exists, so
@@ -67,6 +67,7 @@ def run_benchmark():
     parser.add_argument("--profile", action="store_true")
     parser.add_argument("--classes", type=int)
     parser.add_argument("--layers", type=int)
+    parser.add_argument("--rounds", type=int, default=1, help="from round 2 on, there is a drift correction")
     arguments = parser.parse_args()
     class_count, width, layer_count = SHAPES[arguments.shape]
     class_count, layer_count = arguments.classes or class_count, arguments.layers or layer_count
@@ -89,18 +90,21 @@ def run_benchmark():
         spec = derive_spec(model, inputs[:2], class_names=names)
         save_model(model, initial_path := Path(root, "initial"))
         operator = OperatorClient(cluster.operator_config_path)
-        paths = operator.create_federation("scale", spec, [*"abc"], 3, 86400, root, initial_path)
+        paths = operator.create_federation(
+            "scale", spec, ["a"], 1, 86400, root, initial_path, allow_small_quorum=True
+        )
         member = Member(paths["a"], model, loader, class_names=own_names)
-        with measure_call("start_round", model_bytes, initial_bytes, arguments.profile):
-            member.start_round()
-        with measure_call("training", model_bytes, initial_bytes, False):
-            member.attach_optimizer(optimizer := torch.optim.SGD(model.parameters(), 0.01))
-            for _, (batch, batch_labels) in zip(range(4), loader, strict=False):
-                member.compute_loss(model(batch), batch_labels).backward()
-                optimizer.step()
-                optimizer.zero_grad()
-        with measure_call("finish_round", model_bytes, initial_bytes, arguments.profile):
-            member.finish_round()
+        for _ in range(arguments.rounds):
+            with measure_call("start_round", model_bytes, initial_bytes, arguments.profile):
+                member.start_round()
+            with measure_call("training", model_bytes, initial_bytes, False):
+                member.attach_optimizer(optimizer := torch.optim.SGD(model.parameters(), 0.01))
+                for _, (batch, batch_labels) in zip(range(4), loader, strict=False):
+                    member.compute_loss(model(batch), batch_labels).backward()
+                    optimizer.step()
+                    optimizer.zero_grad()
+            with measure_call("finish_round", model_bytes, initial_bytes, arguments.profile):
+                member.finish_round()
 
 
 if __name__ == "__main__":

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import mmap
 import os
 from collections.abc import Iterator, Mapping
 from functools import cached_property
@@ -14,6 +13,7 @@ import safetensors
 from fedmerge.errors import InvalidInputError, LimitExceededError
 from fedmerge.formats.dtypes import DTYPE_NAMES, NUMPY_DTYPES, Array
 from fedmerge.formats.entries import TensorEntry
+from fedmerge.formats.file_maps import FileMap
 from fedmerge.formats.files import replace_file
 from fedmerge.formats.output_paths import check_output_path
 
@@ -110,7 +110,7 @@ def read_tensor_file(
         except safetensors.SafetensorError as error:
             message = f"{source} is truncated or has an invalid safetensors header: {str(error)[:400]}"
             raise InvalidInputError("invalid_file", message) from None
-        buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        buffer = FileMap.from_file(file)
     arrays = {}
     for key, fields, offset in _iterate_header(memoryview(buffer)):
         document = {"key": key, "dtype": fields["dtype"], "shape": fields["shape"]}

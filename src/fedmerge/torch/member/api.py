@@ -562,6 +562,7 @@ class Member:
         self._state.save_update(
             self._created_update, self._trainer.state, self._training.get_trained_counts()
         )
+        self._trainer.state = DriftState()  # It is as large as the model, and start_round reads the file.
 
     def _upload_update(self) -> Receipt:
         update, self._created_update = self._created_update, None

@@ -22,7 +22,7 @@ from fedmerge.torch.member.optimizers import (
 )
 from fedmerge.torch.member.step_history import StepHistory
 from fedmerge.torch.model.sharding import distribute_like
-from fedmerge.torch.model.state import convert_to_tensor, get_parameters
+from fedmerge.torch.model.state import convert_to_tensors, get_parameters
 
 
 @torch.no_grad()
@@ -48,9 +48,9 @@ class CorrectionSchedule:
 
     def __init__(self, corrections: Mapping[str, Array], expected_rate_sums: Mapping[str, float]) -> None:
         self._expected_rate_sums = expected_rate_sums
-        self._corrections = {
-            name: convert_to_tensor(array) for name, array in corrections.items() if expected_rate_sums[name]
-        }
+        self._corrections = convert_to_tensors(
+            {name: array for name, array in corrections.items() if expected_rate_sums[name]}
+        )
         self._rounding_errors = WeakIdKeyDictionary()
         self.rate_sums: dict[str, float] = {}
         self.step_counts: Counter[str] = Counter()

@@ -203,7 +203,7 @@ class RoundTrainer:
             for name, array in self.state.corrections.items():
                 correction = arrange_classes(name, array, self.state.corrections.class_names)
                 if name in parameters and parameters[name].shape == correction.shape:
-                    corrections[name] = np.asarray(age_factor * correction)
+                    corrections[name] = correction if age_factor == 1 else np.asarray(age_factor * correction)
         schedule = self.hooks.schedule = CorrectionSchedule(corrections, self.state.rate_sums)
         # Without a fitted classifier, the merge averages the trained rows. Freezing them already in the
         # initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
@@ -354,7 +354,8 @@ class RoundTrainer:
             update = Update(arrays, update.sample_count, update.base_version, update.base_digest)
             pending = {}
             for name in schedule.rate_sums if self.loss_function is None else ():
-                pending[name] = np.asarray(np.subtract(base[name], weights[name], dtype=np.float32))
+                # This frees each weight that the update holds only as a quantised change.
+                pending[name] = np.asarray(np.subtract(base[name], weights.pop(name), dtype=np.float32))
                 if fraction := schedule.get_applied_fraction(name):
                     pending[name] += self.recipe.correction_decay * fraction * current.corrections[name]
             corrections = name_rows(pending, update.class_names, start.spec.class_tensor_names)

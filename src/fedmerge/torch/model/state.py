@@ -18,6 +18,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.entries import DtypeName
+from fedmerge.formats.file_maps import map_writable_copies
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.tensor_file import describe_array, write_tensor_file
@@ -61,7 +62,16 @@ def _view_as_numpy(copy: Tensor) -> Array:
 
 def convert_to_tensor(array: Array) -> Tensor:
     """Return a copy on the CPU; ``array`` may be read-only."""
-    copy = np.array(array, order="C")
+    return _view_as_tensor(np.array(array, order="C"))
+
+
+def convert_to_tensors(arrays: Mapping[str, Array]) -> dict[str, Tensor]:
+    """Like ``convert_to_tensor``. The copy of a memory-mapped array takes memory only where it is written."""
+    mapped = map_writable_copies(arrays)
+    return {n: _view_as_tensor(mapped[n]) if n in mapped else convert_to_tensor(a) for n, a in arrays.items()}
+
+
+def _view_as_tensor(copy: Array) -> Tensor:
     if copy.dtype == NUMPY_DTYPES["BF16"]:
         return torch.from_numpy(copy.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(copy)
@@ -372,7 +382,7 @@ def load_model(
         with use_training_mode(root):
             # Without the module versions in its _metadata, a state dictionary loads as a legacy checkpoint.
             state = root.state_dict()
-            state.update((name, convert_to_tensor(array)) for name, array in arrays.items())
+            state.update(convert_to_tensors(arrays))
             root.load_state_dict(state)
         record_classes(root, arrays)
     return arrays.class_names
@@ -395,7 +405,11 @@ def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
 
 def load_substitutes(tensors: Mapping[str, Tensor], arrays: Mapping[str, Array]) -> dict[str, Tensor]:
     """Return ``arrays`` with the devices, dtypes and strides of ``tensors``, for ``run_model``."""
-    return {
-        name: torch.empty_like(tensors[name]).copy_(convert_to_tensor(arrays[name]))
-        for name in index_tensor_names(tensors).values()
-    }
+    mapped, substitutes = map_writable_copies(arrays), {}
+    for name in index_tensor_names(tensors).values():
+        source = _view_as_tensor(mapped[name]) if name in mapped else convert_to_tensor(arrays[name])
+        tensor = tensors[name]
+        is_alike = all(getattr(source, key) == getattr(tensor, key) for key in ("device", "dtype", "shape"))
+        is_alike = is_alike and source.stride() == tensor.stride()
+        substitutes[name] = source if is_alike else torch.empty_like(tensor).copy_(source)
+    return substitutes

@@ -129,14 +129,19 @@ def find_invalid_groups(
         return dict.fromkeys(spec.group_sizes, f"the numerical check cannot run in float64: {error}")
     tolerance = RELATIVE_TOLERANCE * min(_MAX_OUTPUT_SCALE, float(expected.abs().max()))
 
-    def find_failures(groups: Sequence[str]) -> set[str]:
-        if not groups or torch.allclose(compute_output(groups), expected, RELATIVE_TOLERANCE, tolerance):
-            return set()
-        if len(groups) == 1:
-            return set(groups)
-        middle = len(groups) // 2
-        return (find_failures(groups[:middle]) | find_failures(groups[middle:])) or set(groups)
+    def keeps_output(groups: Sequence[str]) -> bool:
+        return torch.allclose(compute_output(groups), expected, RELATIVE_TOLERANCE, tolerance)
 
-    return dict.fromkeys(
-        find_failures(list(spec.group_sizes)), "permuting the units changed the model's output"
-    )
+    failures = _find_failures(list(spec.group_sizes), keeps_output)
+    return dict.fromkeys(failures, "permuting the units changed the model's output")
+
+
+def _find_failures(groups: Sequence[str], keeps_output: Callable[[Sequence[str]], bool]) -> set[str]:
+    """As a recursive closure, this would be a reference cycle that retains the model's float64 copy."""
+    if not groups or keeps_output(groups):
+        return set()
+    if len(groups) == 1:
+        return set(groups)
+    middle = len(groups) // 2
+    first, second = (_find_failures(half, keeps_output) for half in (groups[:middle], groups[middle:]))
+    return (first | second) or set(groups)
