@@ -61,3 +61,22 @@ One seed each, Kronecker importance; old classes after rounds 3 and 4, then the 
 
 With diagonal importance, classifiers of own classes reached 99.3 after round 3, and catalog-sized ones 96.6. Giving a
 catalog-sized update no weight in the classes that it does not stock may gain as much; that was not tried.
+
+## The cost of 200,000 names
+
+Barcodes take 16 bytes each: 3.2 MB in an update with all rows, and 0.5 MB in one with 15% of them. By arithmetic, that is 1.2% of
+an 8-bit head on 1,280 features. The current spec is [an object](spec-storage.md) already. So an update still holds its
+names, and not a reference to the catalog: a reference would save few bytes, and a saved update would need its spec to be read.
+
+The cost was CPU time. Each parse of a spec, an update or a model ran a regular expression per name, and encoded the list twice to
+find its size. The checks now run on the joined names, and upload validation recognises the catalog's own names by their bytes.
+
+```sh
+python -m benchmarks.round --named-classes 200000 --layers 2 --width 16 --members 8 --absent-members 2 \
+    --nodes 2 --threads 2 --rounds 2 --check manifest
+```
+
+| CPU seconds of round 1; one run each, on a loaded machine | Eight members' uploads and downloads | Node processes |
+| --- | --- | --- |
+| Per name | 16.6 | 10.2 |
+| Whole lists, with the same model digest | 4.5 | 6.4 |

@@ -67,3 +67,12 @@ The labels decide most cases. Soft binary labels and regression targets in [0, 1
 it is close to the labels either with or without a sigmoid. An unnormalised embedding with class labels could be
 recognised by outputs that cluster by label while their argmax is wrong. That was not built: an untrained
 classifier on separable data looks the same.
+
+## Copies of the model
+
+A member held its model, the snapshot, the base and, from round 2 on, two copies of its drift correction. The base and the correction
+are files, so they are now copy-on-write maps. A read-only map would crash a forward pass that changes a tensor. A file that was
+replaced or deleted is copied from its first map, as is a tensor with another device, dtype, layout or class order.
+
+`derive_spec` also left a float64 copy in a reference cycle, which only a full garbage collection freed. Whether one ran is one reason why
+the peak of `benchmarks.member_scale backbone` varied between 4.1 and 6.4 times the model.
