@@ -69,14 +69,16 @@ an 8-bit head on 1,280 features. The current spec is [an object](spec-storage.md
 names, and not a reference to the catalog: a reference would save few bytes, and a saved update would need its spec to be read.
 
 The cost was CPU time. Each parse of a spec, an update or a model ran a regular expression per name, and encoded the list twice to
-find its size. The checks now run on the joined names, and upload validation recognises the catalog's own names by their bytes.
+find its size. The checks now run on the joined names, and upload validation and tasks recognise the catalog's own names by their bytes.
 
 ```sh
 python -m benchmarks.round --named-classes 200000 --layers 2 --width 16 --members 8 --absent-members 2 \
     --nodes 2 --threads 2 --rounds 2 --check manifest
 ```
 
-| CPU seconds of round 1; one run each, on a loaded machine | Eight members' uploads and downloads | Node processes |
-| --- | --- | --- |
-| Per name | 16.6 | 10.2 |
-| Whole lists, with the same model digest | 4.5 | 6.4 |
+| CPU seconds of rounds 1 and 2; one run each, on a loaded machine | Members' uploads and downloads | Node processes | Task processes |
+| --- | --- | --- | --- |
+| Per name | 16.6, 12.1 | 10.2, 16.2 | 16.1, 68.4 |
+| Whole lists, with the same model digests | 4.5, 4.3 | 6.4, 10.1 | 11.9, 59.1 |
+
+Most of the tasks' time in round 2 is the neighbour search and the biases of classes without statistics, which do not read names.

@@ -5,14 +5,15 @@ from before the classes had names, holds a prefix of it. Tasks read every such t
 of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
 
-from fedmerge.formats.catalog import find_rows
+from fedmerge.formats.catalog import RowNames, find_rows, is_prefix
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import build_model_metadata
 from fedmerge.formats.spec import ModelSpec
@@ -107,6 +108,7 @@ class _Catalog:
         self.plan, self.class_names = plan, plan.spec.class_names or ()
         self.axes = list_class_axes(plan.spec)
         self.classes = np.arange(len(self.class_names))
+        self._encoded_names = plan.spec.encoded_class_names  # Forked task processes share it.
         self._rows: dict[bytes | int, _InputRows] = {}
 
     def get_row_source(self, index: int) -> TensorReference:
@@ -140,27 +142,32 @@ class _Catalog:
         source = self.get_row_source(index)
         key = context.read_tensor(*source).tobytes() if source.key == CLASS_NAMES_KEY else index
         if key not in self._rows:
-            names = (
-                decode_row_names(np.frombuffer(key, np.uint8))
-                if isinstance(key, bytes)
-                else self.class_names[: len(context.read_tensor(*source))]
-            )
+            names: RowNames
+            if not isinstance(key, bytes):
+                names = self.class_names[: len(context.read_tensor(*source))]
+            elif key == self._encoded_names:
+                names = self.class_names
+            else:
+                names = decode_row_names(np.frombuffer(key, np.uint8))
             rows = self._find_rows(names)
             self._rows[key] = _InputRows(rows, len(names), np.array_equal(rows, np.arange(len(names))))
         return self._rows[key]
 
     @cached_property
     def _classes_by_name(self) -> dict[str | None, int]:
-        return {name: index for index, name in enumerate(self.class_names)}
+        return dict(zip(self.class_names, range(len(self.class_names)), strict=True))
 
-    def _find_rows(self, names: Sequence[str | None]) -> Array:
+    def _find_rows(self, names: RowNames) -> Array:
         """Only a name that the catalog lacks in this Unicode form needs a pass over the whole catalog."""
-        own_rows = [row for row, name in enumerate(names) if name is not None]
-        classes = [self._classes_by_name.get(names[row], -1) for row in own_rows]
-        if -1 in classes:
-            return np.array(find_rows(self.class_names, names))
         rows = np.full(len(self.class_names), -1)
-        rows[classes] = own_rows
+        if is_prefix(names, self.class_names):
+            rows[: len(names)] = np.arange(len(names))
+            return rows
+        classes = np.fromiter(map(self._classes_by_name.get, names, repeat(-1)), np.int64, len(names))
+        own_rows = np.flatnonzero(classes >= 0)
+        if own_rows.size + names.count(None) < len(names):
+            return np.array(find_rows(self.class_names, names))
+        rows[classes[own_rows]] = own_rows
         return rows
 
 
