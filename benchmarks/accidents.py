@@ -99,6 +99,7 @@ class AccidentFederation(Federation):
         members = [select_samples(member, member.labels < known_count) for member in data.members]
         members = sorted(members[:MAX_MEMBER_COUNT], key=len, reverse=True)
         super().__init__(run, task, replace(data, members=members), MergeStrategy)
+        self.strategy.quantizes_changes = False  # A scenario can declare another base than it trained from.
         self.initial_state = training.copy_state(self.model)
 
     def iterate_rounds(self, numbers, names):

@@ -13,7 +13,7 @@ from torch.utils.data import DataLoader
 import fedmerge.torch
 from benchmarks.quality.baselines import Version
 from benchmarks.quality.training import count_drawn_labels
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.torch.recipe import Recipe
 from fedmerge.torch.simulation.client import SimulatedClient
 from fedmerge.torch.simulation.federation import SimulatedFederation
@@ -82,7 +82,10 @@ class ProductMember:
         self.member.client.max_version = None
 
     def create_update(self, model):
-        self.member.finish_round(noise_seed=1000 * self.strategy.run.seed + self.index)
+        self.member.finish_round(
+            noise_seed=1000 * self.strategy.run.seed + self.index,
+            quantize_changes=self.strategy.quantizes_changes,
+        )
         return self.strategy.federation.uploads.pop(self.index)
 
 
@@ -97,6 +100,7 @@ class MergeStrategy:
             run.algorithm_version or NEWEST_ALGORITHM_VERSION,
             thread_count=torch.get_num_threads(),
         )
+        self.quantizes_changes = get_algorithm(self.federation.algorithm_version).accepts_quantized_updates
 
     def create_member(self, index):
         if self.run.is_logit_adjusted:
