@@ -45,7 +45,9 @@ The fits are sequential over members, but independent between features. Each thr
 
 The discriminant's passes now run in place by row blocks, and skip the zero half of the whitening matrix. In single runs at a load of 85 to 120,
 the merge fell from 348 to 94 core-seconds and from 3.9 to 2.5 GB; the first run also compiled kernels. The model and its side outputs kept
-their digests. With 200,000 classes and 20 updates, it takes 158 core-seconds and 7.4 GB; the earlier code was stopped after 1,300.
+their digests. With 200,000 classes and 20 updates, it takes 150 core-seconds and 6.5 GB; the earlier code was stopped after 1,500,
+which included generating the inputs. The discriminant's task still holds four matrices of all classes, and `merge/memory.py` still
+reserves the memory of the Kronecker solution, to which a frozen classifier falls back.
 
 ## Left
 

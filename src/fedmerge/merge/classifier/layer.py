@@ -218,6 +218,9 @@ def merge_classifier(
     add_trained_changes(inputs, trained_weight)
     base_weight = _compute_effective_rows(inputs, trained_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
+    # Only the norms of these samples are needed below, and the plain mean is another matrix (C, D).
+    base_weight = sample_evenly(base_weight, parameters.small_sample_size).copy()
+    trained_weight = sample_evenly(trained_weight, parameters.large_sample_size).copy()
     lower_missing_biases(
         discriminant, partial(_read_mean_head, inputs, layer), classes, is_encoded, parameters
     )

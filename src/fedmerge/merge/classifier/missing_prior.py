@@ -68,6 +68,9 @@ def lower_missing_biases(
     if np.count_nonzero(margins < 0) <= max_loss_count:  # The other products are usually far larger.
         return
     is_correct = samples.compute_margins(discriminant, measured) > 0
+    shifts = np.sort(-margins[is_correct & (margins < 0)])
+    if shifts.size <= max_loss_count:  # The plain mean's errors could only raise this limit.
+        return
     error_count = int(np.count_nonzero(~is_correct))
     mean_error_count = int(np.count_nonzero(samples.compute_margins(read_mean(), all_classes) <= 0))
     extra_count = max(mean_error_count - error_count, 0)
@@ -76,7 +79,6 @@ def lower_missing_biases(
     if is_undetermined := measured.size < min(_MIN_REGRESSION_CLASS_COUNT, 2 * encoded_count):
         # As many errors as the measured classes cause each other, but at most twice as many per competitor.
         extra_count = min(extra_count, int(error_count * min(2 * missing.size / (measured.size - 1), 1)))
-    shifts = np.sort(-margins[is_correct & (margins < 0)])
     shifts = shifts[: max(shifts.size - max_loss_count - extra_count, 0)]
     if shifts.size and not is_undetermined:  # Samples of undetermined means would not show the cost.
         shifts = _select_shifts(discriminant, classes, missing, shifts, parameters)
