@@ -67,6 +67,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Members in JAX and Keras](design/jax-members.md)
 - [Which version production gets](design/production-version.md)
 - [SDK failover: health probes instead of read timeouts](design/client-failover.md)
+- [Waiting members: heartbeats instead of probes](design/waiting-members.md)
 - [Single operations: start-up, downloads and the model cache](design/client-operations.md)
 - [SDK transfers: stream count, memory and start-up](design/client-transfers.md)
 - [Simulating a federation](design/simulation.md)

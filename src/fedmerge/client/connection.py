@@ -4,6 +4,7 @@ A fixed read timeout cannot tell a paused node from one that is slow to fsync, s
 that makes no progress calls the request's ``check_stall`` periodically, which raises to abort the request.
 """
 
+import io
 import math
 import socket
 import ssl
@@ -20,7 +21,7 @@ from pydantic import ValidationError
 from fedmerge import errors
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.formats.credentials import SYSTEM_CA
-from fedmerge.protocol.messages import NODE_FAILURE_HEADER, ErrorResponse
+from fedmerge.protocol.messages import HEARTBEATS_HEADER, NODE_FAILURE_HEADER, DeferredResponse, ErrorResponse
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
@@ -210,6 +211,8 @@ class Endpoint:
                 preload_content=False,
                 timeout=urllib3.Timeout(connect=connect_timeout_seconds, read=POLL_SECONDS),
             )
+            if HEARTBEATS_HEADER in response.headers:
+                response = self._read_deferred_response(response)
             self.last_response_time = time.monotonic()
             self._record_node_failure(response.headers.get(NODE_FAILURE_HEADER, ""))
             try:
@@ -232,6 +235,19 @@ class Endpoint:
 
     def close(self) -> None:
         self._pool.close()
+
+    def _read_deferred_response(self, stream: urllib3.BaseHTTPResponse) -> urllib3.BaseHTTPResponse:
+        """Each heartbeat is progress on the socket, so a request that receives them starts no probe."""
+        self.last_response_time = time.monotonic()
+        try:
+            deferred = DeferredResponse.model_validate_json(stream.read(), extra="ignore")
+        except ValidationError:  # A proxy can end a truncated body as if it were complete.
+            raise urllib3.exceptions.ProtocolError("no response followed the heartbeats") from None
+        finally:
+            stream.close()
+            stream.release_conn()
+        body = io.BytesIO(deferred.body.encode())
+        return urllib3.HTTPResponse(body, deferred.headers, deferred.status, preload_content=False)
 
     def _abandon_pool(self, pool: urllib3.HTTPConnectionPool) -> None:
         """Other threads may still use ``pool``. urllib3 closes its connections when the last has finished."""

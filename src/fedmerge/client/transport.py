@@ -19,7 +19,12 @@ from fedmerge.client.failover import EndpointSelector
 from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
-from fedmerge.protocol.messages import DISCOUNT_HEADER, MAX_WAIT_SECONDS, MISSED_ROUND_HEADER
+from fedmerge.protocol.messages import (
+    DISCOUNT_HEADER,
+    HEARTBEATS_HEADER,
+    MAX_WAIT_SECONDS,
+    MISSED_ROUND_HEADER,
+)
 from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, SUPERSEDED_CODE, NewRequestId
 from fedmerge.protocol.routes import ROUTES, Route
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
@@ -259,6 +264,8 @@ class Transport:
 
         all_headers = {"Authorization": self._authorization, "User-Agent": "fedmerge", **(headers or {})}
         all_headers.update(_added_headers.get())
+        if query and query.get("wait"):
+            all_headers[HEARTBEATS_HEADER] = "1"
         try:
             with endpoint.open_response(
                 route.method, path, all_headers, body, selector.get_connect_timeout(endpoint), check_stall

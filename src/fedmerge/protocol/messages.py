@@ -32,6 +32,9 @@ INCLUDING_VERSION_HEADER = "Fedmerge-Including-Version"
 NODE_FAILURE_HEADER = "Fedmerge-Node-Failure-Age"
 """With a public address: the milliseconds since the latest failure of a node that is still unreachable."""
 
+HEARTBEATS_HEADER = "Fedmerge-Heartbeats"
+"""On a request: permits heartbeats during ``wait``. On a response: newlines, then a ``DeferredResponse``."""
+
 VERSION_STATUS_HEADER = "Fedmerge-Version-Status"
 """Set on the download of a model and of a manifest."""
 
@@ -65,6 +68,14 @@ class WaitQuery(Schema):
     """``wait`` is the number of seconds for which the node may hold the request until there is a result."""
 
     wait: float = Field(default=0, ge=0, le=MAX_WAIT_SECONDS)
+
+
+class DeferredResponse(Schema):
+    """The response to a request that has received heartbeats."""
+
+    status: int
+    headers: dict[str, str]
+    body: str
 
 
 class LatestVersionQuery(WaitQuery):

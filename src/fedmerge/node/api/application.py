@@ -30,6 +30,7 @@ from fedmerge.node.api import (
     versions,
 )
 from fedmerge.node.api.call import Call
+from fedmerge.node.api.heartbeats import HeartbeatSender
 from fedmerge.node.api.throttling import AuthenticationThrottle, MemberThrottle
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import confirm_clock
@@ -76,7 +77,10 @@ class Api:
         self._authentication_throttle = AuthenticationThrottle()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
-        self.application = web.Application(middlewares=[node.counters.count_request, self._encode_errors])
+        heartbeats = HeartbeatSender(add_headers)
+        self.application = web.Application(
+            middlewares=[heartbeats.defer_response, node.counters.count_request, self._encode_errors]
+        )
         add_dashboard_routes(self.application)
         self.application.on_response_prepare.append(add_headers)
         patterns = {name: f"{{{name}:{pattern}}}" for name, pattern in PARAMETER_PATTERNS.items()}

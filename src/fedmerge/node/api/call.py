@@ -26,6 +26,7 @@ from fedmerge.metadata.keys import Key
 from fedmerge.metadata.request_log import JsonResult, LoggedRequest, RequestLog
 from fedmerge.metadata.transactions import Actor, Result, StoreReader
 from fedmerge.node.api.bodies import iterate_body
+from fedmerge.node.api.heartbeats import send_heartbeats
 from fedmerge.node.context import NodeContext
 from fedmerge.node.operators import approvals
 from fedmerge.node.operators.records import ActionRequest, check_operator_active, read_operator_table
@@ -295,15 +296,16 @@ class Call:
             )
             if timeout_seconds <= 0:
                 return False
-            await self.node.watcher.wait_until(
-                self.federation.name,
-                lambda federation, generation=generation: (  # type: ignore[misc]
-                    condition(federation)
-                    or federation.token_generation != generation
-                    or self.request.transport is None
-                ),
-                timeout_seconds,
-            )
+            with send_heartbeats(self.request):
+                await self.node.watcher.wait_until(
+                    self.federation.name,
+                    lambda federation, generation=generation: (  # type: ignore[misc]
+                        condition(federation)
+                        or federation.token_generation != generation
+                        or self.request.transport is None
+                    ),
+                    timeout_seconds,
+                )
             if self.request.transport is None:  # The request would count against the member's limit.
                 raise ConnectionResetError("The client closed the connection.")
             await self.authenticate_caller()
