@@ -10,6 +10,8 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import KRONECKER_PREFIX
 from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
+from fedmerge.merge.graph import MergePlan
+from fedmerge.merge.memory import MemoryEstimate, estimate_with_result_files
 
 _TASK_MEMORY_FRACTION = 0.5
 _NODE_BYTES = 450 * 10**6  # The node and its fork server, with the kernels and the transfer buffers.
@@ -33,6 +35,20 @@ def list_memory_limits(membership: Membership) -> list[tuple[int, str]]:
     return sorted((heartbeat.memory_bytes, name) for name, heartbeat in heartbeats.items() if heartbeat)
 
 
+def _compute_required_bytes(estimate: MemoryEstimate) -> float:
+    return _NODE_BYTES + max(
+        estimate.result_bytes + estimate.task_bytes, estimate.result_bytes / (1 - _TASK_MEMORY_FRACTION)
+    )
+
+
+def needs_result_files(plan: MergePlan, rank_factor: float, memory_bytes: int) -> bool:
+    """Return whether the merge's results may not fit a node with ``memory_bytes``."""
+    estimate = get_algorithm(plan.algorithm_version).estimate_memory(
+        plan.spec, plan.settings.importance, math.ceil(len(plan.inputs) * rank_factor)
+    )
+    return _compute_required_bytes(estimate) > memory_bytes
+
+
 def check_merge_fits(
     membership: Membership,
     spec: ModelSpec,
@@ -50,11 +66,10 @@ def check_merge_fits(
     estimate = get_algorithm(algorithm_version).estimate_memory(
         spec, importance, math.ceil(input_count * rank_factor)
     )
-    merge_bytes = max(
-        estimate.result_bytes + estimate.task_bytes, estimate.result_bytes / (1 - _TASK_MEMORY_FRACTION)
-    )
-    required_bytes = _NODE_BYTES + merge_bytes + extra_bytes
     memory_bytes, name = list_memory_limits(membership)[0 if needs_every_node else -1]
+    if _compute_required_bytes(estimate) > memory_bytes:  # The nodes then keep results in files.
+        estimate = min(estimate, estimate_with_result_files(spec, estimate), key=_compute_required_bytes)
+    required_bytes = _compute_required_bytes(estimate) + extra_bytes
     if required_bytes > memory_bytes:
         remedy = (
             f"the rank of the factors to {_ESTIMATED_RANK}"

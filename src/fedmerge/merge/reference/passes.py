@@ -22,6 +22,7 @@ from fedmerge.merge.graph import (
     TaskContext,
     TensorReference,
 )
+from fedmerge.merge.memory import estimate_backbone_bytes
 from fedmerge.merge.parallel import map_in_parallel
 from fedmerge.merge.reference.distribution import (
     create_layer_batch,
@@ -87,8 +88,8 @@ class ForwardPasses:
         part_count = min(
             round(self._pass_seconds / _TASK_SECONDS), _MAX_PART_COUNT // min(len(groups) or 1, 8)
         )
-        weight_count = sum(math.prod(self._plan.spec.backbone_shapes[n]) for n in self._backbone.tensor_names)
-        memory_bytes = 4 * (2 * weight_count + _LIVE_VALUE_COUNT * max(map(math.prod, self._shapes)))
+        value_bytes = 4 * _LIVE_VALUE_COUNT * max(map(math.prod, self._shapes))
+        memory_bytes = estimate_backbone_bytes(self._plan.spec) + value_bytes
         shared_keys = filter(None, [condition_key, _DISTRIBUTION_KEY if self._distribution_reads else None])
         shared_reads = [TensorReference(REFERENCE_INDEX, INPUTS_KEY)] if self._plan.reference_inputs else []
         dependencies, tasks = tuple(shared_keys), []

@@ -27,6 +27,7 @@ from fedmerge.node.coordinator.stalls import (
     resign_on_stall,
 )
 from fedmerge.node.executor import outputs
+from fedmerge.node.executor.result_files import CorruptResultError
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
@@ -201,6 +202,8 @@ class RoundDriver:
                     )
                     self._activities[seal_id] = MergeActivity(error=describe_delay(self._node, error))
                     failure_count += 1
+                    if isinstance(error, CorruptResultError):
+                        result = None
                     with suppress(FedmergeError):  # The next attempt fails in the same way.
                         if request and (report := convert_to_report(error)):
                             await self._reject_inputs(seal_id, request, request.inputs, report)

@@ -7,9 +7,11 @@ until that stage ends, and then have to carry the whole model.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.parallel import run_with_default_floats
+from fedmerge.node.executor.result_files import CorruptResultError, ResultSpiller, verify_results
 from fedmerge.node.executor.speculation import CHECK_PREFIX, SPECULATIVE_PREFIX
 from fedmerge.node.executor.worker_run import ResultContext, ResultUnavailableError
 
@@ -23,12 +25,13 @@ class ResultCollector:
         find_inline_result: Callable[[str], Arrays | None],
     ) -> None:
         self.results: dict[str, Arrays] = {}
-        self._fetch_result = fetch_result
+        self._fetch_from_holder = fetch_result
         self._find_inline_result = find_inline_result
         self._collections: dict[str, asyncio.Task[str | None]] = {}
         self._prefetches: dict[str, asyncio.Task[Arrays | None]] = {}  # By the key of the speculative task.
 
-    def set_graph(self, graph: TaskGraph) -> None:
+    def set_graph(self, graph: TaskGraph, spiller: ResultSpiller) -> None:
+        self._spiller = spiller
         self._final_tasks = {key: graph.tasks[key] for key in graph.result_keys}
         selections = (task for task in self._final_tasks.values() if not task.reads)
         self._prefetched_keys = {SPECULATIVE_PREFIX + key for task in selections for key in task.dependencies}
@@ -53,6 +56,9 @@ class ResultCollector:
     async def wait_for_result(self, key: str) -> str | None:
         """Return the error's message if the holder of the final result ``key`` failed."""
         return await self._collections[key]
+
+    async def _fetch_result(self, holder: str, key: str) -> Arrays:
+        return await self._spiller.fetch_result(partial(self._fetch_from_holder, holder, key))
 
     async def _prefetch_result(self, key: str, holder: str) -> Arrays | None:
         try:
@@ -82,4 +88,9 @@ class ResultCollector:
                 return None
             dependencies[key] = result
         context = ResultContext(dependencies.__getitem__)
-        return await asyncio.to_thread(run_with_default_floats, task.function, context)
+        selected = await asyncio.to_thread(run_with_default_floats, task.function, context)
+        try:
+            await verify_results(*dependencies.values())
+        except CorruptResultError:
+            return None
+        return await self._spiller.spill_result(selected)

@@ -25,6 +25,7 @@ from fedmerge.node.executor.arrivals import ChunkArrivals
 from fedmerge.node.executor.collector import ResultCollector
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import InputCatalog
+from fedmerge.node.executor.result_files import ResultSpiller
 from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
@@ -230,13 +231,14 @@ class CoordinatedRun:
         self,
         catalog: InputCatalog,
         graph: TaskGraph,
+        spiller: ResultSpiller,
         chunk_holders: dict[Any, list[str]],
         pending_indices: set[int],
     ) -> dict[str, Arrays]:
         """Return the results of ``graph.result_keys``. Call this after ``wait_for_workers``."""
         tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
         self._graph, self._tasks, self._final_keys = graph, tasks, frozenset(tasks[_FINAL_KEY].dependencies)
-        self._collector.set_graph(graph)
+        self._collector.set_graph(graph, spiller)
         absent_chunks = {
             chunk: names for chunk, names in chunk_holders.items() if chunk.input_index in pending_indices
         }

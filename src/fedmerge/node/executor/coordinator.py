@@ -24,6 +24,7 @@ from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.node.executor import messages, outputs
 from fedmerge.node.executor.coordinated_run import CoordinatedRun
 from fedmerge.node.executor.job import ChunkReference, JobDocument, MergeJob
+from fedmerge.node.executor.result_files import verify_results
 from fedmerge.node.executor.worker import Worker
 from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
@@ -108,18 +109,21 @@ class ClusterExecutor:
         try:
             run.connect_workers(command)
             await run.wait_for_workers()
-            catalog, graph = await self._worker.wait_for_graph(run_id)
+            catalog, graph, spiller = await self._worker.wait_for_graph(run_id)
             # The catalog of a resumed run has the locations and the pending inputs of an earlier time.
             objects_by_id = {item.stored_object.object_id: item.stored_object for item in job.inputs}
             objects_by_id |= {model.object_id: model for model in job.models.values()}
             objects = {index: objects_by_id[item.object_id] for index, item in catalog.objects.items()}
             pending_ids = {item.stored_object.object_id for item in job.inputs if item.is_pending}
             pending_indices = {index for index, item in objects.items() if item.object_id in pending_ids}
-            results = await run.execute_tasks(catalog, graph, self._locate_chunks(objects), pending_indices)
+            results = await run.execute_tasks(
+                catalog, graph, spiller, self._locate_chunks(objects), pending_indices
+            )
             await confirmation
             result, files = await asyncio.to_thread(create_merge_result, graph, results), None
             if store_files and not any(report.rejection_code for report in result.input_reports.values()):
                 files = await self._store_files(run, graph, results, result, objects.get(BASE_INDEX))
+            await verify_results(*results.values())
         except asyncio.CancelledError:  # This node may have lost its lease, or be stopping.
             is_cancelled = True
             raise

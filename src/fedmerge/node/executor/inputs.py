@@ -21,7 +21,7 @@ from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
 
 _MAX_COPIED_BYTES = 2 * 2**30
-_MIN_FREE_DISK_BYTES = 2**30
+MIN_FREE_DISK_BYTES = 2**30
 _SPILL_TIMEOUT_SECONDS = 2.0
 _MAX_OPEN_CHUNK_COUNT = 8192  # Each large chunk holds a file descriptor.
 _PREFETCH_BYTES = 256 * 2**20
@@ -121,7 +121,7 @@ class OpenChunks:
             return source
 
     def _spill_chunk(self, payload: memoryview) -> ChunkFile | memoryview:
-        if shutil.disk_usage(self._spill_directory).free < _MIN_FREE_DISK_BYTES:
+        if shutil.disk_usage(self._spill_directory).free < MIN_FREE_DISK_BYTES:
             return payload
         with tempfile.TemporaryFile(dir=self._spill_directory) as file:
             file.write(payload)

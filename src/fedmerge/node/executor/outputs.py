@@ -11,6 +11,7 @@ from fedmerge.formats.tensor_file import compute_model_digest, list_file_order, 
 from fedmerge.membership.records import NodeRecord
 from fedmerge.merge.graph import Arrays
 from fedmerge.node.executor.messages import ResultRange, StoreChunk
+from fedmerge.node.executor.result_files import verify_results
 from fedmerge.storage.records import ChunkHeader, StoredFile
 from fedmerge.storage.service import ChunkDelegate, StorageService
 
@@ -39,6 +40,7 @@ async def _store_file(
     stored_object, digest = await asyncio.gather(
         storage.store_parts(parts, delegate, retry_key=kind), asyncio.to_thread(compute_model_digest, arrays)
     )
+    await verify_results(arrays)
     return StoredFile(stored_object, digest)
 
 

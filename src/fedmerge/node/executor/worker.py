@@ -18,6 +18,7 @@ from fedmerge.node.capacity import compute_task_budget
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.job import InputCatalog
 from fedmerge.node.executor.process_pool import ForkServer
+from fedmerge.node.executor.result_files import ResultSpiller, verify_results
 from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerResources, WorkerRun
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
@@ -60,16 +61,17 @@ class Worker:
         for run_id in list(self._expirations):
             self._close_run(run_id)
 
-    async def wait_for_graph(self, run_id: str) -> tuple[InputCatalog, TaskGraph]:
-        """The coordinator uses the graph of its own worker."""
+    async def wait_for_graph(self, run_id: str) -> tuple[InputCatalog, TaskGraph, ResultSpiller]:
+        """The coordinator uses the graph and the spiller of its own worker."""
         if run_id not in self._runs:
             raise UnavailableError("run_closed", f"Run {run_id} has ended.")
-        return await self._runs[run_id].wait_for_graph()
+        run = self._runs[run_id]
+        return *await run.wait_for_graph(), run.spiller
 
     async def fetch_result(self, run_id: str, holder: str, key: str) -> Arrays:
         try:
             if holder == self._membership.local_node.name:
-                return self._get_local_result(run_id, key)
+                return await self._read_local_result(run_id, key)
             node = self._membership.get_node(holder)
             if node is None:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
@@ -88,15 +90,18 @@ class Worker:
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error
 
-    def _get_local_result(self, run_id: str, key: str) -> Arrays:
+    async def _read_local_result(self, run_id: str, key: str) -> Arrays:
+        """The verification also reads a result's files into the page cache, off the event loop."""
         try:
-            return self._runs[run_id].results[key]
+            result = self._runs[run_id].results[key]
         except KeyError:
             raise NotFoundError("result_not_found", f"Run {run_id} has no result {key}.") from None
+        await verify_results(result)
+        return result
 
     async def _handle_result(self, request: web.Request) -> web.StreamResponse:
         key = request.query["key"]
-        arrays = self._get_local_result(request.match_info["run_id"], key)
+        arrays = await self._read_local_result(request.match_info["run_id"], key)
         response = web.StreamResponse()
         with suppress(ConnectionError):
             await response.prepare(request)
@@ -159,7 +164,9 @@ class Worker:
             expiration.cancel()
         if run_id not in self._runs:
             self._resources.task_memory.capacity_bytes = self._get_task_memory_bytes()
-            self._runs[run_id] = WorkerRun(self._resources, run_id, command.document)
+            self._runs[run_id] = WorkerRun(
+                self._resources, run_id, command.document, self._membership.get_memory_share()
+            )
         self._latest_attempts[run_id] = command.attempt
         return self._runs[run_id]
 

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, aclosing, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -18,10 +19,12 @@ from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.graph import Arrays, Rows, Task, TaskGraph
 from fedmerge.merge.outliers.tasks import ALL_REJECTED_CODE
 from fedmerge.merge.parallel import run_with_default_floats
+from fedmerge.node.capacity import needs_result_files
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.inputs import ChunkPrefetcher, OpenChunks, list_task_chunks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument
 from fedmerge.node.executor.process_pool import ForkServer, ProcessPool
+from fedmerge.node.executor.result_files import ResultSpiller, verify_arrays
 from fedmerge.node.executor.scheduler import MAX_INLINE_BYTES
 from fedmerge.node.executor.speculation import add_speculative_tasks
 from fedmerge.storage.admission import MemoryBudget
@@ -66,7 +69,8 @@ def _build_graph(document: str) -> tuple[InputCatalog, TaskGraph]:
 class WorkerRun:
     """It reports to ``response``, the channel of its latest coordinator. Tasks continue without one."""
 
-    def __init__(self, resources: WorkerResources, run_id: str, document: str) -> None:
+    def __init__(self, resources: WorkerResources, run_id: str, document: str, memory_bytes: int) -> None:
+        self.spiller: ResultSpiller  # Set once ``wait_for_graph`` returns.
         self.results: dict[str, Arrays] = {}
         self.response: web.StreamResponse | None = None
         self._resources = resources
@@ -76,7 +80,7 @@ class WorkerRun:
         # The extra task computes while another waits for the network.
         self._threads = ThreadPoolExecutor(resources.thread_count + 1, "merge")
         self._job_transfer = self._threads.submit(self._processes.send_job, document)
-        self._preparation = asyncio.create_task(self._prepare_run(document))
+        self._preparation = asyncio.create_task(self._prepare_run(document, memory_bytes))
         self._cleanup = ExitStack()
         self._object_ids: list[str] = []
         self._background_tasks: set[asyncio.Task[None]] = set()
@@ -136,8 +140,14 @@ class WorkerRun:
         self._processes.stop_processes()
         threading.Thread(target=close_pools, daemon=True).start()
 
-    async def _prepare_run(self, document: str) -> tuple[InputCatalog, TaskGraph]:
+    async def _prepare_run(self, document: str, memory_bytes: int) -> tuple[InputCatalog, TaskGraph]:
         catalog, self._graph = await asyncio.to_thread(_build_graph, document)
+        uses_files = await asyncio.to_thread(
+            needs_result_files, catalog.plan, catalog.rank_factor, memory_bytes
+        )
+        self.spiller = ResultSpiller(
+            self._resources.spill_directory, self._resources.storage.spill_pool, uses_files
+        )
         await asyncio.wait([asyncio.wrap_future(self._job_transfer)])
         self._object_ids = [stored_object.object_id for stored_object in catalog.objects.values()]
         self._open_chunks = OpenChunks(catalog, self._resources.storage, self._resources.spill_directory)
@@ -210,22 +220,25 @@ class WorkerRun:
     def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
         """A task without reads or memory only selects or stacks results, so it runs here, without copies."""
 
+        read_results: dict[int, Arrays] = {}  # By id.
+
         def get_result(key: str) -> Arrays:
-            if (result := self.results.get(key)) is not None:
-                return result
-            self._check_open()
-            return asyncio.run_coroutine_threadsafe(self._wait_for_fetch(key, holders), self._loop).result()
+            if (result := self.results.get(key)) is None:
+                self._check_open()
+                fetch = self._wait_for_fetch(key, holders)
+                result = asyncio.run_coroutine_threadsafe(fetch, self._loop).result()
+            read_results[id(result)] = result
+            return result
 
         def run_in_process() -> Arrays:
             open_batch = ChunkPrefetcher(self._open_chunks, task).open_batch
             return self._processes.run_task(task.key, open_batch, get_result)
 
-        start_time = time.perf_counter()
-        if not (task.reads or task.memory_bytes):
-            result = run_with_default_floats(task.function, ResultContext(get_result))
-        else:
+        def run_task() -> Arrays:
+            if not (task.reads or task.memory_bytes):
+                return run_with_default_floats(task.function, ResultContext(get_result))
             try:
-                result = run_in_process()
+                return run_in_process()
             except FedmergeError as error:
                 if error.code not in ("chunk_unavailable", "merge_crashed"):  # A media error is a SIGBUS.
                     raise
@@ -234,7 +247,16 @@ class WorkerRun:
                 self._open_chunks.invalidate_chunks(
                     list_task_chunks(self._open_chunks.catalog, task, include_unlikely=True)
                 )
-                result = run_in_process()
+                return run_in_process()
+
+        start_time = time.perf_counter()
+        try:
+            result = run_task()
+        finally:  # A changed file can also cause an error that would refuse the job.
+            verify_arrays(read_results.values())
+        if self.spiller.is_enabled:  # The thread waits, which bounds the results that are not written yet.
+            self._check_open()
+            result = asyncio.run_coroutine_threadsafe(self.spiller.spill_result(result), self._loop).result()
         return result, time.perf_counter() - start_time
 
     def _check_open(self) -> None:
@@ -257,7 +279,8 @@ class WorkerRun:
 
     async def _fetch_result(self, key: str, holder: str) -> Arrays:
         try:
-            result = self.results[key] = await self._resources.fetch_result(self._run_id, holder, key)
+            fetch = partial(self._resources.fetch_result, self._run_id, holder, key)
+            result = self.results[key] = await self.spiller.fetch_result(fetch)
             return result
         finally:
             del self._fetches[key]

@@ -1,0 +1,123 @@
+"""Keeps the results of a merge that exceeds a node's memory in files. See journal/design/result-files.md.
+
+An array in a file is a read-only memory map, so its users need no other code path. A disk can change it,
+so each user calls ``verify_arrays``.
+"""
+
+import asyncio
+import logging
+import mmap
+import shutil
+import tempfile
+import threading
+from collections.abc import Awaitable, Callable, Iterable
+from functools import cache, partial
+from pathlib import Path
+from queue import SimpleQueue
+
+import numpy as np
+
+from fedmerge.concurrency import BoundedThreadPool
+from fedmerge.errors import UnavailableError
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.tensor_file import get_array_bytes
+from fedmerge.merge.graph import Arrays
+from fedmerge.merge.memory import CONCURRENT_RESULT_COUNT, MIN_RESULT_FILE_BYTES
+from fedmerge.node.executor.inputs import MIN_FREE_DISK_BYTES
+from fedmerge.storage.checksums import SegmentChecksums
+
+logger = logging.getLogger(__name__)
+
+_WRITE_TIMEOUT_SECONDS = 10.0
+_MIN_WRITE_BYTES_PER_SECOND = 10e6
+
+
+class CorruptResultError(UnavailableError):
+    def __init__(self) -> None:
+        super().__init__("merge_failed", "A temporary file of the merge does not match its checksums.")
+
+
+class _ResultFile(mmap.mmap):
+    """The map of an unlinked file, which is deleted with the last array that views it."""
+
+    checksums: SegmentChecksums
+
+    def __del__(self) -> None:
+        """Deleting gigabytes of files would block the event loop, so a thread drops the last reference."""
+        _released_files.put(self)
+
+
+_released_files: SimpleQueue[_ResultFile] = SimpleQueue()
+
+
+@cache
+def _start_release_thread() -> None:
+    def release_files() -> None:
+        while True:
+            _released_files.get()
+
+    threading.Thread(target=release_files, name="release-results", daemon=True).start()
+
+
+def _find_file(array: Array) -> _ResultFile | None:
+    owner: object = array
+    while isinstance(owner, np.ndarray):
+        owner = owner.base
+    return owner if isinstance(owner, _ResultFile) else None
+
+
+def verify_arrays(results: Iterable[Arrays]) -> None:
+    """Raise ``CorruptResultError`` if the file of an array in ``results`` has changed."""
+    for file in {_find_file(array) for result in results for array in result.values()}:
+        if file is not None and SegmentChecksums(memoryview(file)) != file.checksums:
+            raise CorruptResultError
+
+
+async def verify_results(*results: Arrays) -> None:
+    """Like ``verify_arrays``, on a thread if any array has a file."""
+    if any(_find_file(array) is not None for result in results for array in result.values()):
+        await asyncio.to_thread(verify_arrays, results)
+
+
+class ResultSpiller:
+    """Moves the large arrays of one run to ``directory``. Without ``is_enabled``, it changes nothing."""
+
+    def __init__(self, directory: Path, pool: BoundedThreadPool, is_enabled: bool) -> None:
+        self._directory = directory
+        self._pool = pool
+        self.is_enabled = is_enabled
+        self._fetch_slots = asyncio.Semaphore(CONCURRENT_RESULT_COUNT)
+
+    async def fetch_result(self, fetch: Callable[[], Awaitable[Arrays]]) -> Arrays:
+        """A result is in memory until it is written, so only a few are fetched at once."""
+        if not self.is_enabled:
+            return await fetch()
+        async with self._fetch_slots:
+            return await self.spill_result(await fetch())
+
+    async def spill_result(self, result: Arrays) -> Arrays:
+        """Return equal arrays. After a disk error, this and all later results stay in memory."""
+        spilled = dict(result)
+        for name, array in result.items():
+            if self.is_enabled and array.nbytes >= MIN_RESULT_FILE_BYTES and _find_file(array) is None:
+                try:
+                    async with asyncio.timeout(
+                        _WRITE_TIMEOUT_SECONDS + array.nbytes / _MIN_WRITE_BYTES_PER_SECOND
+                    ):
+                        spilled[name] = await self._pool.run_function(partial(self._write_array, array))
+                except OSError as error:
+                    logger.warning("The merge keeps its further results in memory: %r", error)
+                    self.is_enabled = False
+        return spilled
+
+    def _write_array(self, array: Array) -> Array:
+        if shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES + array.nbytes:
+            raise OSError(f"{self._directory} has no space for {array.nbytes} bytes.")
+        _start_release_thread()
+        payload = get_array_bytes(array)
+        with tempfile.TemporaryFile(dir=self._directory) as file:
+            file.write(payload)
+            file.flush()
+            mapping = _ResultFile(file.fileno(), 0, access=mmap.ACCESS_READ)
+        mapping.checksums = SegmentChecksums(payload)
+        return np.ndarray(array.shape, array.dtype, mapping)
