@@ -77,7 +77,9 @@ def _find_small_readers(spec: ModelSpec, graph: TaskGraph, max_element_count: in
     """Return the tasks that read no larger tensor. A task without reads is judged by its dependencies."""
     large_keys = {WEIGHT_PREFIX + t.name for t in spec.tensors if t.element_count > max_element_count}
     large_readers = {
-        key for key, task in graph.tasks.items() if not large_keys.isdisjoint(get_read_keys(task.reads))
+        key
+        for key, task in graph.tasks.items()
+        if large_keys and not large_keys.isdisjoint(get_read_keys(task.reads))
     }
     return {
         key

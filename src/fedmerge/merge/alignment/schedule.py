@@ -42,7 +42,7 @@ from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContex
 from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.memory import estimate_matching_bytes
 from fedmerge.merge.permutation import create_identity, get_tensor_groups
-from fedmerge.merge.reads import ReadBlocks, join_reads
+from fedmerge.merge.reads import ReadBlock, ReadBlocks, join_reads
 
 _TASK_SECONDS = 0.05
 """Work is packed into tasks of about this duration, which makes an executor's overhead negligible."""
@@ -243,11 +243,8 @@ class _Schedule:
         for index, task_steps in enumerate([steps] if self._is_small else runs):
             input_seconds = sum(step.cost_seconds for step in task_steps)
             task_count = min(math.ceil(len(inputs) * input_seconds / task_seconds), len(inputs))
-            for shard in range(task_count):
-                key = f"align/{name}/match-{index}-{shard}"
-                self._add_match_task(
-                    key, task_steps, inputs[shard::task_count], reference_keys, matches_own_base
-                )
+            shards = {f"align/{name}/match-{index}-{i}": inputs[i::task_count] for i in range(task_count)}
+            self._add_match_tasks(shards, task_steps, reference_keys, matches_own_base)
 
     def add_single_input(self, steps: Sequence[Step]) -> dict[str, str]:
         """Keep the order of a round's only input, unless it is the base in another order.
@@ -360,7 +357,8 @@ class _Schedule:
             key,
             functions.AverageInputs(self._plan, tensors, locations, self._shares, groups, bool(bases)),
             join_reads(
-                self._list_input_reads(inputs, tensors), _list_weight_reads(bases, (t for _, t in tensors))
+                ReadBlocks.from_product(inputs, self._list_input_keys(tensors)),
+                _list_weight_reads(bases, (t for _, t in tensors)),
             ),
             self._list_dependencies(locations, [AMBIGUITY_KEY, DISTANT_KEY] if bases else [MOVABLE_KEY]),
             cost_seconds=len(inputs) * _estimate_streaming_seconds(tensor for _, tensor in tensors),
@@ -372,42 +370,51 @@ class _Schedule:
         function = partial(functions.run_conditionally, condition_key, task.function)
         self.tasks.append(replace(task, function=function, condition_key=condition_key))
 
-    def _add_match_task(
+    def _add_match_tasks(
         self,
-        key: str,
+        shards: Mapping[str, Sequence[int]],
         steps: Sequence[Step],
-        inputs: Sequence[int],
         reference_keys: Mapping[str, str] | None,
         matches_own_base: bool,
     ) -> None:
+        """``shards`` has the inputs of each task, by key. The tasks share what depends only on ``steps``."""
         tensors = _list_step_tensors(steps)
-        locations = self._get_locations(inputs, [group for step in steps for group in step.groups])
+        groups = list(dict.fromkeys(group for step in steps for group in step.groups))
+        input_keys = self._list_input_keys(tensors)
+        weight_keys = tuple(WEIGHT_PREFIX + tensor.name for _, tensor in tensors)
         movable_key = MOVABLE_KEY if self._is_small or len(steps) > 1 else f"{MOVABLE_KEY}/{steps[0].group}"
-        reads, dependencies = [self._list_input_reads(inputs, tensors)], [movable_key, *self._ambiguity_keys]
-        if reference_keys is None:
-            bases = [get_own_base_index(self._plan, i) for i in inputs] if matches_own_base else [BASE_INDEX]
-            reads.append(_list_weight_reads(dict.fromkeys(bases), (tensor for _, tensor in tensors)))
-        else:
-            dependencies += [reference_keys[tensor.name] for _, tensor in tensors]
-        task = Task(
-            key,
-            functions.MatchInputs(
-                self._plan,
-                steps,
-                locations,
-                reference_keys,
-                movable_key,
-                matches_own_base,
-                bool(self._ambiguity_keys),
-            ),
-            join_reads(*reads),
-            self._list_dependencies(locations, dependencies),
-            cost_seconds=len(inputs) * sum(step.cost_seconds for step in steps),
-            memory_bytes=estimate_matching_bytes(max(step.size for step in steps)),
-        )
-        self._add_conditional_task(task, movable_key)
-        for row, input_index in enumerate(inputs):
-            self._locations[input_index] |= {step.group: (key, row) for step in steps}
+        dependencies = [movable_key, *self._ambiguity_keys]
+        if reference_keys is not None:
+            dependencies += dict.fromkeys(reference_keys[tensor.name] for _, tensor in tensors)
+        input_seconds = sum(step.cost_seconds for step in steps)
+        memory_bytes = estimate_matching_bytes(max(step.size for step in steps))
+        matched_groups = [step.group for step in steps]
+        for key, inputs in shards.items():
+            locations, blocks = self._get_locations(inputs, groups), [ReadBlock(tuple(inputs), input_keys)]
+            if reference_keys is None:
+                bases = (
+                    [get_own_base_index(self._plan, i) for i in inputs] if matches_own_base else [BASE_INDEX]
+                )
+                blocks.append(ReadBlock(tuple(dict.fromkeys(bases)), weight_keys))
+            task = Task(
+                key,
+                functions.MatchInputs(
+                    self._plan,
+                    steps,
+                    locations,
+                    reference_keys,
+                    movable_key,
+                    matches_own_base,
+                    bool(self._ambiguity_keys),
+                ),
+                join_reads(ReadBlocks(tuple(filter(all, blocks)))),
+                self._list_dependencies(locations, dependencies),
+                cost_seconds=len(inputs) * input_seconds,
+                memory_bytes=memory_bytes,
+            )
+            self._add_conditional_task(task, movable_key)
+            for row, input_index in enumerate(inputs):
+                self._locations[input_index] |= dict.fromkeys(matched_groups, (key, row))
 
     def _get_locations(self, inputs: Iterable[int], groups: Sequence[str]) -> dict[int, Locations]:
         return {
@@ -417,10 +424,8 @@ class _Schedule:
             for index in inputs
         }
 
-    def _list_input_reads(self, inputs: Iterable[int], tensors: _LayerTensors) -> ReadBlocks:
-        return ReadBlocks.from_product(
-            inputs, (key for _, tensor in tensors for key in self._read_keys[tensor.name])
-        )
+    def _list_input_keys(self, tensors: _LayerTensors) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(key for _, tensor in tensors for key in self._read_keys[tensor.name]))
 
     def _list_dependencies(
         self, locations: Mapping[int, Locations], others: Iterable[str]
