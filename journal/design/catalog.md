@@ -82,3 +82,14 @@ python -m benchmarks.round --named-classes 200000 --layers 2 --width 16 --member
 | Whole lists, with the same model digests | 4.5, 4.3 | 6.4, 10.1 | 11.9, 59.1 |
 
 Most of the tasks' time in round 2 is the neighbour search and the biases of classes without statistics, which do not read names.
+
+Single operations on one core, as the median CPU seconds of three calls, per name → whole lists:
+
+| Names | 200,000 | 1,000,000 |
+| --- | --- | --- |
+| Parse the spec | 0.52 → 0.20 | 2.4 → 0.86 |
+| Validate the names of an update with all rows | 0.38 → 0.002 | 2.2 → 0.008 |
+| The same, with 15% of the rows | 0.11 → 0.04 | 0.50 → 0.23 |
+| Add 0.5% of the classes, and retire 0.5% | 0.89 → 0.23 | 4.6 → 1.9 |
+
+With retired classes throughout the catalog, an earlier spec is a difference of 33 kB or 167 kB in the metadata, before compression.

@@ -75,4 +75,12 @@ are files, so they are now copy-on-write maps. A read-only map would crash a for
 replaced or deleted is copied from its first map, as is a tensor with another device, dtype, layout or class order.
 
 `derive_spec` also left a float64 copy in a reference cycle, which only a full garbage collection freed. Whether one ran is one reason why
-the peak of `benchmarks.member_scale backbone` varied between 4.1 and 6.4 times the model.
+the peak of `benchmarks.member_scale backbone` varied between 4.1 and 6.3 times the model.
+
+A head of 200,000 x 1,280 still peaked at 7.1 times the model in `RoundTrainer.finish_round`, and now at 4.2, with the same update digest.
+
+- The sums by class were zero pages, but 15% of the rows, scattered, touch every huge page. Classes now get consecutive rows.
+- The probe and the calibration curve made several arrays of samples x classes. They now take blocks of rows.
+- The check of the closed-form gradients held three arrays of a parameter's size, and now holds two. With the model and its snapshot, those are the remaining peak.
+
+`malloc_trim` after each checked gradient changed a backbone's peak by at most 0.1, and was not kept.

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.row_blocks import list_row_slices
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import (
     CODES_PREFIX,
@@ -24,12 +25,6 @@ _MAX_CODE = 127
 _MIN_SCALE = 2.0**-100  # No product is subnormal, which some CPU modes flush to 0.
 _MAX_RELATIVE_CHANGE = 0.5
 """A larger change, as after a reordering of the units, would be quantised as coarsely as the weights."""
-_BLOCK_ELEMENT_COUNT = 2**17  # The temporary arrays stay in the CPU's cache.
-
-
-def _list_row_blocks(shape: tuple[int, ...]) -> list[slice]:
-    step = max(_BLOCK_ELEMENT_COUNT // max(math.prod(shape[1:]), 1), 1)
-    return [slice(start, start + step) for start in range(0, shape[0], step)]
 
 
 def pad_rows(base: Array, row_count: int) -> Array:
@@ -47,7 +42,7 @@ def encode_change(weight: Array, base: Array) -> tuple[Array, Array] | None:
     codes = np.empty(matrix.shape, np.int8)
     scales = np.empty((len(matrix), -(-column_count // SCALE_BLOCK_LENGTH)), NUMPY_DTYPES["BF16"])
     squared_change = squared_norm = 0.0
-    for rows in _list_row_blocks(matrix.shape):
+    for rows in list_row_slices(matrix.shape):
         change = np.zeros((*scales[rows].shape, SCALE_BLOCK_LENGTH), np.float32)
         columns = change.reshape(len(change), -1)[:, :column_count]
         np.subtract(base[rows], matrix[rows], out=columns)
@@ -72,7 +67,7 @@ def decode_change(base: Array | None, codes: Array, scales: Array) -> Array:
     base = None if base is None else pad_rows(base, len(codes)).reshape(shape)
     block_count = shape[1] // SCALE_BLOCK_LENGTH
     stop = block_count * SCALE_BLOCK_LENGTH
-    for rows in _list_row_blocks(shape):
+    for rows in list_row_slices(shape):
         values = result[rows]
         values[:] = matrix[rows]
         blocks = values[:, :stop].reshape(len(values), block_count, SCALE_BLOCK_LENGTH)  # It is a view.

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.row_blocks import list_row_slices
 from fedmerge.formats.update_schema import ACCURACY_GAIN_KEY, LOGIT_SCALES, OVERCONFIDENCE_KEY
 
 _MAX_ADDED_LOGIT_COUNT = 2**28
@@ -48,11 +49,13 @@ class OverconfidenceCurve:
 
     def add_samples(self, base_logits: Array, labels: Array) -> None:
         """Add float32 ``base_logits`` [N, C], without a log prior, and integer ``labels`` [N]."""
-        offsets = base_logits - base_logits.max(axis=1, keepdims=True)
-        confidences = np.column_stack(
-            [1 / np.exp(np.maximum(scale * offsets, _MIN_EXPONENT)).sum(axis=1) for scale in LOGIT_SCALES]
-        )
-        np.add.at(self._sums, labels, confidences - (base_logits.argmax(axis=1) == labels)[:, None])
+        for rows in list_row_slices(base_logits.shape):
+            offsets = base_logits[rows] - base_logits[rows].max(axis=1, keepdims=True)
+            confidences = np.column_stack(
+                [1 / np.exp(np.maximum(scale * offsets, _MIN_EXPONENT)).sum(axis=1) for scale in LOGIT_SCALES]
+            )
+            is_correct = base_logits[rows].argmax(axis=1) == labels[rows]
+            np.add.at(self._sums, labels[rows], confidences - is_correct[:, None])
         np.add.at(self.counts, labels, 1)
 
     def compute_arrays(self) -> dict[str, Array]:

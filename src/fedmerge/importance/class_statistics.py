@@ -97,8 +97,10 @@ class ClassStatistics:
                 raise InvalidInputError("non_finite_value", "The classifier's input holds NaN or infinity.")
         counts, read_counts = counts[classes], read_counts[classes]
         is_uniform = self._uniform.counts[classes] == read_counts
-        means = np.where(is_uniform[:, None], self._uniform.sums[classes], self._stratified.sums[classes])
-        means = means / read_counts[:, None].astype(np.float32) + self._origin
+        means = self._stratified.get_sums(classes)
+        means[is_uniform] = self._uniform.get_sums(classes[is_uniform])
+        means /= read_counts[:, None].astype(np.float32)
+        means += self._origin
         means, member_means = means[:, :size], means[:, size:]
 
         affordable_rank = int(_MAX_BASIS_MODEL_FRACTION * model_bytes / (2 * size))
@@ -140,7 +142,8 @@ class ClassStatistics:
     def _fit_feature_map(self, rank: int) -> FeatureMap:
         size, samples = self._size, (self._uniform, self._stratified)
         sample_count = sum(sample.counts.sum() for sample in samples)
-        offset = np.add(*(s.sums[s.counts > 0].sum(axis=0, dtype=np.float64) for s in samples)) / sample_count
+        totals = (sample.get_sums(sample.counts > 0).sum(axis=0, dtype=np.float64) for sample in samples)
+        offset = np.add(*totals) / sample_count
         covariance = np.add(*(s.products for s in samples)) / sample_count - np.outer(offset[:size], offset)
         variances = np.add(*(s.square_sums for s in samples)) / sample_count - np.square(offset)
         mean = self._origin + offset

@@ -5,6 +5,7 @@ from numpy.typing import ArrayLike
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.row_blocks import list_row_slices
 
 IMPORTANCE_SAMPLE_COUNT = 2048
 # A trained model is nearly certain on its own training data, so at temperature 1 a few samples would
@@ -54,9 +55,11 @@ def compute_probe(training_logits: Array, generator: np.random.Generator) -> Arr
     p = softmax(training_logits / PROBE_TEMPERATURE), and ε holds random signs. The covariance of a row
     is diag(p) - ppᵀ, so its squared backpropagated gradient is an unbiased estimate of that sample's Fisher.
     """
-    scaled = training_logits.astype(np.float64) / PROBE_TEMPERATURE
-    probabilities = np.exp(scaled - scaled.max(axis=1, keepdims=True))
-    probabilities /= probabilities.sum(axis=1, keepdims=True)
-    signed = np.copysign(np.sqrt(probabilities), generator.random(probabilities.shape) - 0.5)
-    probe: Array = signed - probabilities * signed.sum(axis=1, keepdims=True)
-    return probe.astype(np.float32)
+    probe = np.empty(training_logits.shape, np.float32)
+    for rows in list_row_slices(probe.shape):
+        scaled = training_logits[rows].astype(np.float64) / PROBE_TEMPERATURE
+        probabilities = np.exp(scaled - scaled.max(axis=1, keepdims=True))
+        probabilities /= probabilities.sum(axis=1, keepdims=True)
+        signed = np.copysign(np.sqrt(probabilities), generator.random(probabilities.shape) - 0.5)
+        probe[rows] = signed - probabilities * signed.sum(axis=1, keepdims=True)
+    return probe

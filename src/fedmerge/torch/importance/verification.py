@@ -90,14 +90,18 @@ def _compare_gradients(
         for key, use in observed.uses.items():
             if key[0] in leaves:
                 for row in use.compute_gradients(gradient, layouts[key], 1):
-                    totals[key[0]] = totals[key[0]] + row[0] if key[0] in totals else row[0]
+                    if key[0] not in totals:
+                        totals[key[0]] = torch.zeros_like(row[0], dtype=torch.float32)
+                    totals[key[0]] += row[0]
+                    del row  # It is as large as the parameter, and the next sample's would coexist with it.
 
     def measure_error(name: str, gradient: Tensor | None) -> Tensor | None:
         """Autograd calls this after all uses. Its result has one element, so no gradient stays in memory."""
         if gradient is None:
             return None
         expected = gradient.flatten().float()
-        measurements[name] = _compute_rms(expected - totals.pop(name, 0)), _compute_rms(expected)
+        error = _compute_rms(totals.pop(name).sub_(expected) if name in totals else expected)
+        measurements[name] = error, _compute_rms(expected)
         return gradient.new_zeros(()).expand_as(gradient)
 
     for name, leaf in leaves.items():
