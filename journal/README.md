@@ -138,7 +138,6 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 
 ## Measuring and testing
 
-- [Changes that await the whole test suite](design/pending-changes.md)
 - [The baseline](design/baseline.md)
 - [The accuracy benchmark](design/accuracy-benchmark.md)
 - [Realistic tasks and fair baselines](design/fair-baselines.md)
