@@ -18,7 +18,13 @@ from pathlib import Path
 from benchmarks.merge.models import add_model_arguments, create_spec
 from benchmarks.round.catalog import CatalogSchedule
 from benchmarks.round.driver import Barrier, create_federation, prepare_updates, run_round, start_members
-from benchmarks.round.report import check_manifest, compute_offline_digest, require_equal, summarize_round
+from benchmarks.round.report import (
+    append_timeline,
+    check_manifest,
+    compute_offline_digest,
+    require_equal,
+    summarize_round,
+)
 from benchmarks.round.traffic import create_profiles
 from benchmarks.round.workload import Workload
 from fedmerge.client import OperatorClient
@@ -68,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
         "with a replay on the cluster; or check only the manifest and the downloads",
     )
     add("--directory", type=Path, help="the parent of the temporary directory")
+    add("--timeline", type=Path, help="append each member's times to this file, for phases.py")
     add("--json", action="store_true", help="print one JSON document per round")
     options = parser.parse_args()
     if options.absent_members and options.check == "offline":
@@ -142,6 +149,8 @@ def main() -> None:
             result = run_round(operator, members, node_pids, round_number)
             barrier.wait_for_all(f"done{round_number}")
             check_manifest(result, present_profiles)
+            if options.timeline:
+                append_timeline(options.timeline, options.federation, result)
             figures = summarize_round(result)
             table = "\n".join(f"{name:<45}{value}" for name, value in figures.items() if value is not None)
             print(json.dumps(figures) if options.json else table, flush=True)

@@ -29,6 +29,7 @@ LOOPBACK_COUNTER_PATH = Path("/sys/class/net/lo/statistics/rx_bytes")
 class RoundResult:
     """The ``_at`` fields are seconds since the start of the round, as the operator's status shows them."""
 
+    start_time: float
     version: Version
     members: list[MemberResult]
     all_accepted_at: float
@@ -154,7 +155,7 @@ def run_round(
         CpuSampler(node_pids) as node_cpu,
         CpuSampler(members) as member_cpu,
     ):
-        start_time = time.monotonic()
+        start_time, unix_start_time = time.monotonic(), time.time()
         for connection in members.values():
             connection.send(start_time)
         while "published" not in times:
@@ -181,6 +182,7 @@ def run_round(
                 results[pending[connection]] = receive_message(connection)
         results |= {pid: receive_message(members[pid]) for pid in members.keys() - results.keys()}
     return RoundResult(
+        unix_start_time,
         operator.get_version(round_number),
         list(results.values()),
         times["accepted"],

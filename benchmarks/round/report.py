@@ -1,8 +1,10 @@
 """The checks of a round's result, and its figures."""
 
+import json
 import statistics
 import tempfile
 from collections.abc import Sequence
+from dataclasses import asdict
 from pathlib import Path
 
 from benchmarks.round.driver import RoundResult
@@ -47,6 +49,17 @@ def compute_offline_digest(
         return merge_updates(
             operator.get_spec(manifest.spec_digest), updates, base_model=base_path, settings=manifest.settings
         ).model_digest
+
+
+def append_timeline(path: Path, federation: str, result: RoundResult) -> None:
+    timeline = {
+        "federation": federation,
+        "round": result.version.manifest.round,
+        "start_time": result.start_time,
+        "members": [asdict(member) for member in result.members],
+    }
+    with path.open("a") as file:
+        print(json.dumps(timeline), file=file)
 
 
 def summarize_round(result: RoundResult) -> dict[str, float | int | str | bool | None]:

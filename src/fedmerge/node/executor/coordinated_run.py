@@ -262,7 +262,8 @@ class CoordinatedRun:
                 if self._on_progress:
                     self._on_progress(len(tasks) - 1 - self._scheduler.pending_count, len(tasks) - 1)
             if await self._collect_results():
-                logger.info("Merged in %s", self._timeline.format_summary())
+                fields = {"task_end_times": self._timeline.task_end_times}
+                logger.info("Merged in %s", self._timeline.format_summary(), extra={"fields": fields})
                 collected = self._collector.results
                 return {key: collected.get(key) or self._get_result(key) for key in self._final_keys}
 

@@ -21,6 +21,7 @@ class Timeline:
         self._start_time = time.monotonic()
         self._phases: dict[str, _Phase] = {}
         self._seconds_by_node: defaultdict[str, float] = defaultdict(float)
+        self.task_end_times: dict[str, float] = {}  # The Unix time of each node's last task.
         self._tasks: list[tuple[float, str, str]] = []
 
     def record_task(self, node_name: str, key: str, seconds: float) -> None:
@@ -32,6 +33,7 @@ class Timeline:
         phase.task_count += 1
         phase.task_seconds += seconds
         self._seconds_by_node[node_name] += seconds
+        self.task_end_times[node_name] = round(time.time(), 2)
         self._tasks.append((seconds, key, node_name))
 
     def format_summary(self) -> str:
