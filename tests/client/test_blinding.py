@@ -13,8 +13,9 @@ from fedmerge.client.blinding import (
 from fedmerge.client.repeated_changes import list_replaced_manifests
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.model_file import ModelArrays
-from fedmerge.rounds.records import Federation, VersionSummary
+from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repeated_merges import list_replaced_merges
+from fedmerge.rounds.version_state import VersionSummary
 from tests.merge.test_rare_changes import list_downloads
 from tests.support.recovery import (
     BASE,

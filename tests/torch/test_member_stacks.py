@@ -331,7 +331,7 @@ def test_member_trains_the_classes_of_a_catalog_that_an_earlier_release_stored_i
     training = LocalTraining(create_model(), BATCHES, RankGroup(), names, None, None, None, True)
     training.trainer.check_class_names(spec)
     assert training.trainer.map_classes(spec).label_rows.tolist() == [0, 1, 2, -1]
-    assert not training.may_assume_label_order(spec)
+    assert not training.loss_check.may_assume_label_order(spec)
 
 
 def test_first_step_does_not_restart_the_loader_that_is_being_trained_on(federation):

@@ -1,63 +1,35 @@
-"""The calls that members and the operator share: status, versions and downloads."""
+"""The calls that members and the operator share: configuration, downloads and evidence."""
 
 import operator
 import os
-import time
-from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Self
 
 from fedmerge.client.cache import write_cached_file
 from fedmerge.client.download import download_whole_file
-from fedmerge.client.evidence import EvidenceStore, write_evidence
-from fedmerge.client.files import STATE_DIRECTORY_VARIABLE
-from fedmerge.client.inheritance import inherit_training_state
+from fedmerge.client.evidence import write_evidence
 from fedmerge.client.state import (
-    FederationState,
     find_operator_directory,
-    list_other_authority_directories,
-    select_state_directory,
 )
 from fedmerge.client.training_configs import fetch_attachment
 from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, transfer_parts
 from fedmerge.client.transport import (
-    DEFAULT_RETRY_TIMEOUT_SECONDS,
-    LONG_POLL_SECONDS,
-    Document,
-    Query,
-    Transport,
     logger,
-    wait_for_result,
 )
 from fedmerge.client.version_files import VersionFiles
-from fedmerge.client.versions import Version, VersionHistory
+from fedmerge.client.version_queries import VersionQueries
+from fedmerge.client.versions import Version
 from fedmerge.errors import (
     IntegrityError,
-    InvalidInputError,
-    NotFoundError,
-    PermissionDeniedError,
 )
-from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.files import replace_file
 from fedmerge.formats.output_paths import prepare_output_path
-from fedmerge.formats.schema import Schema
-from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
 from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.protocol import messages
 from fedmerge.protocol.catalog_messages import Catalog
-from fedmerge.protocol.operator_messages import FederationList, VersionList, VersionOverview
-
-_MAX_CACHED_SPEC_COUNT = 4
-
-
-def _create_poll_query(deadline: float, **parameters: int) -> Query:
-    """Return the query of a long poll that ends by the ``time.monotonic()`` value ``deadline``."""
-    return {**parameters, "wait": round(min(max(deadline - time.monotonic(), 0), LONG_POLL_SECONDS), 3)}
 
 
 def _warn_if_withdrawn(version: Version) -> None:
@@ -65,88 +37,8 @@ def _warn_if_withdrawn(version: Version) -> None:
         logger.warning("Version %d is withdrawn. Do not deploy it or train from it.", version.number)
 
 
-class BaseClient:
-    """A thread-safe connection to one federation.
-
-    ``config`` is the path of a credentials file. ``state_directory`` holds the version history, evidence and
-    downloaded models; the default is ``$FEDMERGE_STATE_DIRECTORY``, or ``.fedmerge`` beside ``config``.
-    A call raises ``UnavailableError`` once no node has served it for ``retry_timeout_seconds``; a transfer
-    that has started does so after ten times as long without progress.
-    """
-
-    _requires_operator = False
-
-    def __init__(
-        self,
-        config: str | os.PathLike[str],
-        federation: str | None = None,
-        *,
-        state_directory: str | os.PathLike[str] | None = None,
-        retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
-    ) -> None:
-        self.credentials = Credentials.load(config)
-        if self._requires_operator and self.credentials.member is not None:
-            raise PermissionDeniedError(
-                "permission_denied",
-                f"{config} belongs to member {self.credentials.member!r}; expected the operator's file.",
-            )
-        if self.credentials.federation and federation not in (None, self.credentials.federation):
-            raise InvalidInputError(
-                "wrong_federation",
-                f"{config} belongs to federation {self.credentials.federation!r}, not to {federation!r}.",
-            )
-        self.transport = Transport(self.credentials, retry_timeout_seconds)
-        self._federation = federation or self.credentials.federation
-        self._state_root = Path(
-            state_directory or os.environ.get(STATE_DIRECTORY_VARIABLE) or Path(config).parent / ".fedmerge"
-        ).absolute()
-        self._cached_state: FederationState | None = None
-        self._specs: dict[str, ModelSpec] = {}
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        self.transport.close()
-
-    @property
-    def federation(self) -> str:
-        """The federation's name. For the operator it defaults to the only federation of the cluster."""
-        if self._federation is None:
-            names = self.list_federations()
-            if not names:
-                raise NotFoundError("no_federation", "The cluster has no federation; create one first.")
-            if len(names) > 1:
-                raise InvalidInputError(
-                    "ambiguous_federation", f"Select a federation with --federation: {', '.join(names)}."
-                )
-            self._federation = names[0]
-        return self._federation
-
-    def list_federations(self) -> tuple[str, ...]:
-        """Operator only."""
-        return self.transport.fetch_document("list_federations", FederationList).federations
-
-    def get_federation(self) -> messages.FederationInfo:
-        """Return the members and the settings, including the importance kind that updates must hold."""
-        return self._fetch("get_federation", messages.FederationInfo)
-
-    def get_spec(self, digest: str | None = None) -> ModelSpec:
-        """Return the federation's current spec, or the one with ``digest``."""
-        digest = digest or self.get_federation().spec_digest
-        if (spec := self._specs.get(digest)) is None:
-            spec = self.transport.fetch_document(
-                "get_spec", ModelSpec, query={"digest": digest}, federation=self.federation
-            )
-            if spec.digest != digest:
-                message = f"The cluster sent a spec with the digest {spec.digest}; expected {digest}."
-                raise IntegrityError("digest_mismatch", message)
-            # Each catalog change adds a spec. The dictionary is replaced, because threads share it.
-            self._specs = dict([*self._specs.items(), (digest, spec)][-_MAX_CACHED_SPEC_COUNT:])
-        return spec
+class BaseClient(VersionQueries):
+    """``ClientSession`` describes the arguments."""
 
     def get_catalog(self) -> Catalog:
         """Return the classifier's current row count, and its class names if the spec has any."""
@@ -188,67 +80,6 @@ class BaseClient:
             with replace_file(path, 0o666) as file:
                 file.write(self.get_attachment(name, selected))
         return paths
-
-    def get_status(self) -> messages.RoundStatus:
-        return self._fetch_monotonic(
-            lambda: self._fetch("get_status", messages.RoundStatus), lambda status: status.latest_version
-        )
-
-    def wait_for_open_round(self, timeout: float | None = None) -> messages.RoundStatus:
-        """Block until the current round accepts uploads, for at most ``timeout`` seconds."""
-
-        def poll_status(deadline: float) -> messages.RoundStatus | None:
-            status = self._fetch_monotonic(
-                lambda: self._poll("get_status", messages.RoundStatus, deadline),
-                lambda status: status.latest_version,
-            )
-            return status if status.state in ("open", "delayed") else None
-
-        return wait_for_result(poll_status, timeout, "a round to open")
-
-    def get_latest_version(self) -> Version | None:
-        """Return the latest version, or None until one exists. It is never older than an earlier result."""
-        return self._poll_latest_version(-1, time.monotonic())
-
-    def get_approved_version(self) -> Version | None:
-        """Return the latest approved version, or None. A withdrawal can lower its number."""
-        info = self._fetch("get_approved_version", messages.LatestVersion).version
-        self.get_latest_version()  # Distinguishes a withdrawal from a regressed or forked history.
-        return None if info is None else self._accept_version(info, info.number)
-
-    def get_best_version(self) -> Version | None:
-        """Return the approved version that the members' reports rank highest, or None. Deploy this one."""
-        best = self._fetch("get_best_version", messages.BestVersion)
-        self.get_latest_version()  # Distinguishes a withdrawal from a regressed or forked history.
-        if best.version is None:
-            return None
-        return replace(self._accept_version(best.version, best.version.number), is_refitted=best.is_refitted)
-
-    def list_versions(self) -> tuple[VersionOverview, ...]:
-        """Return a summary and the status of every version, the oldest first."""
-        return self._fetch_monotonic(
-            lambda: self._fetch("list_versions", VersionList),
-            lambda response: max((item.version for item in response.versions), default=None),
-        ).versions
-
-    def wait_for_newer_version(self, version: Version | int | None, timeout: float | None = None) -> Version:
-        """Block until the latest version is above ``version`` (exists, for None), and return it."""
-        number = -1 if version is None else operator.index(version)
-
-        def poll_version(deadline: float) -> Version | None:
-            latest = self._poll_latest_version(number, deadline)
-            return latest if latest is not None and latest.number > number else None
-
-        return wait_for_result(poll_version, timeout, f"version {max(number + 1, 1)}")
-
-    def get_version(self, version: Version | int | None = None) -> Version:
-        """Return one version, by default the latest. Raises ``NotFoundError`` if it does not exist."""
-        if version is not None:
-            return self._fetch_version(version)[1]
-        latest = self.get_latest_version()
-        if latest is None:
-            raise NotFoundError("no_version", f"Federation {self.federation!r} has not published a version.")
-        return latest
 
     def download_model(
         self,
@@ -319,10 +150,6 @@ class BaseClient:
         """Return whether the state directory holds the model, which ``download_model`` then verifies."""
         return self._files.has_cached_model(model_digest)
 
-    def get_state_path(self, name: str) -> Path:
-        """Return the path of a file in the part of the state directory that belongs to these credentials."""
-        return self._state.directory / name
-
     def verify_model(self, path: str | os.PathLike[str], version: Version | int | None = None) -> Version:
         """Check the whole manifest chain, and return the newest version whose model is the file at ``path``.
 
@@ -381,132 +208,5 @@ class BaseClient:
         return len(statements)
 
     @property
-    def _state(self) -> FederationState:
-        return self._cached_state or self._refresh_state()
-
-    @property
-    def _evidence(self) -> EvidenceStore:
-        return self._state.evidence
-
-    @property
     def _files(self) -> VersionFiles:
         return VersionFiles(self.transport, self._state.directory, lambda n: self._fetch_version(n)[0])
-
-    def _refresh_state(self) -> FederationState:
-        """Return the state of the federation that has the name now. A member trusts only its credentials."""
-        credentials, state = self.credentials, self._cached_state
-        select_directory = partial(select_state_directory, self._state_root, credentials, self.federation)
-        if credentials.member is None:
-            info = self.get_federation()
-            if state is None or state.federation_id != info.id:
-                state = self._open_state(select_directory(info.id, info.generation > 0), info.id)
-        elif state is None:
-            federation_id = credentials.federation_id or credentials.issuing_federation_id
-            directory = select_directory(federation_id, bool(credentials.federation_id))
-            if federation_id and (others := list_other_authority_directories(directory, federation_id)):
-                inherit_training_state(directory, others)
-            state = self._open_state(directory, federation_id)
-        self._cached_state = state
-        return state
-
-    def _open_state(self, directory: Path, federation_id: str | None) -> FederationState:
-        # Only the operator's token outlives a federation. A member keeps a statement with any id as evidence.
-        required_id = None if self.credentials.member else federation_id
-        certificate = self.credentials.unlabeled_certificate
-        evidence = EvidenceStore(
-            directory / "evidence", certificate, self.transport, self.federation, required_id
-        )
-        history = VersionHistory(directory / "versions.json", evidence.fetch_chain, federation_id)
-        return FederationState(federation_id, directory, evidence, history)
-
-    def _fetch_monotonic(
-        self, fetch_response: Callable[[], Document], get_latest_number: Callable[[Document], int | None]
-    ) -> Document:
-        """Return a response of a cluster that has every version seen earlier, and record its latest one."""
-        while True:
-            state = self._state
-            highest_number = state.history.get_highest_version()
-            response = fetch_response()
-            number = get_latest_number(response)
-            if number == highest_number or self._refresh_state().federation_id == state.federation_id:
-                break
-        state.history.check_not_older(number, highest_number)
-        # The caller checks and records the manifest of a LatestVersion.
-        if number is not None and not isinstance(response, messages.LatestVersion):
-            digest = response.latest_manifest_digest if isinstance(response, messages.RoundStatus) else None
-            self._check_not_forked(state.history, digest)
-            if number != highest_number:
-                state.history.record_number(number)
-        return response
-
-    def _check_not_forked(self, history: VersionHistory, latest_digest: str | None) -> None:
-        """Compare the newest manifest of ``history`` with the cluster's. Only a fork writes to the disk.
-
-        ``latest_digest`` is that of the cluster's latest manifest; if known, it can save the request.
-        """
-        if (newest := history.get_newest_entry()) is None or newest[1] == latest_digest:
-            return
-        with suppress(NotFoundError):  # A restore lost the version.
-            info = self._fetch("get_version", messages.VersionInfo, version=newest[0])
-            if info.manifest.digest != newest[1]:
-                self._accept_version(info, newest[0])
-
-    def _fetch(
-        self, route_name: str, response_type: type[Document], request: Schema | None = None, **path: str | int
-    ) -> Document:
-        return self.transport.fetch_document(
-            route_name, response_type, request, query=None, timer=None, federation=self.federation, **path
-        )
-
-    def _fetch_version(self, version: Version | int) -> tuple[messages.VersionInfo, Version]:
-        number = operator.index(version)
-        info = self._fetch("get_version", messages.VersionInfo, version=number)
-        return info, self._accept_version(info, number)
-
-    def _poll(
-        self, route_name: str, response_type: type[Document], deadline: float, **path: str | int
-    ) -> Document:
-        query = partial(_create_poll_query, deadline)
-        return self.transport.fetch_document(
-            route_name, response_type, None, query=query, timer=None, federation=self.federation, **path
-        )
-
-    def _poll_latest_version(self, newer_than: int, deadline: float) -> Version | None:
-        query = partial(_create_poll_query, deadline, newer_than=newer_than)
-        info = self._fetch_monotonic(
-            lambda: self.transport.fetch_document(
-                "get_latest_version", messages.LatestVersion, query=query, federation=self.federation
-            ),
-            lambda response: None if response.version is None else response.version.number,
-        ).version
-        return None if info is None else self._accept_version(info, info.number)
-
-    def _list_chain(self, newest: Version, lowest_number: int) -> list[Version]:
-        """Return ``newest`` and its ancestors down to ``lowest_number``, across any skipped numbers."""
-        if not newest.manifest.parent_digest or newest.manifest.parent_version < lowest_number:
-            return [newest]
-        chain = [newest, *self._evidence.fetch_chain(newest.manifest.parent_version, lowest_number)]
-        self._state.history.record_chain([version.manifest for version in chain])
-        return chain
-
-    def _accept_version(self, info: messages.VersionInfo, number: int) -> Version:
-        manifest = info.manifest
-        actual = (manifest.federation, manifest.version, info.number, manifest.model_digest)
-        if actual != (self.federation, number, number, info.model_digest):
-            raise IntegrityError("unexpected_response", f"The manifest does not describe version {number}.")
-        state = self._state
-        if not state.history.has_manifest(manifest):
-            state = self._refresh_state()
-        state.evidence.keep_manifest(manifest)  # First, so that a forked manifest is kept too.
-        if not state.history.has_manifest(manifest):
-            if number < (state.history.get_highest_version() or 0):
-                self.get_latest_version()  # Its chain removes the versions that a restore lost.
-            state.history.record_manifest(manifest)
-        return Version(
-            number,
-            manifest.model_digest,
-            manifest,
-            info.status,
-            info.refitted_by,
-            state_directory=self._state.directory,
-        )

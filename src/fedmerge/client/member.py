@@ -320,8 +320,8 @@ class Client(BaseClient):
                 had_upload = True
             else:
                 rejections = [item for item in status.rejected_uploads if item.member == member]
-                revocations = [item for item in rejections if item.had_receipt]
-                for item in reversed(revocations or (rejections if had_upload else [])):
+                receipted = [item for item in rejections if item.had_receipt]
+                for item in reversed(receipted or (rejections if had_upload else [])):
                     raise self._create_rejection_error(item.code, item.message)
                 if (previous := status.previous_rejection) and not had_upload:
                     raise self._create_rejection_error(previous.code, previous.message)

@@ -24,8 +24,9 @@ from fedmerge.member.drift import DriftState
 from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.torch.data.batches import BatchUnpacker
 from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.round_state import RoundSettings
 from fedmerge.torch.member.trainer import StartingPoint
-from fedmerge.torch.member.training import LocalTraining, RoundSettings
+from fedmerge.torch.member.training import LocalTraining
 from fedmerge.torch.model.losses import LossFunction
 
 # A record of ``context.state``, which stays on the SuperNode.

@@ -17,7 +17,7 @@ from fedmerge.torch.member.label_logits import (
     has_logit_hook,
     remove_logit_hooks,
 )
-from fedmerge.torch.member.training import CurrentRound
+from fedmerge.torch.member.round_state import CurrentRound
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.state import copy_model_arrays, load_model, unwrap_model
 

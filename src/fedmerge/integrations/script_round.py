@@ -13,7 +13,7 @@ from fedmerge.integrations.model_copies import ModelCopies, restore_label_order
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch import Member
 from fedmerge.torch.member.label_logits import LogitHook
-from fedmerge.torch.member.training import CurrentRound
+from fedmerge.torch.member.round_state import CurrentRound
 
 logger = logging.getLogger("fedmerge")
 

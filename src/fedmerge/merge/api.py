@@ -195,7 +195,7 @@ def merge_updates(
     plan = _add_reference_inputs(plan, reader, reference_inputs)
     plan, reader = _add_scored_models(replace(plan, noise_variance=noise_variance), reader, scored_models)
     reports: dict[str, InputReport] = {}
-    while True:  # A cluster also revokes rejected inputs and merges again, so that the manifest lists none.
+    while True:  # A cluster also removes rejected inputs and merges again, so that the manifest lists none.
         result = _run_plan(plan, reader, thread_count, on_progress)
         reports |= result.input_reports
         indices = [index for index, item in enumerate(plan.inputs) if not reports[item.digest].rejection_code]

@@ -66,7 +66,7 @@ def _evaluate_change(previous: Federation, federation: Federation) -> dict[str, 
         "pruned_through_version",
         "last_published_round",
         "token_generation",
-        "revocation_count",
+        "rejection_count",
     )
     return {
         "the id is constant": federation.id == previous.id,

@@ -15,7 +15,9 @@ from fedmerge.errors import ConflictError, InvalidInputError, UploadRejectedErro
 from fedmerge.formats.manifest import Manifest, ManifestRejection
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
-from fedmerge.rounds.records import Federation, NameReuse, Participation, Round, VersionSummary
+from fedmerge.rounds.member_roster import NameReuse
+from fedmerge.rounds.records import Federation, Participation, Round
+from fedmerge.rounds.version_state import VersionSummary
 from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 # Two events can be timed by different clocks. The margin keeps them 7 real days apart in the worst case.
@@ -181,12 +183,12 @@ def remove_input(federation: Federation, new_seal_id: str) -> Federation:
     if changed.round.is_open and len(changed.round.members) < changed.round.quorum:
         # The quorum relied on the upload of a removed member, so the added members join.
         changed = _replace_round(changed, members=_list_eligible_members(changed))
-    return changed.model_copy(update={"revocation_count": federation.revocation_count + 1})
+    return changed.model_copy(update={"rejection_count": federation.rejection_count + 1})
 
 
 def has_resolved_uploads(earlier: Federation, later: Federation) -> bool:
     """Whether an accepted upload can have been published or rejected between the two states."""
-    return (later.round.number, later.revocation_count) != (earlier.round.number, earlier.revocation_count)
+    return (later.round.number, later.rejection_count) != (earlier.round.number, earlier.rejection_count)
 
 
 def list_missing_members(

@@ -3,12 +3,16 @@
 import hashlib
 from typing import Literal, Self
 
+from pydantic import ConfigDict, Field
+
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
-from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress, VersionStatus
+from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress
+from fedmerge.rounds.member_roster import MemberRoster
+from fedmerge.rounds.version_state import VersionState
 from fedmerge.storage.records import FileLayout
 
 MAX_REJECTION_COUNT = 8
@@ -53,25 +57,11 @@ class Round(StoredRecord):
         return self.opened_at is not None and self.seal_id is None
 
 
-class VersionSummary(StoredRecord):
-    number: int
-    model_digest: str
-    manifest_digest: str
-    manifest_format_version: int = 1
-
-
-class NameReuse(StoredRecord):
-    """Separates a member from a removed one with the same name. ``generation`` never repeats."""
-
-    generation: int
-    first_round: int
-
-
-class Federation(StoredRecord):
+class Federation(MemberRoster, VersionState):
     """All state that requests are checked against. Uploads read it and guard on it, but never write it.
 
-    ``token_generation`` changes with the token table, and ``revocation_count`` whenever an accepted upload is
-    rejected, so that one read of this record tells a node which of its cached answers are stale.
+    The base classes add their fields to the same flat record. ``rejection_count`` counts the rejections of
+    accepted uploads, so that one read of this record tells a node which of its cached answers are stale.
 
     ``open_times`` has the opening time of the current round, and the last acceptance time of an ended one.
 
@@ -79,84 +69,26 @@ class Federation(StoredRecord):
     reaches its successor. Users see ``public_name``. With ``is_deleted``, the record is a tombstone.
     """
 
+    model_config = ConfigDict(serialize_by_alias=True)
+
     name: str
     creation_digest: str
     spec_digest: str
     settings: MergeSettings
     max_rounds_per_week: int
-    members: tuple[str, ...]
     quorum: int
     deadline_seconds: float
     round: Round
-    has_initial_model: bool = False
     reference_inputs: ReferenceInputs | None = None
     training_config_rounds: tuple[int, ...] = ()  # The first round of each revision, from revision 1 on.
-    latest_version: VersionSummary | None = None
-    oldest_base_version: int = 0
-    pruned_through_version: int = 0
     open_times: tuple[float, ...] = ()
     publication_times: tuple[float, ...] = ()
     last_published_round: int = 0
     previously_missing_members: tuple[str, ...] = ()
     discounts: tuple[Discount, ...] = ()
-    token_generation: int = 0
-    revocation_count: int = 0
+    rejection_count: int = Field(default=0, alias="revocation_count")  # The stored name.
     migrated_spec_digest: str | None = None
     is_deleted: bool = False
-    erasure_stop_rounds: dict[str, int] = {}  # noqa: RUF012 (pydantic copies the default)
-    erasure_stop_generations: dict[str, int] = {}  # noqa: RUF012 (a restore renumbers rounds, but not holders)
-    lost_version_ranges: tuple[tuple[int, int], ...] = ()  # Ascending (start, stop); see recovery/.
-    unused_version_ranges: tuple[tuple[int, int], ...] = ()  # The lost ranges that had no version.
-    reused_names: dict[str, NameReuse] = {}  # noqa: RUF012 (pydantic copies the default)
-    version_statuses: dict[int, VersionStatus] = {}  # noqa: RUF012 (by origin; see version_status.py)
-    rollback_origins: dict[int, int] = {}  # noqa: RUF012
-    best_origin: int | None = None
-    former_best_origins: tuple[int | None, ...] = ()
-    # By origin: the version with whose refitted classifier that model replaced another best one.
-    best_refit_versions: dict[int, int] = {}  # noqa: RUF012 (pydantic copies the default)
-    # The version whose refitted classifier won the initial model its approval, which depends on that one's.
-    initial_refit_version: int | None = None
-    has_labeled_credentials: bool = False
-    suspended_members: tuple[str, ...] = ()  # A recovery may have lost the revocation of their tokens.
-
-    def get_origin(self, number: int) -> int:
-        """Return the version that first published the model of version ``number``."""
-        return self.rollback_origins.get(number, number)
-
-    def get_version_status(self, number: int) -> VersionStatus:
-        origin, source = self.get_origin(number), self.initial_refit_version
-        if origin == 0 and source is not None and self.version_statuses.get(source) != "approved":
-            return "unreviewed"
-        return self.version_statuses.get(origin, "unreviewed")
-
-    def get_approved_number(self) -> int | None:
-        numbers = (*self.version_statuses, *self.rollback_origins)
-        return max((n for n in numbers if self.get_version_status(n) == "approved"), default=None)
-
-    def get_reference_number(self) -> int | None:
-        """Return the version that reports compare a new one with, and that a withdrawal restores."""
-        if (number := self.get_approved_number()) is not None:
-            return number
-        return 0 if self.has_initial_model and self.get_version_status(0) != "withdrawn" else None
-
-    def get_best_number(self) -> int | None:
-        """Return the newest version of ``best_origin`` while that is approved, or the latest approved one."""
-        if self.best_origin is None or self.get_version_status(self.best_origin) != "approved":
-            return self.get_approved_number()
-        rollbacks = (n for n, origin in self.rollback_origins.items() if origin == self.best_origin)
-        return max(rollbacks, default=self.best_origin)
-
-    def list_best_origins(self) -> tuple[int | None, ...]:
-        """Return every value that ``best_origin`` has had, the current one last."""
-        return *self.former_best_origins, self.best_origin
-
-    def replace_best_origin(self, origin: int | None) -> Self:
-        changes = {"best_origin": origin, "former_best_origins": self.list_best_origins()}
-        return self if origin == self.best_origin else self.model_copy(update=changes)
-
-    def get_required_version(self, best_origin: int) -> int:
-        """Return the newest version without which ``best_origin`` would not have become the best model."""
-        return self.best_refit_versions.get(best_origin, best_origin)
 
     def list_discounts(self, viewer: str | None) -> tuple[Discount, ...]:
         """Return those of the latest version that ``viewer`` may read."""
@@ -182,49 +114,6 @@ class Federation(StoredRecord):
     def id(self) -> str:
         """The creation request holds token hashes, so the id is unique across clusters and restores."""
         return hashlib.sha256(f"{self.name}/{self.creation_digest}".encode()).hexdigest()
-
-    def is_erased(self, member: str, round_number: int) -> bool:
-        return round_number < self.erasure_stop_rounds.get(member, 0)
-
-    def mark_erased(self, member: str, stop_round: int) -> Self:
-        return self.model_copy(
-            update={"erasure_stop_rounds": self.erasure_stop_rounds | {member: stop_round}}
-        )
-
-    def get_epoch(self, number: int | None = None) -> int:
-        """Return the epoch (see ``formats.statements``) of a version, by default of the current round."""
-        return max(
-            (stop for _, stop in self.lost_version_ranges if number is None or stop <= number), default=0
-        )
-
-    def is_lost_version(self, number: int) -> bool:
-        return any(start <= number < stop for start, stop in self.lost_version_ranges)
-
-    def list_version_numbers(self) -> list[int]:
-        """Return the numbers of all versions, in ascending order."""
-        numbers: list[int] = []
-        first = 0 if self.has_initial_model else 1
-        for start, stop in self.lost_version_ranges:
-            numbers += range(first, start)
-            first = stop
-        return [*numbers, *range(first, self.latest_version.number + 1 if self.latest_version else 0)]
-
-    def get_member_id(self, member: str) -> str:
-        """Return an identifier that no earlier or later member with the name ``member`` shares."""
-        reuse = self.reused_names.get(member)
-        return member if reuse is None else f"{member}@{reuse.generation}"
-
-    def get_holder(self, member: str) -> NameReuse:
-        """Return the present or last holder of the name ``member``."""
-        return self.reused_names.get(member) or NameReuse(generation=0, first_round=0)
-
-    def is_own_round(self, member: str, round_number: int) -> bool:
-        """Whether the records of a round under the name ``member`` belong to the name's present holder."""
-        return member not in self.reused_names or round_number >= self.reused_names[member].first_round
-
-    def is_visible_to(self, viewer: str | None, member: str, round_number: int) -> bool:
-        """Whether ``viewer``, or the operator if it is None, may read private records of ``member``."""
-        return viewer is None or (viewer == member and self.is_own_round(member, round_number))
 
 
 class TokenTable(StoredRecord):

@@ -4,21 +4,16 @@ import errno
 import logging
 import os
 import tempfile
-import threading
-import time
 import uuid
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Set
-from contextlib import contextmanager, suppress
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Set
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Literal, NamedTuple, TypeVar
 
 from fedmerge.errors import InvalidInputError, UnavailableError
 from fedmerge.formats.files import sync_directory
-from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.directories import StorageDirectories, list_directory
-from fedmerge.storage.read_locks import ReadLocks
 from fedmerge.storage.records import ChunkHeader
 from fedmerge.storage.replica_file import (
     MIN_MAPPED_BYTES,
@@ -31,24 +26,10 @@ from fedmerge.storage.replica_file import (
     read_header,
     verify_payload,
 )
-from fedmerge.storage.size_checks import SizeChecker
+from fedmerge.storage.verified_files import OpenReplica, Verification, VerifiedFiles
+from fedmerge.storage.write_registry import WriteRegistry
 
 logger = logging.getLogger(__name__)
-
-_PROCESS_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These say nothing about the file.
-# A commit that timed out on a slow disk continues with the replicas that it has not verified yet.
-_MAX_VERIFICATION_AGE_SECONDS = 600.0
-
-Verification = Literal["header", "checksums", "digest"]
-"""How much of a replica is checked. ``checksums`` hashes it only if its checksums are unknown or differ."""
-
-_Result = TypeVar("_Result")
-
-
-class _OpenReplica(NamedTuple):
-    name: str
-    descriptor: int
-    header: ChunkHeader
 
 
 class ChunkStore:
@@ -60,19 +41,15 @@ class ChunkStore:
 
     def __init__(self, directory: Path, reserved_bytes: int, read_stall_seconds: float = 10.0) -> None:
         self.directories = StorageDirectories(directory, reserved_bytes)
-        self._size_checker = SizeChecker(self.directories.chunks)
-        self._condition = threading.Condition()
-        self._read_locks = ReadLocks(read_stall_seconds)
-        self._write_counts: Counter[str] = Counter()  # The writes in progress, by object id.
-        self._deleted_ids: set[str] = set()
+        self._files = VerifiedFiles(self.directories, read_stall_seconds)
+        self._writes = WriteRegistry()
         self._unsynced_renames: dict[str, str] = {}  # Object ids, by the name of the source file.
-        self._verifications: dict[str, tuple[tuple[int, ...], float]] = {}
-        self._checksums: dict[str, tuple[str, SegmentChecksums]] = {}  # With the digest of the same bytes.
-        self._unmovable_names: set[str] = set()  # Quarantined, but the rename failed.
-        self._releasing_names: set[str] = set()
-        self.corrupt_replica_count = 0
         self.write_observers: set[Callable[[ChunkHeader], object]] = set()  # Called on the writing thread.
         self._has_write_failed = not self.directories.prepare_for_start()
+
+    @property
+    def corrupt_replica_count(self) -> int:
+        return self._files.corrupt_replica_count
 
     def write_replica(self, replica: Replica) -> None:
         """Store bytes that the caller has verified. They survive a power loss once this returns.
@@ -80,12 +57,11 @@ class ChunkStore:
         A replica of a deleted object is discarded, as if the write had preceded the deletion.
         """
         name = format_replica_name(replica.header.object_id, replica.header.index)
-        with self._register_write(replica.header.object_id, name) as is_allowed:
+        with self._writes.register_write(replica.header.object_id, name) as is_allowed:
             if not is_allowed:
                 return
             self._write_file(replica)
-            if replica.checksums is not None and len(replica.payload) >= MIN_MAPPED_BYTES:
-                self._checksums[name] = (replica.header.chunk.digest, replica.checksums)
+            self._files.record_checksums(name, replica)
             for observe_write in self.write_observers.copy():
                 observe_write(replica.header)
 
@@ -106,49 +82,44 @@ class ChunkStore:
     ) -> list[ChunkHeader]:
         """Return the headers of the object's replicas that survive a power loss."""
 
-        def verify_replica(file: _OpenReplica) -> ChunkHeader | None:
-            if verification == "digest" or file.name in self._unmovable_names:
-                self._verify_file(file, must_hash=True)
-            elif verification == "checksums":
-                identity, now = _get_identity(file.descriptor), time.monotonic()
-                verified_identity, verified_at = self._verifications.get(file.name, (None, now))
-                if verified_identity != identity or now - verified_at > _MAX_VERIFICATION_AGE_SECONDS:
-                    self._verify_file(file)
-                    if file.header.chunk.size >= MIN_MAPPED_BYTES:
-                        self._verifications[file.name] = (identity, now)
+        def verify_replica(file: OpenReplica) -> ChunkHeader | None:
+            self._files.check_file(file, verification)
             # In this order, because a release unlinks the file before it forgets the name.
             is_kept = (
-                file.name not in self._releasing_names and (self.directories.chunks / file.name).exists()
+                not self._writes.is_releasing(file.name) and (self.directories.chunks / file.name).exists()
             )
             return file.header if is_kept else None
 
-        headers = [self._read_file(object_id, index, verify_replica) for index in range(chunk_count)]
+        headers = [self._files.read_file(object_id, index, verify_replica) for index in range(chunk_count)]
         if object_id in self._unsynced_renames.copy().values():
             sync_directory(self.directories.chunks)
         return list(filter(None, headers))
 
     def scrub_replica(self, object_id: str, index: int) -> bool:
         """Return whether the replica is present and intact."""
-        return self._read_file(object_id, index, partial(self._verify_file, must_hash=True)) is not None
+        return (
+            self._files.read_file(object_id, index, partial(self._files.verify_file, must_hash=True))
+            is not None
+        )
 
     def open_replica(self, object_id: str, index: int, part: slice = slice(None)) -> Replica | None:
         """Return a verified copy of the bytes ``part`` of a replica, or None if that is absent."""
 
-        def read_part(file: _OpenReplica) -> Replica:
+        def read_part(file: OpenReplica) -> Replica:
             chunk = file.header.chunk
             if chunk.size < MIN_MAPPED_BYTES:
                 payload = memoryview(os.pread(file.descriptor, chunk.size, 0))
                 if describe_chunk(payload, chunk.block_sizes).digest != chunk.digest:
                     raise OSError(errno.EBADMSG, "its digest differs")
                 return Replica(file.header, payload[part])
-            copy = self._load_checksums(file).read_verified(
+            copy = self._files.load_checksums(file).read_verified(
                 lambda offset, size: memoryview(os.pread(file.descriptor, size, offset)), part
             )
             if copy is None:
                 raise OSError(errno.EBADMSG, "its checksums differ")
             return Replica(file.header, copy)
 
-        return self._read_file(object_id, index, read_part)
+        return self._files.read_file(object_id, index, read_part)
 
     def open_chunk_file(self, object_id: str, index: int, digest: str, must_verify: bool) -> ChunkFile | None:
         """Like ``open_replica``, for a caller that maps the file itself, and compares the checksums.
@@ -156,13 +127,13 @@ class ChunkStore:
         So unless ``must_verify`` is set, a file whose checksums are known is not read here.
         """
 
-        def duplicate_file(file: _OpenReplica) -> ChunkFile | None:
+        def duplicate_file(file: OpenReplica) -> ChunkFile | None:
             if file.header.chunk.digest != digest:
                 return None
-            checksums = self._verify_file(file) if must_verify else self._load_checksums(file)
+            checksums = self._files.verify_file(file) if must_verify else self._files.load_checksums(file)
             return ChunkFile(file.descriptor, checksums)
 
-        return self._read_file(object_id, index, duplicate_file)
+        return self._files.read_file(object_id, index, duplicate_file)
 
     def list_chunk_indices(self) -> dict[str, set[int]]:
         """Return the indices of all replicas, by object id."""
@@ -183,23 +154,8 @@ class ChunkStore:
         return parse_replica_names(filter(is_changed, names) if min_change_time else names)
 
     def find_missing_replicas(self, expected: Iterable[tuple[str, int, int]]) -> dict[str, set[int]]:
-        """Return the absent ones of the (object id, index, size) triples.
-
-        Each call checks the sizes of all new files, and in rotation those of as many others as time allows.
-        """
-        self._size_checker.repeat_oldest_checks()
-        try:
-            names = list_directory(self.directories.chunks)
-        except OSError as error:
-            logger.error("Listing the replicas failed: %s", error)
-            names = set()
-        names -= self._unmovable_names | self._read_locks.list_stalled_names()
-        missing = defaultdict(set)
-        for object_id, index, size in expected:
-            name = format_replica_name(object_id, index)
-            if name not in names or not self._size_checker.check_file(name, size):
-                missing[object_id].add(index)
-        return dict(missing)
+        """Return the absent ones of the (object id, index, size) triples."""
+        return self._files.find_missing_replicas(expected)
 
     def list_quarantined_replicas(self) -> list[tuple[str, int]]:
         """Return the (object id, index) pairs of the quarantined files that no replica has replaced."""
@@ -210,7 +166,7 @@ class ChunkStore:
         """End the quarantine of a file that has the ``expected`` digest. Return whether it has."""
         name = format_replica_name(expected.object_id, expected.index)
         path, size = self.directories.quarantine / name, expected.chunk.size
-        with self._read_locks.lock_file(str(path)) as is_replaced:
+        with self._files.read_locks.lock_file(str(path)) as is_replaced:
             if is_replaced is None:
                 return False
             try:
@@ -221,7 +177,7 @@ class ChunkStore:
             except (OSError, InvalidInputError):
                 return False
         if has_header:  # A rename needs no free space.
-            with self._register_write(expected.object_id, name) as is_allowed:
+            with self._writes.register_write(expected.object_id, name) as is_allowed:
                 if is_allowed:
                     self.directories.create_directories()
                     self._install_file(path, expected)
@@ -236,7 +192,7 @@ class ChunkStore:
         stored, quarantined = self.directories.chunks / name, self.directories.quarantine / name
         # A concurrent rename in either direction cannot hide the file from all three reads.
         for path, lock_name in ((stored, name), (quarantined, str(quarantined)), (stored, name)):
-            with self._read_locks.lock_file(lock_name) as is_replaced:
+            with self._files.read_locks.lock_file(lock_name) as is_replaced:
                 if is_replaced is None:
                     return True
                 with suppress(FileNotFoundError, InvalidInputError), path.open("rb") as file:
@@ -246,18 +202,17 @@ class ChunkStore:
 
     def start_release(self, object_id: str, indices: Iterable[int]) -> None:
         """Omit these replicas from ``list_durable_headers``, until ``cancel_release`` or their next write."""
-        self._releasing_names.update(format_replica_name(object_id, index) for index in indices)
+        self._writes.start_release(format_replica_name(object_id, index) for index in indices)
 
     def cancel_release(self, object_id: str, indices: Iterable[int]) -> None:
-        self._releasing_names.difference_update(format_replica_name(object_id, index) for index in indices)
+        self._writes.cancel_release(format_replica_name(object_id, index) for index in indices)
 
     def finish_release(self, object_id: str, indices: Iterable[int]) -> None:
         """Delete these replicas, except those that a write may have confirmed since ``start_release``."""
         for name in (format_replica_name(object_id, index) for index in indices):
-            with self._condition:
-                if name in self._releasing_names and object_id not in self._write_counts:
-                    self._unlink_file(self.directories.chunks / name)
-                self._releasing_names.discard(name)
+            self._writes.finish_release(
+                object_id, name, partial(self._unlink_file, self.directories.chunks / name)
+            )
 
     def list_object_ids(self) -> set[str]:
         """Return the objects that have a replica, an intact or a quarantined one."""
@@ -265,16 +220,14 @@ class ChunkStore:
         return {object_id for object_id, _ in parse_replica_names(names)}
 
     def is_deleted(self, object_id: str) -> bool:
-        return object_id in self._deleted_ids
+        return self._writes.is_deleted(object_id)
 
     def delete_objects(self, object_ids: Set[str]) -> None:
         """Once this returns, the disk has no file of ``object_ids``, and this instance writes none.
 
         An ``OSError`` for one file is raised after the others are deleted.
         """
-        with self._condition:
-            self._deleted_ids.update(object_ids)
-            self._condition.wait_for(lambda: object_ids.isdisjoint(self._write_counts))
+        self._writes.mark_deleted(object_ids)
         errors = []
         # Each collection pass calls this, so a volume that is mounted later is marked.
         self.directories.mark_volumes()
@@ -298,27 +251,7 @@ class ChunkStore:
 
     def _unlink_file(self, path: Path) -> None:
         path.unlink(missing_ok=True)
-        self._forget_checks(path.name)
-
-    def _forget_checks(self, name: str) -> None:
-        self._verifications.pop(name, None)
-        self._checksums.pop(name, None)
-        self._size_checker.forget_file(name)
-        self._unmovable_names.discard(name)
-
-    @contextmanager
-    def _register_write(self, object_id: str, name: str) -> Iterator[bool]:
-        """Delay the object's deletion, and cancel the release of ``name``. Yield false if it is deleted."""
-        with self._condition:
-            is_allowed = object_id not in self._deleted_ids
-            self._write_counts[object_id] += 1
-        try:
-            yield is_allowed
-        finally:
-            with self._condition:
-                self._releasing_names.discard(name)
-                self._write_counts -= Counter([object_id])
-                self._condition.notify_all()
+        self._files.forget_checks(path.name)
 
     def _write_file(self, replica: Replica) -> None:
         temporary_path = self.directories.temporary / f"{replica.header.object_id}.{uuid.uuid4().hex}"
@@ -344,63 +277,6 @@ class ChunkStore:
         name = format_replica_name(header.object_id, header.index)
         self._unsynced_renames[source.name] = header.object_id
         source.replace(self.directories.chunks / name)
-        self._read_locks.break_lock(name)
-        self._unmovable_names.discard(name)
+        self._files.record_replacement(name)
         sync_directory(self.directories.chunks)
         del self._unsynced_renames[source.name]
-
-    def _read_file(
-        self, object_id: str, index: int, read: Callable[[_OpenReplica], _Result]
-    ) -> _Result | None:
-        """Return the result of ``read``, or None for an absent replica. An ``OSError`` quarantines it."""
-        name = format_replica_name(object_id, index)
-        with self._read_locks.lock_file(name) as is_replaced:
-            if is_replaced is None:
-                return None
-            try:
-                with open(self.directories.chunks / name, "rb", buffering=0) as file:
-                    if (header := read_header(name, file.fileno())) is None:
-                        raise OSError(errno.EBADMSG, "its header is invalid")
-                    return read(_OpenReplica(name, file.fileno(), header))
-            except FileNotFoundError:
-                return None
-            except OSError as error:
-                if error.errno in _PROCESS_LIMIT_ERRNOS:
-                    raise
-                if not is_replaced():
-                    self._quarantine_file(name, error)
-                return None
-
-    def _load_checksums(self, file: _OpenReplica) -> SegmentChecksums:
-        known = self._checksums.get(file.name)
-        return known[1] if known and known[0] == file.header.chunk.digest else self._verify_file(file)
-
-    def _verify_file(self, file: _OpenReplica, must_hash: bool = False) -> SegmentChecksums:
-        """Return the checksums of an intact file, and raise ``OSError`` for a corrupt one."""
-        chunk = file.header.chunk
-        payload = memoryview(os.pread(file.descriptor, chunk.size, 0))  # A second read could differ.
-        checksums = SegmentChecksums(payload)
-        is_known = self._checksums.get(file.name) == (chunk.digest, checksums)
-        if (must_hash or not is_known) and describe_chunk(payload, chunk.block_sizes).digest != chunk.digest:
-            raise OSError(errno.EBADMSG, "its digest differs")
-        if chunk.size >= MIN_MAPPED_BYTES:
-            self._checksums[file.name] = (chunk.digest, checksums)
-        self._unmovable_names.discard(file.name)
-        return checksums
-
-    def _quarantine_file(self, name: str, cause: OSError) -> None:
-        """Move the file aside instead of deleting it: it may be the last copy of the undamaged bytes."""
-        is_new = name not in self._unmovable_names
-        self._unmovable_names.add(name)
-        with suppress(OSError):
-            self.directories.quarantine.mkdir(exist_ok=True)
-            (self.directories.chunks / name).replace(self.directories.quarantine / name)
-            self._forget_checks(name)
-        if is_new:  # Counted last, so that a counted replica is no longer listed as held.
-            logger.error("Replica %s is corrupt or unreadable: %s", name, cause.strerror)
-            self.corrupt_replica_count += 1
-
-
-def _get_identity(descriptor: int) -> tuple[int, ...]:
-    status = os.fstat(descriptor)
-    return (status.st_ino, status.st_mtime_ns, status.st_ctime_ns)

@@ -21,11 +21,12 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.checksums import SegmentChecksums
-from fedmerge.storage.chunk_store import ChunkStore, Verification
+from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId
 from fedmerge.storage.replica_file import ChunkFile, Replica, verify_payload
 from fedmerge.storage.settings import StorageSettings
 from fedmerge.storage.streams import PIECE_BYTES, StreamScheduler
+from fedmerge.storage.verified_files import Verification
 
 _Result = TypeVar("_Result")
 

@@ -18,11 +18,11 @@ from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.topology import Coverage, Redundancy, compute_coverage
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
-from fedmerge.storage.chunk_store import Verification
 from fedmerge.storage.hedging import HedgeDelay
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, ObjectId, StoredObject
 from fedmerge.storage.replica_access import VERIFY_TIMEOUT_SECONDS, ReplicaAccess
 from fedmerge.storage.targets import Priority, TargetSelector
+from fedmerge.storage.verified_files import Verification
 from fedmerge.storage.writer import ChunkWriter, WriteGoal
 
 _COPY_PATH = "/internal/storage/copy"

@@ -10,7 +10,8 @@ from fedmerge.metadata.store import Delete, Put
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
-from fedmerge.rounds.records import Federation, NameReuse, Participation
+from fedmerge.rounds.member_roster import NameReuse
+from fedmerge.rounds.records import Federation, Participation
 from fedmerge.rounds.repository import Repository, Transaction
 
 _GENERATION = 0  # ``lifecycle.reuse_name`` follows a removal, so its generations are positive.

@@ -3,9 +3,7 @@
 import logging
 import shutil
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -15,9 +13,8 @@ from torch.optim import Optimizer
 
 from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError
-from fedmerge.formats.catalog import RowNames, match_class_names
+from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
@@ -26,68 +23,23 @@ from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.data.sharding import Sharding, validate_sharding
-from fedmerge.torch.member.base_monitor import BaseMonitor
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.dry_run import DryRun
 from fedmerge.torch.member.label_logits import LogitHook, RecipeLoss, add_logit_hook
+from fedmerge.torch.member.loop_checks import LoopInputCheck, LoopLossCheck
 from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.round_state import ActiveRound, CurrentRound, RoundSettings
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
-from fedmerge.torch.member.task_check import refuse_other_loss
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
-from fedmerge.torch.model.sharding import unshard_model
-from fedmerge.torch.model.state import adopt_tensor_names, get_parameters, unwrap_model
+from fedmerge.torch.model.state import adopt_tensor_names, unwrap_model
 
 logger = logging.getLogger("fedmerge")
-
-
-@dataclass(frozen=True)
-class RoundSettings:
-    """``is_continued`` tells that an earlier process began the round, so that a checkpoint may be loaded.
-
-    Rank 0 consults ``base_monitor`` after each step, and every rank raises its error. ``on_input_mismatch``
-    is called before the loop's inputs are refused.
-    """
-
-    importance: ImportanceKind
-    sample_directory: Path
-    is_continued: bool = False
-    base_monitor: BaseMonitor | None = None
-    on_input_mismatch: Callable[[], None] | None = None
-
-
-@dataclass(frozen=True)
-class CurrentRound:
-    """What a library around ``Member`` needs to know about the round in progress.
-
-    ``base_name`` identifies the starting point. Only a round that ``is_continued`` from an earlier process
-    can have a checkpoint at its start. ``mapping`` is None without a catalog.
-    """
-
-    spec: ModelSpec
-    mapping: ClassMapping | None
-    base_name: str
-    is_continued: bool
-    count_labels: Callable[[], Array]
-
-
-@dataclass
-class _Round:
-    start: StartingPoint
-    settings: RoundSettings
-    progress: ProgressTracker
-    dry_run: DryRun
-    check_first_step: Callable[[], None]
-    share_step: Callable[[], None]
-    rank_count: int
-    is_checked: bool = False
-    has_computed_loss: bool = False
-    logit_hook: LogitHook | None = None
 
 
 class LocalTraining:
@@ -133,12 +85,11 @@ class LocalTraining:
         self._model, self._ranks = model, ranks
         self._last_rank_count = ranks.size
         self._data: TrainingData
-        self._round: _Round | None = None
+        self._round: ActiveRound | None = None
         self._checkpoint: RoundProgress | None = None
         self._finished_progress: RoundProgress | None = None
         self._has_optimizer = False
-        self._initial_shapes = {name: item.shape for name, item in get_parameters(model).items()}
-        self._has_read_rows = False
+        self.loss_check = LoopLossCheck(model, self.source)
 
     @property
     def is_in_round(self) -> bool:
@@ -156,7 +107,7 @@ class LocalTraining:
         )
 
     def get_row_names(self) -> RowNames | None:
-        self._has_read_rows = True
+        self.loss_check.has_read_rows = True
         with unwrap_model(self._model, allow_sharded=True) as root:
             return get_recorded_classes(root)[0]
 
@@ -193,7 +144,7 @@ class LocalTraining:
             expected_scale = start.version.manifest.input_scale
             self._ranks.run_on_first_rank(partial(self._data.input_scale.check_scale, expected_scale))
         self.trainer.start_round(start, settings.importance)
-        current = _Round(
+        current = ActiveRound(
             start,
             settings,
             ProgressTracker(self.trainer, self._data, self._ranks, start, settings.is_continued),
@@ -254,7 +205,7 @@ class LocalTraining:
         if (current := self._round) is None:
             raise InvalidInputError("round_not_started", "Call start_round before adapt_logits.")
         if current.logit_hook is None and self.source.has_labels:
-            self._has_read_rows, mapping = True, self.trainer.map_classes(current.start.spec)
+            self.loss_check.has_read_rows, mapping = True, self.trainer.map_classes(current.start.spec)
             loss = RecipeLoss(self._compute_row_loss, mapping)
             current.logit_hook = add_logit_hook(self._model, current.start.spec, mapping, loss)
         return current.logit_hook
@@ -286,50 +237,31 @@ class LocalTraining:
         if self._ranks.size == 1:
             self._ranks.require_size(self._last_rank_count)
 
+    @property
+    def _input_check(self) -> LoopInputCheck:
+        on_input_mismatch = None if self._round is None else self._round.settings.on_input_mismatch
+        return LoopInputCheck(self._model, self._data, self._ranks, on_input_mismatch)
+
     def _add_batch(self, labels: Tensor) -> None:
         self.check_rank_count()
-        self._check_loop_inputs(labels)
+        self._input_check.check_inputs(labels)
         self._data.add_labels(labels)
-
-    def _check_loop_inputs(self, labels: Tensor | None = None) -> None:
-        self._run_input_check(partial(self._data.check_loop_inputs, labels))
-
-    def _check_loop_arguments(self) -> None:
-        """It runs the model, so it must not be called between a forward pass and its backward pass."""
-        check = self._data.argument_check
-
-        def refuse_differences() -> None:
-            if check is not None:
-                self._run_input_check(partial(check.refuse_differences, self._model))
-
-        if self._ranks.run_on_first_rank(lambda: check is not None and check.has_differences):
-            with unshard_model(self._model):
-                self._ranks.run_on_first_rank(refuse_differences)
-
-    def _run_input_check(self, check_inputs: Callable[[], None]) -> None:
-        try:
-            check_inputs()
-        except InvalidInputError:
-            if self._round is not None and (callback := self._round.settings.on_input_mismatch):
-                callback()
-            raise
 
     def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self.check_rank_count()
         if self._round is None or has_zero_rates(optimizer):
             return
-        self._check_loop_inputs()  # The loop may not call compute_loss.
+        self._input_check.check_inputs()  # The loop may not call compute_loss.
         if not self._round.is_checked:
             if not any((*args[1:], *kwargs.values())):  # A closure has not computed its loss yet.
-                self._check_label_order(self._round)
-                self._check_task(self._round)
+                self.loss_check.check_loss(self._round)
             self._round.check_first_step()
 
     def _check_first_step(self, _: StepRanks) -> None:
         assert self._round is not None
         self._check_checkpoint(self._round)
         self._round.dry_run.check_changed_model()
-        self._check_loop_arguments()
+        self._input_check.check_arguments()
         self._round.is_checked = True
 
     def _complete_step(self, *_: Any) -> None:
@@ -355,35 +287,6 @@ class LocalTraining:
             if self._ranks.rank in step_ranks.joined:
                 schedule.rate_sums, schedule.step_counts = progress[step_ranks.caller]
 
-    def may_assume_label_order(self, spec: ModelSpec) -> bool:
-        """Whether the classifier was built with one row per label, although logit i is not label i."""
-        names = self.source.class_names
-        if names is None or spec.class_names is None or self._has_read_rows:
-            return False
-        weight_name = spec.class_tensor_names[0]
-        shape = self._initial_shapes.get(weight_name)
-        has_row_per_label = shape is not None and spec.class_tensor_names.count_classes(
-            weight_name, shape
-        ) == len(names)
-        return has_row_per_label and spec.class_names[: len(names)] != match_class_names(
-            names, spec.class_names
-        )
-
-    def _check_label_order(self, current: _Round) -> None:
-        """Refuse a loop that takes its labels for row indices, which would train other classes' rows."""
-        if not current.has_computed_loss and self.may_assume_label_order(current.start.spec):
-            raise InvalidInputError(
-                "invalid_labels",
-                "The logits follow the catalog and not class_names, but this step did not use compute_loss. "
-                "Call it, or give your own loss logits[:, member.label_rows].",
-            )
-
-    def _check_task(self, current: _Round) -> None:
-        source = self.source
-        is_declared = current.has_computed_loss or source.class_names or source.class_counts is not None
-        if source.has_labels and source.check_inputs and not is_declared:
-            refuse_other_loss(self._model, current.start.spec)
-
     def _get_progress(self) -> RoundProgress | None:
         if self._checkpoint is not None or self._round is None:
             return self._checkpoint or self._finished_progress
@@ -396,7 +299,7 @@ class LocalTraining:
             self._round.is_checked = False
             self._round.progress.restore_progress(progress)
 
-    def _check_checkpoint(self, current: _Round) -> None:
+    def _check_checkpoint(self, current: ActiveRound) -> None:
         current.progress.check_checkpoint(self._checkpoint)
         self._checkpoint = None
 
@@ -408,8 +311,8 @@ class LocalTraining:
         if (current := self._round) is None:
             return None
         answer_step_calls(self._ranks)
-        self._ranks.run_on_all_ranks(self._check_loop_inputs)
-        self._check_loop_arguments()  # The loop may have a closure, or no attached optimizer.
+        self._ranks.run_on_all_ranks(self._input_check.check_inputs)
+        self._input_check.check_arguments()  # The loop may have a closure, or no attached optimizer.
         if not current.is_checked:
             if self._has_optimizer and current.has_computed_loss and self._checkpoint is None:
                 logger.warning(
