@@ -13,7 +13,7 @@ from benchmarks.quality.report import Report
 from benchmarks.quality.runs import METHODS
 from benchmarks.quality.tasks import TASKS
 
-CPU_TASKS = [name for name in TASKS if name != "fine-grained-resnet-50"]
+CPU_TASKS = [name for name in TASKS if name not in ("fine-grained-resnet-50", "product-images-resnet-18")]
 
 
 def parse_assignment(text):

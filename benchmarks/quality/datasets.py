@@ -35,12 +35,16 @@ class Samples:
 
 @dataclass(frozen=True)
 class FederatedData:
-    """``pooled`` holds all members' samples, if their inputs are generated and cannot be concatenated."""
+    """``pooled`` holds all members' samples, if their inputs are generated and cannot be concatenated.
+
+    ``member_tests``, if not empty, has new samples from each member's own classes and camera.
+    """
 
     members: list[Samples]
     test: Samples
     class_count: int
     pooled: Samples | None = None
+    member_tests: tuple[Samples, ...] = ()
 
     @cached_property
     def class_counts(self):
@@ -50,7 +54,23 @@ class FederatedData:
     def move_to_device(self, device):
         members = [member.move_to_device(device) for member in self.members]
         pooled = self.pooled and self.pooled.move_to_device(device)
-        return FederatedData(members, self.test.move_to_device(device), self.class_count, pooled)
+        member_tests = tuple(samples.move_to_device(device) for samples in self.member_tests)
+        return FederatedData(
+            members, self.test.move_to_device(device), self.class_count, pooled, member_tests
+        )
+
+    def convert_to_tensors(self, training_dtype=torch.float32):
+        """Return the argument of ``from_tensors``, which ``torch.load`` can read."""
+        return (
+            [(samples.inputs.to(training_dtype), samples.labels) for samples in self.members],
+            [(samples.inputs, samples.labels) for samples in (self.test, *self.member_tests)],
+            self.class_count,
+        )
+
+    @classmethod
+    def from_tensors(cls, tensors):
+        members, (test, *member_tests) = ([Samples(*pair) for pair in pairs] for pairs in tensors[:2])
+        return cls(members, test, tensors[2], member_tests=tuple(member_tests))
 
     def pool_members(self):
         return self.pooled or Samples(

@@ -4,9 +4,11 @@ It has the techniques of the product's refitted classifier. The statistics are t
 with their next update, without noise or compression.
 """
 
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import torch
+from torch.nn import functional
 
 from benchmarks.quality import training
 
@@ -129,7 +131,7 @@ def blend_rows(means, trained_rows):
     second = torch.cdist(means[first], means).topk(2, largest=False).indices[:, 1]
     mean_differences, differences = means[first] - means[second], trained_rows[first] - trained_rows[second]
     ratio = torch.cosine_similarity(mean_differences.flatten(), differences.flatten(), dim=0).clamp(min=0)
-    rows, directions = trained_rows - trained_rows.mean(dim=0), torch.nn.functional.normalize(means)
+    rows, directions = trained_rows - trained_rows.mean(dim=0), functional.normalize(means)
     rows = rows - (rows * directions).sum(dim=1, keepdim=True) * directions
     return means + TRAINED_WEIGHT * ratio**3 * mean_differences.norm() / (differences.norm() + 1e-30) * rows
 
@@ -154,12 +156,18 @@ def compute_discriminant(members, trained_weight):
 
 
 @torch.no_grad()
-def load_discriminant(model, members):
-    """Replace the last linear layer of ``model`` in place, unless the statistics are not finite."""
-    if all(member.scatter.isfinite().all() for member in members):
-        weight, bias = compute_discriminant(members, get_classifier(model).weight)
-        get_classifier(model).load_state_dict({"weight": weight, "bias": bias})
+def use_discriminant(model, members):
+    """Return a context in which a discriminant replaces the last linear layer, if the statistics are finite.
+
+    It need not have the form of that layer, which favors a model with a cosine head.
+    """
+    if not all(member.scatter.isfinite().all() for member in members):
+        return nullcontext()
+    classifier = get_classifier(model)
+    weight, bias = compute_discriminant(members, classifier.weight)
+    return classifier.register_forward_hook(lambda _, inputs, __: functional.linear(inputs[0], weight, bias))
 
 
-def refit_classifier(model, data, use_bfloat16=True):
-    load_discriminant(model, [measure_statistics(model, samples, use_bfloat16) for samples in data.members])
+def use_refitted_classifier(model, data, use_bfloat16=True):
+    members = [measure_statistics(model, samples, use_bfloat16) for samples in data.members]
+    return use_discriminant(model, members)

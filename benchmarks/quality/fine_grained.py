@@ -8,11 +8,13 @@ import numpy as np
 import torch
 from torch.nn import functional
 
+from benchmarks.quality.cameras import draw_camera
 from benchmarks.quality.datasets import FederatedData, Samples
 
 IMAGE_SIZE = 56
 TEMPLATE_SIZE = 96
 VARIANTS_PER_BRAND = 10
+MEMBER_TEST_COUNT = 1000
 PIXEL_MEAN, PIXEL_DEVIATION = 0.45, 0.225
 
 
@@ -53,7 +55,7 @@ def scale_saturation(images, factors):
     return gray + factors * (images - gray)
 
 
-def render_photographs(generator, templates, labels, lighting, image_size, pose_scale):
+def render_photographs(generator, templates, labels, lighting, image_size, pose_scale, camera=None):
     """Return normalized images (count, 3, size, size). ``lighting`` has RGB gains, gamma and saturation.
 
     A photograph has a perspective, two neighboring products, a price tag, a shadow, glare, blur and noise.
@@ -76,6 +78,9 @@ def render_photographs(generator, templates, labels, lighting, image_size, pose_
     tight_crop = torch.stack(torch.broadcast_tensors(0.55 * x, 0.75 * y + 0.1), dim=-1)
     center_grid = torch.lerp(tight_crop, center_grid, pose_scale)
     background = draw_uniform(0, 1, (3, 6, 6)) * draw_uniform(0.2, 0.8)
+    if camera:
+        center_grid = camera.warp_grid(center_grid)
+        background = camera.background * draw_uniform(0.8, 1.2)
     images = functional.interpolate(background, image_size, mode="bilinear")
     for side in (-1, 1, 0):
         classes = generator.integers(len(templates), size=count) if side else labels
@@ -90,6 +95,8 @@ def render_photographs(generator, templates, labels, lighting, image_size, pose_
     images += draw_uniform(0, 0.5) * torch.exp(-squared_distances / draw_uniform(0.02, 0.25))
     blurred = functional.avg_pool2d(images, 3, stride=1, padding=1, count_include_pad=False)
     images += draw_uniform(0, 1) * (blurred - images)
+    if camera:
+        images = camera.apply_optics(images)
     gains, gamma, saturation = torch.from_numpy(lighting).float()[..., None, None].split([3, 1, 1], dim=1)
     images = (scale_saturation(images, saturation) * gains * draw_uniform(0.8, 1.2)).clamp(0, 1) ** gamma
     images += draw_uniform(0.01, 0.06) * torch.from_numpy(generator.standard_normal(images.shape, np.float32))
@@ -105,11 +112,14 @@ def create_fine_grained_data(
     exclusive_count=0,
     image_size=IMAGE_SIZE,
     pose_scale=1.0,
+    has_cameras=False,
+    member_test_count=0,
 ):
     """Class sizes span a factor of 50, and each class is divided among the members by Dirichlet(0.1).
 
     Each member is also the only owner of ``exclusive_count`` classes of the mean size. The test set has
-    ``test_count`` images per class, each under the lighting of a random member.
+    ``test_count`` images per class, each under the lighting of a random member. With ``has_cameras``, a
+    member also has its own ``Camera``.
     """
     generator = np.random.default_rng(seed)
     templates = create_templates(generator, class_count)
@@ -131,13 +141,24 @@ def create_fine_grained_data(
     for index, label in enumerate(generator.permutation(class_count)[: exclusive_count * member_count]):
         counts[label] = (np.arange(member_count) == index % member_count) * (sample_count // class_count)
 
+    cameras = [draw_camera(generator) for _ in range(member_count * has_cameras)]
+
     def render_samples(labels, owners):
-        chunks = [slice(start, start + 128) for start in range(0, len(labels), 128)]
-        images = [
-            render_photographs(generator, templates, labels[c], lighting[owners[c]], image_size, pose_scale)
-            for c in chunks
-        ]
-        return Samples(torch.cat(images), torch.from_numpy(labels))
+        images = torch.empty(len(labels), 3, image_size, image_size)
+        groups = [(camera, np.flatnonzero(owners == index)) for index, camera in enumerate(cameras)]
+        for camera, indices in groups or [(None, np.arange(len(labels)))]:
+            for start in range(0, len(indices), 128):
+                chunk = indices[start : start + 128]
+                images[chunk] = render_photographs(
+                    generator,
+                    templates,
+                    labels[chunk],
+                    lighting[owners[chunk]],
+                    image_size,
+                    pose_scale,
+                    camera,
+                )
+        return Samples(images, torch.from_numpy(labels))
 
     classes = np.arange(class_count)
     members = [
@@ -145,7 +166,14 @@ def create_fine_grained_data(
         for index, member_counts in enumerate(counts.T)
     ]
     test_owners = generator.integers(member_count, size=class_count * test_count)
-    return FederatedData(members, render_samples(classes.repeat(test_count), test_owners), class_count)
+    test = render_samples(classes.repeat(test_count), test_owners)
+    member_tests = tuple(
+        render_samples(
+            generator.choice(samples.labels.numpy(), member_test_count), np.full(member_test_count, index)
+        )
+        for index, samples in enumerate(members if member_test_count else ())
+    )
+    return FederatedData(members, test, class_count, member_tests=member_tests)
 
 
 def augment_photographs(images):

@@ -33,7 +33,9 @@ def average_by_class(values, data):
 
 
 def compute_own_accuracy(model, data, member_index, log_prior=0.0):
-    """Return the accuracy on the test set, weighted by the member's class distribution."""
+    """Return the accuracy on the member's own test set, or else on the common one with its class weights."""
+    if data.member_tests:
+        return float(classify_samples(model, data.member_tests[member_index], log_prior)[0].mean())
     counts = data.class_counts[member_index]
     accuracies = average_by_class(classify_samples(model, data.test, log_prior)[0], data)
     return float((accuracies * counts).sum() / counts.sum())

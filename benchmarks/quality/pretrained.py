@@ -84,8 +84,8 @@ class PretrainedResNet(nn.Module):
         return self.classifier(features.mean(dim=(2, 3)))
 
 
-def create_resnet18(class_count):
-    return PretrainedResNet(class_count, "timm/resnet18.a1_in1k", (2, 2, 2))
+def create_resnet18(class_count, block_counts=(2, 2, 2)):
+    return PretrainedResNet(class_count, "timm/resnet18.a1_in1k", block_counts)
 
 
 def create_resnet50(class_count, block_counts=(3, 4)):

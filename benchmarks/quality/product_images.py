@@ -1,34 +1,43 @@
 """A quarter of a million small photographs of 1,000 look-alike products, and a small pretrained CNN."""
 
+import torch
 from torch import nn
 
 from benchmarks.quality import fine_grained, training
 from benchmarks.quality.artifacts import load_or_compute
-from benchmarks.quality.datasets import FederatedData, Samples
+from benchmarks.quality.datasets import FederatedData
 from benchmarks.quality.models import create_convolution_block
 
-CLASS_COUNT, IMAGE_SIZE = 1000, 32
+CLASS_COUNT, IMAGE_SIZE, POSE_SCALE = 1000, 32, 0.5
 PRETRAINING_SEED = 99
 
 
-def render_catalog(seed, sample_count):
-    return fine_grained.create_fine_grained_data(
-        seed, CLASS_COUNT, 10, sample_count, test_count=10, image_size=IMAGE_SIZE, pose_scale=0.5
-    )
-
-
-def render_product_images(seed):
+def render_product_images(seed, class_count, member_count, sample_count, image_size, has_cameras):
     """Training images are stored in bfloat16, to which the first convolution rounds them anyway."""
-    data = render_catalog(seed, 250_000)
-    return [
-        *((samples.inputs.bfloat16(), samples.labels) for samples in data.members),
-        (data.test.inputs, data.test.labels),
-    ]
+    data = fine_grained.create_fine_grained_data(
+        seed,
+        class_count,
+        member_count,
+        sample_count,
+        test_count=10_000 // class_count,
+        image_size=image_size,
+        pose_scale=POSE_SCALE,
+        has_cameras=has_cameras,
+        member_test_count=fine_grained.MEMBER_TEST_COUNT,
+    )
+    return data.convert_to_tensors(torch.bfloat16)
 
 
-def create_data(seed):
-    *members, test = (Samples(*tensors) for tensors in load_or_compute(render_product_images, seed))
-    return FederatedData(members, test, CLASS_COUNT)
+def create_data(
+    seed,
+    class_count=CLASS_COUNT,
+    member_count=10,
+    sample_count=250_000,
+    image_size=IMAGE_SIZE,
+    has_cameras=False,
+):
+    options = class_count, member_count, sample_count, image_size, has_cameras
+    return FederatedData.from_tensors(load_or_compute(render_product_images, seed, *options))
 
 
 class ConvolutionalNetwork(nn.Module):
@@ -46,7 +55,9 @@ class ConvolutionalNetwork(nn.Module):
 
 
 def pretrain_on_other_catalog():
-    samples = render_catalog(PRETRAINING_SEED, 50_000).pool_members()
+    samples = fine_grained.create_fine_grained_data(
+        PRETRAINING_SEED, CLASS_COUNT, 10, 50_000, test_count=10, image_size=IMAGE_SIZE, pose_scale=POSE_SCALE
+    ).pool_members()
     return training.pretrain_backbone(
         ConvolutionalNetwork(CLASS_COUNT), samples, step_count=1500, batch_size=128
     )

@@ -22,6 +22,7 @@ ROWS = {
     "fedmerge x3": ("fedmerge", settings.HIGH_RATE_FACTOR, deployment.select_fedmerge_models),
     "scaffold x3": ("scaffold", settings.HIGH_RATE_FACTOR, deployment.select_peer_models),
     "fedavg": ("fedavg", 1, list),
+    "alone": ("alone", 1, list),
     "fedmerge-cross-entropy": ("fedmerge-cross-entropy", 1, deployment.select_fedmerge_models),
 }
 

@@ -46,6 +46,12 @@ SETTINGS = {
         use_adamw(0.002, **(RICH_DATA_PEER | {"margin": 0.0})),
         use_adamw(0.002),
     ),
+    "product-images-vit": (
+        use_adamw(0.0001),
+        use_adamw(0.0001, **(RICH_DATA_PEER | {"margin": 0.0})),
+        use_adamw(0.0001),
+    ),
+    "product-images-resnet-18": (use_adamw(0.002), use_adamw(0.002, **RICH_DATA_PEER), use_adamw(0.002)),
     "fine-grained-resnet": (
         use_adamw(0.002),
         use_sgd(0.1, round_momentum=0.8, **MARGIN_LOSS),
@@ -71,7 +77,11 @@ SETTINGS = {
 TASK_SOURCES = {
     "catalog-60": "catalog",
     "catalog-hard-absent": "catalog-hard",
+    "product-images-cameras": "product-images",
     "small-images-cnn": "product-images",
+    "small-images-cosine": "product-images",
+    "small-images-60": "product-images",
+    "small-images-long": "product-images",
     "fine-grained-resnet-50": "fine-grained-resnet",
     "absent-members": "fine-grained-resnet",
     "late-members": "fine-grained-resnet",

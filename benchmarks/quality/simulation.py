@@ -22,6 +22,11 @@ def list_participants(task, data, seed, round_index):
     return base_numbers
 
 
+def score_with_own_prior(run, model, data, member_index):
+    log_prior = metrics.compute_log_prior(data.class_counts[member_index], run.prior_offset)
+    return metrics.compute_own_accuracy(model, data, member_index, log_prior)
+
+
 class Federation:
     """Iterating executes ``run.round_count`` rounds, and yields the metrics of each."""
 
@@ -58,6 +63,12 @@ class Federation:
         version = self.publish_version(round_index + 1, updates)
         if version.refitted_state:
             details["refitted"] = self.compute_metrics(version.refitted_state)
+        if round_index + 1 == REFERENCE_ROUND_COUNT:
+            self.model.load_state_dict(version.state)
+            details["own_accuracies"] = [
+                score_with_own_prior(self.run, self.model, self.data, index)
+                for index in range(len(self.members))
+            ]
         details["exact"] = self.compute_exact_metrics(version.state, round_index + 1)
         return self.compute_metrics(version.state) | details | version.details
 
@@ -87,8 +98,8 @@ class Federation:
             self.statistics[index] = discriminant.measure_statistics(
                 self.model, self.data.members[index], self.task.use_bfloat16
             )
-        discriminant.load_discriminant(self.model, list(self.statistics.values()))
-        return metrics.compute_metrics(self.model, self.data)
+        with discriminant.use_discriminant(self.model, list(self.statistics.values())):
+            return metrics.compute_metrics(self.model, self.data)
 
     def compute_accuracy(self, state):
         self.model.load_state_dict(state)
@@ -108,8 +119,9 @@ def train_pooled(run, task, data):
     step_count = sum(training.get_step_count(task, samples) for samples in data.members)
     model = train_reference(run, task, data, data.pool_members(), step_count)
     trained_metrics = metrics.compute_metrics(model, data)
-    discriminant.refit_classifier(model, data, task.use_bfloat16)
-    yield trained_metrics | {"exact": metrics.compute_metrics(model, data)}
+    with discriminant.use_refitted_classifier(model, data, task.use_bfloat16):
+        exact_metrics = metrics.compute_metrics(model, data)
+    yield trained_metrics | {"exact": exact_metrics}
 
 
 def train_alone(run, task, data):
@@ -117,6 +129,5 @@ def train_alone(run, task, data):
     accuracies = []
     for index, samples in enumerate(data.members):
         model = train_reference(run, task, data, samples, training.get_step_count(task, samples))
-        log_prior = metrics.compute_log_prior(data.class_counts[index], run.prior_offset)
-        accuracies.append(metrics.compute_own_accuracy(model, data, index, log_prior))
+        accuracies.append(score_with_own_prior(run, model, data, index))
     yield {"accuracy": float(np.mean(accuracies)), "own_accuracies": accuracies}

@@ -2,27 +2,35 @@
 
 import torch
 from torch import nn
+from torch.nn import functional
 
 from benchmarks.quality import fine_grained, training
 from benchmarks.quality.artifacts import load_or_compute
-from benchmarks.quality.datasets import FederatedData, Samples
+from benchmarks.quality.datasets import FederatedData
 from benchmarks.quality.models import create_convolution_block
 from benchmarks.quality.pretrained import TransformerBlock
 from benchmarks.quality.product_images import PRETRAINING_SEED
 
 CLASS_COUNT, MEMBER_COUNT, IMAGE_SIZE, POSE_SCALE = 300, 10, 20, 0.35
+COSINE_SCALE = 30.0
 
 
-def render_small_images(seed, sample_count):
+def render_small_images(seed, sample_count, member_count):
     data = fine_grained.create_fine_grained_data(
-        seed, CLASS_COUNT, MEMBER_COUNT, sample_count, 30, image_size=IMAGE_SIZE, pose_scale=POSE_SCALE
+        seed,
+        CLASS_COUNT,
+        member_count,
+        sample_count,
+        30,
+        image_size=IMAGE_SIZE,
+        pose_scale=POSE_SCALE,
+        member_test_count=fine_grained.MEMBER_TEST_COUNT,
     )
-    return [(samples.inputs, samples.labels) for samples in (*data.members, data.test)]
+    return data.convert_to_tensors()
 
 
-def create_data(seed, sample_count=60_000):
-    *members, test = (Samples(*pair) for pair in load_or_compute(render_small_images, seed, sample_count))
-    return FederatedData(members, test, CLASS_COUNT)
+def create_data(seed, sample_count=60_000, member_count=MEMBER_COUNT):
+    return FederatedData.from_tensors(load_or_compute(render_small_images, seed, sample_count, member_count))
 
 
 class SmallCnn(nn.Module):
@@ -37,6 +45,22 @@ class SmallCnn(nn.Module):
 
     def forward(self, inputs):
         return self.classifier(self.layers(inputs))
+
+
+class CosineClassifier(nn.Linear):
+    """For features of norm 1."""
+
+    def forward(self, features):
+        return COSINE_SCALE * functional.linear(features, functional.normalize(self.weight))
+
+
+class SmallCosineCnn(SmallCnn):
+    def __init__(self, class_count):
+        super().__init__(class_count)
+        self.classifier = CosineClassifier(64, class_count, bias=False)
+
+    def forward(self, inputs):
+        return self.classifier(functional.normalize(self.layers(inputs)))
 
 
 class SmallVit(nn.Module):

@@ -32,6 +32,21 @@ def compute_exclusive_gap(report, task):
     return pooled[0] - fedmerge[3]
 
 
+def compute_gaining_member_share(report, task):
+    """Return the percentage of members for which version 4 beats their own model on their own data."""
+    return compute_mean_percent(
+        [
+            merged > alone
+            for seed, (metrics,) in report.results[task, "alone"].items()
+            for merged, alone in zip(
+                report.results[task, "fedmerge"][seed][3]["own_accuracies"],
+                metrics["own_accuracies"],
+                strict=True,
+            )
+        ]
+    )
+
+
 def compute_largest_calibration_error(report, task):
     return (
         max(
@@ -111,6 +126,7 @@ TARGETS = {
     "Largest fall on any seed (at most 1)": compute_largest_fall,
     "That fall at three times the rate": partial(compute_largest_fall, suffix=" x3"),
     "Exclusive classes behind pooled after exchange 4 (at most 5)": compute_exclusive_gap,
+    "Percent of members that beat their stand-alone model (at least 95)": compute_gaining_member_share,
     "Largest calibration error from exchange 2 on (at most 0.05)": compute_largest_calibration_error,
     "A version's smallest lead over its base (at least -1)": compute_lead_over_base,
     "Its smallest lead over the plain mean of its inputs (at least -1)": compute_lead_over_mean,

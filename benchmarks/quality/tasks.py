@@ -93,6 +93,15 @@ SMALL_CATALOG = create_catalog_task(300, class_count=1000, member_count=8)
 HARD_CATALOG = create_catalog_task(
     500, has_batch_norm=True, frequency=0.16, class_count=1000, member_count=12
 )
+PRODUCT_IMAGES = Task(
+    product_images.create_data,
+    product_images.create_model,
+    64,
+    step_count=1000,
+    augment_inputs=jitter_colors,
+    warm_up_share=0.03,
+)
+SMALL_IMAGES_CNN = create_small_image_task(small_images.SmallCnn, 1000)
 TASKS = {
     "catalog": create_catalog_task(1000),
     "catalog-60": create_catalog_task(600, member_count=60),
@@ -100,15 +109,40 @@ TASKS = {
     "catalog-hard-absent": replace(HARD_CATALOG, absent_share=0.25),
     "catalog-small": SMALL_CATALOG,
     "catalog-small-long": replace(SMALL_CATALOG, step_count=3000),
-    "product-images": Task(
-        product_images.create_data,
-        product_images.create_model,
-        64,
-        step_count=1000,
-        augment_inputs=jitter_colors,
-        warm_up_share=0.03,
+    "product-images": PRODUCT_IMAGES,
+    "product-images-cameras": replace(
+        PRODUCT_IMAGES,
+        create_data=partial(
+            product_images.create_data, class_count=300, sample_count=75_000, has_cameras=True
+        ),
+        step_count=300,
     ),
-    "small-images-cnn": create_small_image_task(small_images.SmallCnn, 1000),
+    "product-images-vit": replace(
+        PRODUCT_IMAGES,
+        create_data=partial(product_images.create_data, class_count=200, sample_count=40_000, image_size=56),
+        create_model=pretrained.PretrainedViT,
+        batch_size=32,
+        step_count=125,
+        classifier_rate_factor=10.0,
+    ),
+    "product-images-resnet-18": replace(  # The whole network, which needs a GPU.
+        PRODUCT_IMAGES,
+        create_data=partial(
+            product_images.create_data, class_count=3000, sample_count=200_000, image_size=56
+        ),
+        create_model=partial(pretrained.create_resnet18, block_counts=(2, 2, 2, 2)),
+        batch_size=256,
+        step_count=300,
+        classifier_rate_factor=3.0,
+    ),
+    "small-images-cnn": SMALL_IMAGES_CNN,
+    "small-images-cosine": create_small_image_task(small_images.SmallCosineCnn, 1000),
+    "small-images-60": replace(
+        SMALL_IMAGES_CNN,
+        create_data=partial(small_images.create_data, sample_count=180_000, member_count=60),
+        step_count=150,
+    ),
+    "small-images-long": replace(SMALL_IMAGES_CNN, step_count=1200),
     "small-images-vit": create_small_image_task(small_images.SmallVit, 2000),
     "fine-grained-resnet": FINE_GRAINED_RESNET,
     "fine-grained-resnet-50": replace(  # The whole network, which needs a GPU.

@@ -35,7 +35,9 @@ def parse_options(text):
 @torch.no_grad()
 def fit_classifier(model, data):
     """Load the exact discriminant. Return the logit scale that calibrates rows of the product's length."""
-    discriminant.refit_classifier(model, data, False)
+    members = [discriminant.measure_statistics(model, samples, False) for samples in data.members]
+    weight, bias = discriminant.compute_discriminant(members, model.classifier.weight)
+    model.classifier.load_state_dict({"weight": weight, "bias": bias})
     picks = [(samples, torch.randperm(len(samples))[:200]) for samples in data.members]
     inputs, labels = torch.cat([s.inputs[i] for s, i in picks]), torch.cat([s.labels[i] for s, i in picks])
     features, logits = variants.run_model(model.eval(), inputs.float())

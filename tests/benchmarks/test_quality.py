@@ -3,11 +3,13 @@ import linecache
 from dataclasses import replace
 from functools import partial
 
+import numpy as np
 import pytest
 import torch
 
 from benchmarks.quality import (
     baselines,
+    cameras,
     catalog,
     datasets,
     discriminant,
@@ -15,6 +17,7 @@ from benchmarks.quality import (
     models,
     settings,
     simulation,
+    small_images,
     training,
 )
 from benchmarks.quality.cache import ResultCache, store_result
@@ -231,3 +234,35 @@ def test_report_gives_the_peer_its_refitted_classifier_one_exchange_late(tmp_pat
     assert "| Gap ratio after exchange 4 (at most 0.5) | 0.25 |" in report.format_markdown()
     report.save_plot(tmp_path / "accuracy.png")
     assert (tmp_path / "accuracy.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_members_own_test_images_show_their_classes_through_their_camera():
+    create_data = partial(fine_grained.create_fine_grained_data, 0, 20, 4, 400, 1, image_size=16)
+    data = create_data(has_cameras=True, member_test_count=50)
+    assert torch.equal(data.class_counts, create_data().class_counts)
+    for counts, samples in zip(data.class_counts, data.member_tests, strict=True):
+        assert (counts[samples.labels] > 0).all()
+    mean_images = [
+        torch.stack([samples.inputs.mean(dim=0).flatten() for samples in sample_sets])
+        for sample_sets in (data.members, data.member_tests)
+    ]
+    assert torch.cdist(*mean_images).argmin(dim=1).tolist() == [0, 1, 2, 3]
+
+
+def test_cameras_blur_and_tilt_but_keep_the_brightness():
+    camera = cameras.draw_camera(np.random.default_rng(0))
+    images = torch.rand(8, 3, 32, 32)
+    blurred = camera.apply_optics(images)
+    assert blurred.std() < 0.7 * images.std()
+    assert blurred.mean().item() == pytest.approx(images.mean().item(), abs=0.01)
+    center, corner = camera.warp_grid(torch.tensor([[0.0, 0.0], [0.5, 0.5]]))
+    assert center.tolist() == [0, 0] and 0.01 < torch.dist(corner, torch.tensor([0.5, 0.5])) < 0.5
+
+
+def test_discriminant_replaces_a_cosine_head_only_inside_its_context():
+    model, labels = small_images.CosineClassifier(8, 4, bias=False), torch.arange(4).repeat(20)
+    samples = datasets.Samples(torch.eye(8)[labels] + 0.05 * torch.randn(80, 8), labels)
+    logits = model(samples.inputs)
+    with discriminant.use_refitted_classifier(model, datasets.FederatedData([samples], samples, 4), False):
+        assert torch.equal(model(samples.inputs).argmax(dim=1), labels)
+    assert torch.equal(model(samples.inputs), logits)
