@@ -13,8 +13,8 @@ _RELATIVE_SHIFT_DEVIATION = 2.0
 """The prior standard deviation of the shift, relative to that of the means. The scale's is 1."""
 
 
-def fit_boundaries(means: Array, rows: Array, biases: Array, classes: Array) -> None:
-    """Shift and scale ``means`` (C, D) in place, so that the boundaries of ``classes`` lie halfway.
+def fit_boundaries(means: Array, rows: Array, biases: Array, classes: Array) -> tuple[Array, Array, Array]:
+    """Return c, s and t with which the boundaries of ``classes`` lie halfway for z + s (z - c) + t.
 
     The whitened, float32 ``rows`` (C, D) and the ``biases`` (C,) give the logits. For a discriminant,
     bias + r · (z + z̄) / 2 is the same for every class, where r is its centred row, z its mean and z̄ the mean
@@ -34,7 +34,7 @@ def fit_boundaries(means: Array, rows: Array, biases: Array, classes: Array) -> 
     if solution[-1] < 0:
         design[:, -1] = 0
         solution = _solve_ridge_regression(design, targets)
-    means += solution[-1] * (means - center) + np.float32(shift_deviation) * solution[:-1]
+    return center, solution[-1:], np.float32(shift_deviation) * solution[:-1]
 
 
 def _solve_ridge_regression(design: Array, targets: Array) -> Array:

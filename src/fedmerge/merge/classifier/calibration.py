@@ -9,6 +9,7 @@ from fedmerge.formats.update_schema import LOGIT_SCALES, OVERCONFIDENCE_KEY
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.subset import SharedValues
 from fedmerge.merge.graph import MergePlan
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.shares import get_size_class
@@ -19,7 +20,11 @@ _SATURATED_SEPARATION = 5.77
 
 
 def measure_calibration(
-    inputs: AlignedInputs, pairs: NeighborPairs, base_weight: Array, parameters: ClassifierParameters
+    inputs: AlignedInputs,
+    pairs: NeighborPairs,
+    base_weight: Array,
+    shared: SharedValues,
+    parameters: ClassifierParameters,
 ) -> Callable[..., float]:
     """Return a function from a classifier's ``Margin.separation`` to its calibrated ``Margin.deviation``.
 
@@ -32,8 +37,8 @@ def measure_calibration(
     then not optimistic, so the deviation grows by ``measured_scale`` times its gain.
     """
     base = pairs.measure_margin(base_weight)
-    deviation = _find_calibrated_scale(inputs) * base.deviation
-    fraction = compute_sample_fraction(inputs.plan, base_weight.size)
+    deviation = shared.get_float(lambda: _find_calibrated_scale(inputs)) * base.deviation
+    fraction = compute_sample_fraction(inputs.plan, inputs.plan.spec.class_count * base_weight.shape[1])
 
     def choose_deviation(separation: float, is_measured: bool = False) -> float:
         ratio = min(base.separation / separation, 1) if deviation and separation else 0.0

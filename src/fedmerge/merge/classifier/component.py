@@ -8,10 +8,13 @@ from fedmerge.merge.classifier.layer import (
     fit_first_classifier,
     group_statistics,
     merge_classifier,
+    pool_statistics,
+    read_catalog_rows,
 )
 from fedmerge.merge.classifier.measurement import read_measured_inputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.plain_mean import assemble_mean, list_mean_parts
+from fedmerge.merge.classifier.subset import ClassSubset
 from fedmerge.merge.classifier.term import FittedClassifier
 from fedmerge.merge.classifier.trained_rows import list_row_parts
 from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
@@ -39,7 +42,12 @@ def create_classifier_term(
     if not (groups := group_statistics(inputs, layer, parameters)):
         return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
     if inputs.plan.has_base:
-        tensors, refitted, classes = merge_classifier(inputs, layer, groups, parameters)
+        subset, rows = (
+            ClassSubset.from_catalog(inputs.plan.spec.class_count),
+            read_catalog_rows(inputs, layer),
+        )
+        pooled = pool_statistics(inputs, layer, groups, subset.output_count, subset.shared, parameters)
+        tensors, refitted, classes = merge_classifier(inputs, layer, pooled, rows, subset, parameters)
     elif len(measured := read_measured_inputs(inputs, groups[0])) == len(groups[0]):
         weight, refitted = assemble_mean(inputs, layer)[str(layer.weight)], {}
         tensors, classes = fit_first_classifier(inputs, layer, measured, weight, parameters)

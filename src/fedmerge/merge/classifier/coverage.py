@@ -16,7 +16,7 @@ from fedmerge.formats.update_schema import (
 )
 from fedmerge.merge.classifier.estimation import find_encoded_classes
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.subset import sample_evenly
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 
 _FULL_STEP_COVERAGE = 0.8

@@ -8,7 +8,6 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import sample_evenly
 from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks, transform_rows
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
@@ -33,19 +32,21 @@ def compute_discriminant(
     neighbours, so the bias adds a part of the mean's squared error. ``choose_deviation`` sets the scale: it
     maps the separation of the result's ``Margin`` to its deviation.
     """
-    means = classes.means
+    means, measured, shared = classes.means, classes.measured_classes, classes.subset.shared
     squared_norms = compute_squared_norms(means)
     rows = means if trained_weight is None else _blend_rows(classes, pairs, trained_weight, squared_norms)
     weight = np.empty_like(means) if rows is means else rows
     map_class_blocks(lambda block: classes.whitening.restore_weight(rows[block]), rows.shape, weight)
     bias = parameters.uncertainty_bias * np.minimum(classes.errors, squared_norms)
     # A class that was never described lies at the origin, and would take the samples between all others.
-    bias -= np.maximum(squared_norms, squared_norms[classes.measured_classes].min()) / 2
+    min_norms = np.full(len(means), shared.get_float(lambda: squared_norms[measured].min()))
+    min_norms[measured] = 0
+    bias -= np.maximum(squared_norms, min_norms) / 2
     bias -= multiply_vector(weight, classes.center)
     margin = pairs.measure_margin(weight)
     scale = choose_deviation(margin.separation) / (margin.deviation or 1.0)
     transform_rows(lambda block: block * np.float32(scale), weight)
-    return weight, scale * (bias - sum_floats(bias) / len(bias))
+    return weight, scale * (bias - shared.get_float(lambda: sum_floats(bias) / len(bias)))
 
 
 def _blend_rows(
@@ -64,9 +65,16 @@ def _blend_rows(
     ratio = trained.separation / best.separation
     fraction = min(ratio * ratio, 1)
     rows = classes.whitening.whiten_weight(trained_weight)
-    measured = classes.measured_classes
-    sums = map_row_blocks(lambda block: sum_rows(rows[measured[block]]), (measured.size, rows.shape[1]))
-    mean_row = (sum_rows(np.array(sums)) / measured.size).astype(np.float32)
+    measured, shared = (
+        classes.subset.select_sample(classes.measured_classes, len(rows)),
+        classes.subset.shared,
+    )
+
+    def compute_mean_row() -> Array:
+        sums = map_row_blocks(lambda block: sum_rows(rows[measured[block]]), (measured.size, rows.shape[1]))
+        return (sum_rows(np.array(sums)) / measured.size).astype(np.float32)
+
+    mean_row = shared.get_array(compute_mean_row)
 
     def project_rows(block: slice) -> None:
         rows[block] -= mean_row
@@ -75,7 +83,7 @@ def _blend_rows(
 
     map_row_blocks(project_rows, rows.shape)
     squared_changes = np.maximum(compute_squared_norms(rows), _TINY)
-    factors = np.minimum(np.median(squared_changes[measured]) / squared_changes, 1)
+    factors = np.minimum(shared.get_float(lambda: np.median(squared_changes[measured])) / squared_changes, 1)
     scales = (factors * (fraction * trained.separation / trained.deviation)).astype(np.float32)[:, None]
     map_class_blocks(lambda block: rows[block] * scales[block] + means[block], rows.shape, rows)
     separation = pairs.measure_whitened_margin(rows).separation
@@ -86,10 +94,14 @@ def absorb_bias(
     weight: Array, bias: Array, classes: GaussianClasses, parameters: ClassifierParameters
 ) -> None:
     """Add to each row of ``weight`` its ``bias`` times the linear function of the features nearest to 1."""
-    sample = classes.means[sample_evenly(classes.measured_classes, parameters.large_sample_size)]
-    center = classes.whitening.whiten_features(classes.center[None])
-    covariance = multiply_by_transpose(sample) / np.float32(len(sample))
-    damping = 1 + MIN_RELATIVE_VARIANCE * sum_floats(covariance.diagonal())
-    direction = divide_by_damped(center, covariance, damping)
-    multiples = (bias / (1 + dot_all(direction, center))).astype(np.float32)
-    multiply_matrices(multiples[:, None], classes.whitening.restore_weight(direction), add_to=weight)
+
+    def fit_function() -> tuple[Array, Array]:
+        rows = classes.subset.select_sample(classes.measured_classes, parameters.large_sample_size)
+        center = classes.whitening.whiten_features(classes.center[None])
+        covariance = multiply_by_transpose(classes.means[rows]) / np.float32(len(rows))
+        damping = 1 + MIN_RELATIVE_VARIANCE * sum_floats(covariance.diagonal())
+        direction = divide_by_damped(center, covariance, damping)
+        return classes.whitening.restore_weight(direction), np.array(1 + dot_all(direction, center))
+
+    row, divisor = classes.subset.shared.get_arrays(fit_function)
+    multiply_matrices((bias / divisor).astype(np.float32)[:, None], row, add_to=weight)

@@ -1,7 +1,6 @@
 """Estimates every class's mean in the base's features, also of classes that no input describes."""
 
 import math
-from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -9,19 +8,12 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.classifier.boundaries import fit_boundaries
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head, Whitening
-from fedmerge.merge.classifier.offsets import remove_member_offsets
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import (
-    ClassMeans,
-    InputStatistics,
-    average_means,
-    compute_covariance,
-    round_counts,
-    sample_classes,
-    sample_evenly,
-)
-from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks, transform_rows
+from fedmerge.merge.classifier.pooling import ClassMeans, round_counts, sample_classes
+from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks
+from fedmerge.merge.classifier.subset import ClassSubset, sample_evenly
 from fedmerge.merge.classifier.transport import transport_vectors
+from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
@@ -40,54 +32,47 @@ describes only a class that the base's rows do not encode, or a shared one."""
 
 
 def estimate_classes(
-    groups: Sequence[Sequence[InputStatistics]],
+    whitened: WhitenedMeans,
     base_weight: Array,
     base_bias: Array,
+    subset: ClassSubset,
     parameters: ClassifierParameters,
 ) -> GaussianClasses:
-    """``groups`` is the result of ``group_statistics``. ``base_weight`` is float32 (C, D).
+    """``base_weight`` is float32 (C, D). The groups of ``whitened`` are overwritten.
 
     The rows of a discriminant encode the class means, so the base's rows give a prior for every mean. The
     inputs' samples then correct it, as far as their number allows.
     """
-    pooled = average_means(groups[0], base_weight.shape)
-    remove_member_offsets(groups[0], pooled, parameters)
-    covariance = compute_covariance(groups[0], pooled.means, parameters.scatter_weight, parameters)
-    class_count = np.count_nonzero(pooled.counts)
-    mean_square = dot_all(pooled.means, pooled.means) / (class_count * len(covariance))
-    covariance[np.diag_indices(len(covariance))] += np.float32(MIN_RELATIVE_VARIANCE * mean_square)
-    whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
-    center = (sum_rows(pooled.means) / class_count).astype(np.float32)
-
-    def whiten_means(group: ClassMeans) -> ClassMeans:
-        transform_rows(lambda means: whitening.whiten_features(means - center), group.means)
-        return group
-
-    pooled = whiten_means(pooled)
-    rows = _decode_rows(base_weight, whitening, parameters)
-    for group in groups[1:]:
-        late = whiten_means(average_means(group, base_weight.shape))
-        if group[0].age and np.count_nonzero(pooled.counts * late.counts) < _MIN_SHARED_CLASS_COUNT:
-            late.counts[(pooled.counts == 0) & find_encoded_classes(rows)] = 0
-        _add_late_means(pooled, late, parameters)
-    errors = _shrink_means(pooled, parameters)
-    fitted_counts = _exclude_new_classes(rows, pooled, parameters)
-    can_fit, is_trained = int(np.count_nonzero(fitted_counts)) >= 2, False
+    whitening, center, (pooled, *late_groups), ages = whitened
+    rows = decode_rows(base_weight, whitening, parameters)
+    for late, age in zip(late_groups, ages[1:], strict=True):
+        shared_count = subset.shared.get_float(partial(subset.count_classes, pooled.counts * late.counts > 0))
+        if age and shared_count < _MIN_SHARED_CLASS_COUNT:
+            late.counts[(pooled.counts == 0) & find_encoded_classes(rows, subset)] = 0
+        _add_late_means(pooled, late, subset, parameters)
+    errors = _shrink_means(pooled, subset, parameters)
+    fitted_counts = _exclude_new_classes(rows, pooled, subset, parameters)
     bias = base_bias + multiply_vector(base_weight, center)
-    if can_fit:
-        correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), parameters)
-        is_trained = correlation >= _MIN_TRAINED_CORRELATION
+
+    def assess_base() -> tuple[bool, bool]:
+        if subset.select_sample(np.flatnonzero(fitted_counts), 2).size < 2:
+            return False, False
+        correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), subset, parameters)
+        if correlation >= _MIN_TRAINED_CORRELATION:
+            return True, True
         # The regression would forget the classes of a trained base whose rows it cannot decode.
-        can_fit = is_trained or not _recognizes_means((base_weight, bias), whitening, pooled, parameters)
+        return not _recognizes_means((base_weight, bias), whitening, pooled, parameters), False
+
+    can_fit, is_trained = map(bool, subset.shared.get_floats(assess_base))
     if not can_fit:
-        means = _rescale_rows(whitening.whiten_weight(base_weight), bias, pooled, parameters)
+        means = _rescale_rows(whitening.whiten_weight(base_weight), bias, pooled, subset, parameters)
     else:
-        means = transport_vectors(rows, pooled.means, fitted_counts, parameters)
-        _correct_prior(means, pooled, fitted_counts, errors, is_trained, parameters)
-    return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts))
+        means = transport_vectors(rows, pooled.means, fitted_counts, subset, parameters)
+        _correct_prior(means, pooled, fitted_counts, errors, is_trained, subset, parameters)
+    return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts), subset)
 
 
-def _decode_rows(weight: Array, whitening: Whitening, parameters: ClassifierParameters) -> Array:
+def decode_rows(weight: Array, whitening: Whitening, parameters: ClassifierParameters) -> Array:
     """Return whitened vectors (C, D) that are proportional to the means which a version's ``weight`` encodes.
 
     That version's covariance was damped twice: in its base's features, and in its own. Ignoring the second
@@ -98,16 +83,22 @@ def _decode_rows(weight: Array, whitening: Whitening, parameters: ClassifierPara
     return multiply_matrices(weight, (root + damping * whitening.inverse_root).T)
 
 
-def _add_late_means(pooled: ClassMeans, late: ClassMeans, parameters: ClassifierParameters) -> None:
+def _add_late_means(
+    pooled: ClassMeans, late: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
+) -> None:
     """Add means from older features to ``pooled``. The error of their transport lowers their counts."""
     shared = np.flatnonzero(pooled.counts * late.counts)
     shared_counts = np.zeros(len(late.counts))
     shared_counts[shared] = 1 / (1 / pooled.counts[shared] + 1 / late.counts[shared])
-    means = transport_vectors(late.means, pooled.means, shared_counts, parameters)
-    residuals = means[shared] - pooled.means[shared]
-    # Sampling noise alone would add 1 for each shared class to this sum.
-    excess = dot_all(shared_counts[shared], dot_rows(residuals, residuals)) / means.shape[1] - shared.size
-    error = max(excess, 0) / (sum_floats(shared_counts) or 1)
+    means = transport_vectors(late.means, pooled.means, shared_counts, subset, parameters)
+
+    def measure_error() -> float:
+        residuals = means[shared] - pooled.means[shared]
+        # Sampling noise alone would add 1 for each shared class to this sum.
+        excess = dot_all(shared_counts[shared], dot_rows(residuals, residuals)) / means.shape[1] - shared.size
+        return max(excess, 0) / (sum_floats(shared_counts) or 1)
+
+    error = subset.shared.get_float(measure_error)
     classes = np.flatnonzero(late.counts)
     counts = 1 / (1 / late.counts[classes] + error)
     pooled.counts[classes] += counts
@@ -115,14 +106,16 @@ def _add_late_means(pooled: ClassMeans, late: ClassMeans, parameters: Classifier
     pooled.means[classes] += fractions[:, None] * (means[classes] - pooled.means[classes])
 
 
-def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+def _shrink_means(pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters) -> Array:
     """Replace each mean z of n samples by z B (B + I / n)⁻¹, and return the expected squared errors (C,).
 
     B is the covariance between classes. This removes the noise in directions in which classes do not differ.
     """
     classes, means = np.flatnonzero(pooled.counts), pooled.means
-    sample, weights = sample_classes(pooled.counts, parameters)
-    between = multiply_by_transpose(np.sqrt(weights)[:, None] * means[sample])
+    sample, weights = sample_classes(pooled.counts, subset, parameters)
+    between = subset.shared.get_array(
+        lambda: multiply_by_transpose(np.sqrt(weights)[:, None] * means[sample])
+    )
     min_variance = MIN_RELATIVE_VARIANCE * sum_floats(between.diagonal())
     variances = np.maximum(1 / round_counts(pooled.counts[classes]), min_variance)
 
@@ -140,30 +133,45 @@ def _shrink_means(pooled: ClassMeans, parameters: ClassifierParameters) -> Array
     return errors
 
 
+def _compute_mean_row(rows: Array) -> Array:
+    return (sum_rows(rows) / len(rows)).astype(np.float32)
+
+
 def _center_rows(rows: Array) -> Array:
-    centered: Array = rows - (sum_rows(rows) / len(rows)).astype(np.float32)
+    centered: Array = rows - _compute_mean_row(rows)
     return centered
 
 
-def find_encoded_classes(rows: Array) -> Array:
+def find_encoded_classes(rows: Array, subset: ClassSubset | None = None) -> Array:
     """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
-    center = (sum_rows(rows) / len(rows)).astype(np.float32)
+    subset = subset or ClassSubset.from_catalog(len(rows))
+    center = subset.shared.get_array(lambda: _compute_mean_row(subset.select_representatives(rows)))
     squared_norms = map_class_blocks(
         lambda block: compute_squared_norms(rows[block] - center), rows.shape, np.empty(len(rows))
     )
-    return squared_norms >= _MIN_RELATIVE_SQUARED_NORM * sum_floats(squared_norms) / len(rows)
+    sample = subset.select_representatives(squared_norms)
+    minimum = subset.shared.get_float(lambda: _MIN_RELATIVE_SQUARED_NORM * sum_floats(sample) / len(sample))
+    return squared_norms >= minimum
 
 
-def _exclude_new_classes(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+def _exclude_new_classes(
+    rows: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
+) -> Array:
     """Return ``pooled.counts`` with 0 for the new classes.
 
     A few distant classes put all other ``rows`` near the mean row. Those still correlate with their means.
     """
-    is_encoded = find_encoded_classes(rows)
-    classes = sample_evenly(np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size)
-    if classes.size > 1:
-        correlation = _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
-        is_encoded |= correlation > _MAX_NEW_CLASS_CORRELATION
+    is_encoded = find_encoded_classes(rows, subset)
+
+    def compute_correlation() -> float:
+        classes = subset.select_sample(
+            np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size
+        )
+        if classes.size < 2:
+            return 0.0
+        return _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
+
+    is_encoded |= subset.shared.get_float(compute_correlation) > _MAX_NEW_CLASS_CORRELATION
     counts: Array = pooled.counts * is_encoded
     return counts
 
@@ -172,27 +180,38 @@ def _compute_cosine(first: Array, second: Array) -> float:
     return dot_all(first, second) / (math.sqrt(dot_all(first, first) * dot_all(second, second)) or 1.0)
 
 
-def _rescale_rows(rows: Array, biases: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+def _rescale_rows(
+    rows: Array, biases: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
+) -> Array:
     """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
 
     The encoded classes get the centre and the variance of the measured ones. A few measured classes give
     both poorly, so the boundaries between the others correct them.
     """
-    means, is_measured = _center_rows(rows), pooled.counts > 0
-    measured = pooled.means[is_measured]
-    is_encoded = find_encoded_classes(rows)
-    row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
-    means *= np.float32(math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance))
-    classes = sample_evenly(np.flatnonzero(is_encoded & ~is_measured), parameters.large_sample_size)
-    if classes.size > 1:
-        fit_boundaries(means, rows, biases, classes)
+    shared, is_measured = subset.shared, pooled.counts > 0
+    means: Array = rows - shared.get_array(lambda: _compute_mean_row(subset.select_representatives(rows)))
+    measured, is_encoded = pooled.means[is_measured], find_encoded_classes(rows, subset)
+
+    def compute_scale() -> float:
+        row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
+        return math.sqrt(dot_all(measured, measured) / (len(measured) - 1) / row_variance)
+
+    means *= np.float32(shared.get_float(compute_scale))
+    classes = subset.select_sample(np.flatnonzero(is_encoded & ~is_measured), parameters.large_sample_size)
+    if fit := shared.get_arrays(
+        lambda: fit_boundaries(means, rows, biases, classes) if classes.size > 1 else ()
+    ):
+        center, scale, shift = fit
+        means += scale * (means - center) + shift
     means[is_measured] = measured
     return means
 
 
-def _compute_correlation(rows: Array, pooled: ClassMeans, parameters: ClassifierParameters) -> float:
+def _compute_correlation(
+    rows: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
+) -> float:
     """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
-    classes, weights = sample_classes(pooled.counts, parameters)
+    classes, weights = sample_classes(pooled.counts, subset, parameters)
     rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
     return _compute_cosine(rows, means)
 
@@ -219,6 +238,7 @@ def _correct_prior(
     fitted_counts: Array,
     errors: Array,
     is_trained: bool,
+    subset: ClassSubset,
     parameters: ClassifierParameters,
 ) -> None:
     """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
@@ -228,19 +248,27 @@ def _correct_prior(
     The base may have been fitted to the same samples, so the average keeps the error of the measured mean.
     ``fitted_counts`` (C,) weights the classes in the mean squared difference and in the variances.
     """
-    sample, weights = sample_classes(fitted_counts, parameters)
-    variance = dot_all(weights.astype(np.float64), compute_squared_norms(pooled.means[sample])) + _EPSILON
+    sample, weights = sample_classes(fitted_counts, subset, parameters)
+
+    def compute_variance(rows: Array) -> float:
+        return subset.shared.get_float(
+            lambda: dot_all(weights.astype(np.float64), compute_squared_norms(rows[sample]))
+        )
+
+    variance = compute_variance(pooled.means) + _EPSILON
     differences = map_class_blocks(lambda rows: pooled.means[rows] - means[rows], means.shape, pooled.means)
     is_measured, squared_differences = pooled.counts > 0, compute_squared_norms(differences)
-    prior_error = dot_all(weights.astype(np.float64), squared_differences[sample])
+    prior_error = compute_variance(differences)
     prior_errors = np.maximum(squared_differences - errors, prior_error) + _EPSILON
     fractions = is_measured * prior_errors / (prior_errors + errors * max(1 - prior_error / variance, 0))
     # The bias of an uncertain class costs its measured neighbours the more, the fewer of them there are.
-    coverage = np.count_nonzero(is_measured) / is_measured.size
+    coverage = subset.shared.get_float(
+        lambda: subset.count_classes(is_measured) / subset.count_classes(slice(None))
+    )
     errors[~is_measured] = prior_error * math.sqrt(min(coverage / _FULL_BIAS_COVERAGE, 1))
     # A regression shortens the means. The resulting rise of their biases would identify an absent
     # member's classes, so they regain the part of the variance that the priors of measured classes lack.
-    prior_variance = dot_all(weights.astype(np.float64), compute_squared_norms(means[sample]))
+    prior_variance = compute_variance(means)
     scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
     if not is_trained and prior_error >= variance:  # A random row would put its class beside a measured one.
         scales[~is_measured] = 0

@@ -1,11 +1,11 @@
 """Classes as Gaussians with one covariance S, in the *whitened* coordinates in which S is the identity."""
 
-from dataclasses import dataclass
 from typing import NamedTuple, Self
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.merge.classifier.subset import ClassSubset
 from fedmerge.merge.kernels.cholesky import invert_cholesky_factor
 from fedmerge.merge.kernels.float_gemm import LOWER_RIGHT, UPPER_RIGHT, multiply_matrices
 from fedmerge.merge.kernels.floats import sum_floats
@@ -17,8 +17,7 @@ MIN_RELATIVE_VARIANCE = 1 / (1 << 18)
 """The squared rounding error of bfloat16, in which updates hold their class means."""
 
 
-@dataclass(frozen=True)
-class Whitening:
+class Whitening(NamedTuple):
     """float32 (D, D) matrices with rootᵀ root = S and inverse_rootᵀ inverse_root = S⁻¹.
 
     ``inverse_root`` is lower triangular.
@@ -50,7 +49,7 @@ class GaussianClasses(NamedTuple):
     """float32 ``means`` (C, D) are whitened, and relative to ``center`` (D,), a point among the features.
 
     ``errors`` (C,) is the expected squared error of each mean. The round's inputs describe the ascending
-    ``measured_classes``.
+    ``measured_classes``. Classes are numbered by their rows in ``subset``.
     """
 
     whitening: Whitening
@@ -58,3 +57,14 @@ class GaussianClasses(NamedTuple):
     means: Array
     errors: Array
     measured_classes: Array
+    subset: ClassSubset
+
+    def select_outputs(self) -> Self:
+        """Return these classes without those that are only the neighbours of others."""
+        count = self.subset.output_count
+        return self._replace(
+            means=self.means[:count],
+            errors=self.errors[:count],
+            measured_classes=self.measured_classes[self.measured_classes < count],
+            subset=self.subset.select_outputs(),
+        )

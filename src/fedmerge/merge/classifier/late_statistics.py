@@ -20,7 +20,8 @@ from fedmerge.merge.averaging.components import list_components
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.layer import can_fit_classes, list_discriminant_reads, supports_discriminant
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
+from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics
+from fedmerge.merge.classifier.subset import sample_evenly
 from fedmerge.merge.graph import Arrays, MergePlan, Task, TaskContext
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_rows

@@ -1,8 +1,10 @@
 """The classifier of the new version, and the refitted classifier of its base."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from itertools import chain, groupby
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,7 +20,7 @@ from fedmerge.formats.update_schema import (
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
-from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, get_matrix_shape, round_to_tensor
+from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
 from fedmerge.merge.classifier.calibration import measure_calibration
 from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
 from fedmerge.merge.classifier.estimation import estimate_classes, find_encoded_classes
@@ -26,9 +28,9 @@ from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.measurement import (
     MeasuredInput,
-    map_base_classes,
     map_late_statistics,
     map_own_statistics,
+    measure_move,
     read_measured_inputs,
 )
 from fedmerge.merge.classifier.missing_prior import lower_missing_biases
@@ -36,9 +38,16 @@ from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.plain_mean import assemble_mean
-from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics, sample_evenly
-from fedmerge.merge.classifier.prediction import estimate_absence_error, predict_classes
+from fedmerge.merge.classifier.pooling import InputStatistics, read_statistics
+from fedmerge.merge.classifier.prediction import (
+    FeatureMove,
+    estimate_absence_error,
+    measure_unexplained_variance,
+    move_classes,
+    predict_move,
+)
 from fedmerge.merge.classifier.row_operations import map_class_blocks, transform_rows
+from fedmerge.merge.classifier.subset import ClassSubset, SharedValues, sample_evenly
 from fedmerge.merge.classifier.trained_rows import add_trained_changes
 from fedmerge.merge.classifier.training_scale import (
     apply_training_scale,
@@ -47,7 +56,28 @@ from fedmerge.merge.classifier.training_scale import (
 )
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.classifier.unit_rows import fit_unit_rows
+from fedmerge.merge.classifier.whitened_means import WhitenedMeans, pool_whitened_means
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
+
+
+class PooledStatistics(NamedTuple):
+    """What the inputs' statistics tell about some classes. Without feature maps, ``move`` is None."""
+
+    means: WhitenedMeans
+    move: FeatureMove | None
+    unexplained_variance: float
+
+
+class ClassifierRows(NamedTuple):
+    """What the weights of the base and of the inputs tell about the same classes.
+
+    ``read_base`` takes the name of the weight or the bias, and rows. ``add_changes`` adds the trained changes
+    to a float32 weight. ``read_mean`` returns the tensors of the plain mean, which the caller may overwrite.
+    """
+
+    read_base: Callable[[str, slice], Array]
+    add_changes: Callable[[Array], None]
+    read_mean: Callable[[], Arrays]
 
 
 def supports_discriminant(plan: MergePlan, component: Component) -> bool:
@@ -124,7 +154,7 @@ def correct_classifier(
     Their class means are those of different networks, and predict the merged features poorly.
     """
     (weight, bias), (_, bias_scale) = _convert_to_head(inputs, layer, merged), read_bias_scales(inputs)
-    classes = _clear_missing_classes(estimate_classes(groups, weight, bias, parameters))
+    classes = _estimate_without_base(groups, weight, bias, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
@@ -148,86 +178,121 @@ def fit_first_classifier(
     """Return a discriminant and its classes, for independent starts whose merged backbone was measured."""
     parameters = replace(parameters, covariance_damping=parameters.independent_damping)
     members = [map_own_statistics(inputs, layer, item) for item in measured]
-    weight = _compute_effective_rows(inputs, averaged_weight.astype(np.float32))
-    classes = _clear_missing_classes(estimate_classes([members], weight, np.zeros(len(weight)), parameters))
+    weight = compute_effective_rows(inputs, averaged_weight.astype(np.float32))
+    classes = _estimate_without_base([members], weight, np.zeros(len(weight)), parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
-    calibration = partial(measure_calibration(inputs, pairs, weight, parameters), is_measured=True)
+    shared = classes.subset.shared
+    calibration = partial(measure_calibration(inputs, pairs, weight, shared, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
     features = sample_features(classes, parameters)
     scale = compute_training_scale(discriminant[0], features, features, True, parameters)
-    apply_training_scale(inputs.plan, discriminant, scale, weight, parameters)
+    apply_training_scale(inputs.plan, discriminant, scale, weight, shared, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
 
 
-def _clear_missing_classes(classes: GaussianClasses) -> GaussianClasses:
-    """Without a base, nobody has trained the row of a class without samples, so it gets the mean 0."""
+def _estimate_without_base(
+    groups: list[list[InputStatistics]], weight: Array, bias: Array, parameters: ClassifierParameters
+) -> GaussianClasses:
+    """Nobody has trained the row of a class without samples, so it gets the mean 0."""
+    subset = ClassSubset.from_catalog(len(weight))
+    means = pool_whitened_means(groups, weight.shape, subset.shared, parameters)
+    classes = estimate_classes(means, weight, bias, subset, parameters)
     classes.means[np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)] = 0
     return classes
+
+
+def pool_statistics(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    groups: list[list[InputStatistics]],
+    class_count: int,
+    shared: SharedValues,
+    parameters: ClassifierParameters,
+) -> PooledStatistics:
+    """``groups`` is the result of ``group_statistics``, whose classes are numbered below ``class_count``."""
+    weight, members = inputs.get_tensor_spec(str(layer.weight)), groups[0]
+    means = pool_whitened_means(groups, (class_count, weight.shape[1]), shared, parameters)
+    if not members[0].has_feature_map:
+        return PooledStatistics(means, None, 0.0)
+    if measured := read_measured_inputs(inputs, members):
+        move = measure_move(inputs, measured, means, shared, parameters)
+    else:
+        move = predict_move(inputs, weight, members, means, shared, parameters)
+    variance = shared.get_float(lambda: measure_unexplained_variance(inputs, members, means.whitening))
+    return PooledStatistics(means, move, variance)
+
+
+def read_catalog_rows(inputs: AlignedInputs, layer: LayerSpec) -> ClassifierRows:
+    return ClassifierRows(
+        lambda name, rows: inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name, rows),
+        partial(add_trained_changes, inputs),
+        partial(assemble_mean, inputs, layer),
+    )
 
 
 def merge_classifier(
     inputs: AlignedInputs,
     layer: LayerSpec,
-    groups: list[list[InputStatistics]],
+    pooled: PooledStatistics,
+    rows: ClassifierRows,
+    subset: ClassSubset,
     parameters: ClassifierParameters,
 ) -> tuple[Arrays, Arrays, GaussianClasses]:
     """Return the tensors of ``layer`` for the merged model, those for the base if any, and the classes.
 
-    The former include the result of ``apply_training_scale``, for the mean step.
+    All have the output rows of ``subset``. The former include the result of ``apply_training_scale``, for the
+    mean step. ``pooled`` is overwritten. Only shared values read tensors through ``inputs``.
     """
-    weight = inputs.get_tensor_spec(str(layer.weight))
-    read_base_rows = partial(inputs.read_stored_rows, BASE_INDEX, weight.name)
-    trained_weight = map_class_blocks(read_base_rows, weight.shape, np.empty(weight.shape, np.float32))
-    base_weight = _compute_effective_rows(inputs, trained_weight)
-    base_bias_scale, bias_scale = read_bias_scales(inputs)
+    shape, shared, outputs = pooled.means.groups[0].means.shape, subset.shared, slice(subset.output_count)
+    read_base_weight = partial(rows.read_base, str(layer.weight))
+    trained_weight = map_class_blocks(read_base_weight, shape, np.empty(shape, np.float32))
+    base_weight = compute_effective_rows(inputs, trained_weight)
+    base_bias_scale, bias_scale = shared.get_floats(partial(read_bias_scales, inputs))
     base_bias = np.zeros(len(base_weight))
     if layer.bias is not None:
-        base_bias += inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + layer.bias).astype(np.float64)
+        base_bias += rows.read_base(layer.bias, slice(0, shape[0])).astype(np.float64)
         base_bias *= base_bias_scale
-    classes = estimate_classes(groups, base_weight, base_bias, parameters)
+    # A late input trains its classes, even where its means are unusable.
+    is_absent = ~np.any([group.counts for group in pooled.means.groups], axis=0)
+    classes = estimate_classes(pooled.means, base_weight, base_bias, subset, parameters)
+    pooled.means.groups.clear()
     neighborhoods = Neighborhoods(
-        classes.means, classes.means, classes.measured_classes, parameters.neighbor_count
+        classes.means, classes.means, classes.measured_classes, parameters.neighbor_count, subset.neighbors
     )
-    is_encoded = find_encoded_classes(base_weight)
+    is_encoded = find_encoded_classes(base_weight, subset)
     inherited = infer_inherited_errors(classes, neighborhoods, base_weight, base_bias, parameters)
     add_errors = partial(accumulate_errors, classes, neighborhoods.missing_classes, inherited)
-    classes = add_errors(0.0, parameters)
+    classes, trained_weight = add_errors(0.0, parameters).select_outputs(), trained_weight[outputs]
     features = base_features = sample_features(classes, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
-    calibration = measure_calibration(inputs, pairs, base_weight, parameters)
+    calibration = measure_calibration(inputs, pairs, base_weight, shared, parameters)
 
     refitted: Arrays = {}
-    if groups[0][0].has_feature_map:
+    if pooled.move is not None:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
         refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
-        # A late input trains its classes, even where its means are unusable.
-        is_absent = np.ones(len(base_weight), bool)
-        for member in chain.from_iterable(groups):
-            is_absent[member.statistics.classes] = False
-        error = estimate_absence_error(inputs, groups[0], classes, parameters)
+        error = estimate_absence_error(pooled.unexplained_variance, classes, parameters)
         classes = add_errors(error * is_absent[neighborhoods.missing_classes], parameters)
-        if measured := read_measured_inputs(inputs, groups[0]):
-            classes = map_base_classes(inputs, measured, classes, neighborhoods, parameters)
-            calibration = partial(calibration, is_measured=True)
-        else:
-            classes = predict_classes(inputs, weight, groups[0], classes, neighborhoods, parameters)
+        classes = move_classes(classes, pooled.move, neighborhoods)
+        calibration = partial(calibration, is_measured=pooled.move.is_measured)
         pairs = NeighborPairs(classes, parameters.small_sample_size)
         features = sample_features(classes, parameters)
     del add_errors  # It holds the last reference to the means (C, D) in the base's features.
-    add_trained_changes(inputs, trained_weight)
-    base_weight = _compute_effective_rows(inputs, trained_weight)
+    rows.add_changes(trained_weight)
+    base_weight = compute_effective_rows(inputs, trained_weight)
     discriminant = compute_discriminant(classes, pairs, base_weight, calibration, parameters)
     # Only the norms of these samples are needed below, and the plain mean is another matrix (C, D).
     base_weight = sample_evenly(base_weight, parameters.small_sample_size).copy()
     trained_weight = sample_evenly(trained_weight, parameters.large_sample_size).copy()
-    lower_missing_biases(
-        discriminant, partial(_read_mean_head, inputs, layer), classes, is_encoded, parameters
+    read_mean = partial(_read_mean_head, inputs, layer, rows)
+    lower_missing_biases(discriminant, read_mean, classes, is_encoded, parameters)
+    scale = shared.get_float(
+        lambda: compute_training_scale(
+            discriminant[0], base_features, features, inputs.has_trained_backbone, parameters
+        )
     )
-    scale = compute_training_scale(
-        discriminant[0], base_features, features, inputs.has_trained_backbone, parameters
-    )
-    tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, parameters)
+    tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, shared, parameters)
     return (
         tensors | _create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
         refitted,
@@ -237,28 +302,26 @@ def merge_classifier(
 
 def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -> Head:
     """Return the weight and the bias that the merged model's ``tensors`` apply to its features."""
-    weight = _compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32, copy=False))
+    weight = compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32, copy=False))
     if layer.bias is None:
         return weight, np.zeros(len(weight))
     return weight, read_bias_scales(inputs)[1] * tensors[layer.bias].astype(np.float64)
 
 
-def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec) -> Head:
+def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec, rows: ClassifierRows) -> Head:
     """Return the plain mean of the inputs' heads with the step 1."""
 
-    def remove_step(name: str, matrix: Array, rows: slice) -> Array:
-        base = inputs.read_stored_rows(BASE_INDEX, name, rows).astype(np.float32, copy=False)
-        return np.asarray(base + (matrix[rows] - base) / np.float32(inputs.step))
+    def remove_step(name: str, array: Array, block: slice) -> Array:
+        base = rows.read_base(name, block).astype(np.float32, copy=False)
+        return np.asarray(base + (array[block] - base) / np.float32(inputs.step))
 
-    tensors = assemble_mean(inputs, layer)
+    tensors = {name: array.astype(np.float32, copy=False) for name, array in rows.read_mean().items()}
     for name, array in tensors.items():
-        matrix = array.astype(np.float32, copy=False).reshape(get_matrix_shape(inputs.get_tensor_spec(name)))
-        map_class_blocks(partial(remove_step, name, matrix), matrix.shape, matrix)
-        tensors[name] = matrix.reshape(array.shape)
+        map_class_blocks(partial(remove_step, name, array), (len(array), array[0].size), array)
     return _convert_to_head(inputs, layer, tensors)
 
 
-def _compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:
+def compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:
     return normalize_rows(weight) if inputs.plan.spec.has_unit_rows else weight
 
 
@@ -286,18 +349,23 @@ def _create_tensors(
     Unit rows are stored with the median norm of ``stored_weight``, which sets their effective learning rate.
     """
     head, (weight, bias), tensors = inputs.plan.spec.classifier_head, discriminant, {}
-    has_free_bias = head.bias is not None and not inputs.is_frozen(head.bias)
-    if head.bias is not None and has_free_bias:
-        tensors[head.bias] = np.zeros_like(bias) if head.has_unit_rows else bias / bias_scale
-    elif head.bias is not None:
-        tensors[head.bias] = inputs.read_aligned(0, head.bias).astype(np.float64)
-        bias = bias - bias_scale * tensors[head.bias]
+    shared, name = classes.subset.shared, head.bias
+    frozen = shared.get_arrays(
+        lambda: [inputs.read_aligned(0, name)] if name and inputs.is_frozen(name) else []
+    )
+    has_free_bias = name is not None and not frozen
+    if name is not None and has_free_bias:
+        tensors[name] = np.zeros_like(bias) if head.has_unit_rows else bias / bias_scale
+    elif name is not None:
+        tensors[name] = frozen[0][classes.subset.classes].astype(np.float64)
+        bias = bias - bias_scale * tensors[name]
     if head.has_unit_rows:
-        norm = float(np.median(compute_row_norms(sample_evenly(stored_weight, parameters.large_sample_size))))
+        sample = sample_evenly(stored_weight, parameters.large_sample_size)
+        norm = shared.get_float(lambda: np.median(compute_row_norms(sample)))
         weight = normalize_rows(fit_unit_rows(weight, bias, classes, parameters), norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
-    tensors = {name: round_to_tensor(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
+    tensors = {name: round_to_dtype(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
     tensor = inputs.get_tensor_spec(head.weight)
     transform_rows(lambda rows: clip_to_dtype(rows, tensor), weight)
     return tensors | {head.weight: weight.astype(NUMPY_DTYPES[tensor.dtype], copy=False)}

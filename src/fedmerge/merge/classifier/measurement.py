@@ -12,11 +12,12 @@ from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
 from fedmerge.merge.averaging.class_statistics import read_class_statistics
 from fedmerge.merge.averaging.factors import Factor
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.classifier.gaussians import GaussianClasses, Whitening
-from fedmerge.merge.classifier.neighbors import Neighborhoods
+from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, average_means, compute_covariance
-from fedmerge.merge.classifier.prediction import move_means
+from fedmerge.merge.classifier.prediction import FeatureMove
+from fedmerge.merge.classifier.subset import SharedValues
+from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.reference.regression import Regression
 from fedmerge.merge.reference.tasks import LATE_SUFFIX, REGRESSIONS_PREFIX, decode_regressions
@@ -60,34 +61,36 @@ def map_own_statistics(inputs: AlignedInputs, layer: LayerSpec, measured: Measur
     return member._replace(statistics=statistics._replace(read_means=read_means, covariance=factor))
 
 
-def map_base_classes(
+def measure_move(
     inputs: AlignedInputs,
     measured: Sequence[MeasuredInput],
-    base: GaussianClasses,
-    neighborhoods: Neighborhoods,
+    base: WhitenedMeans,
+    shared: SharedValues,
     parameters: ClassifierParameters,
-) -> GaussianClasses:
-    """Apply the mean of the inputs' regressions on the base's features to every class of ``base``.
+) -> FeatureMove:
+    """Return the mean of the inputs' regressions on the base's features.
 
-    A class also moves by the regressions on its holders' residuals or, without samples, with its neighbours.
+    A class also moves by the regressions on its holders' residuals.
     """
     size, shares = len(base.center), normalize_weights([member.share for member, _ in measured])
-    matrix, covariance = np.zeros((2, size, size), np.float32)
-    offset = np.zeros(size, np.float32)
-    for share, (_, regression) in zip(shares, measured, strict=True):
-        matrix += share * regression.matrix[:size]
-        offset += share * regression.offset
-        covariance += share * regression.covariance
     residuals = [_map_residuals(inputs, member, regression.matrix[size:]) for member, regression in measured]
-    shifts = average_means(residuals, base.means.shape)
-    covariance += compute_covariance(residuals, shifts.means, 1, parameters)
-    root = multiply_matrices(base.whitening.root, matrix)
-    whitening = Whitening.from_covariance(
-        multiply_by_transpose(root, covariance), parameters.covariance_damping
-    )
-    means, contraction = move_means(base.means, root, shifts, neighborhoods, whitening)
-    center = multiply_matrices(base.center[None], matrix)[0] + offset
-    return base._replace(whitening=whitening, center=center, means=means, errors=contraction * base.errors)
+    shifts = average_means(residuals, base.groups[0].means.shape)
+
+    def fit_move() -> tuple[Array, ...]:
+        matrix, covariance = np.zeros((2, size, size), np.float32)
+        offset = np.zeros(size, np.float32)
+        for share, (_, regression) in zip(shares, measured, strict=True):
+            matrix += share * regression.matrix[:size]
+            offset += share * regression.offset
+            covariance += share * regression.covariance
+        covariance += compute_covariance(residuals, shifts.means, 1, parameters)
+        root = multiply_matrices(base.whitening.root, matrix)
+        center = multiply_matrices(base.center[None], matrix)[0] + offset
+        covariance = multiply_by_transpose(root, covariance)
+        return root, center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
+
+    root, center, *roots = shared.get_arrays(fit_move)
+    return FeatureMove(root, center, Whitening(*roots), shifts, is_measured=True)
 
 
 def _map_residuals(inputs: AlignedInputs, member: InputStatistics, matrix: Array) -> InputStatistics:

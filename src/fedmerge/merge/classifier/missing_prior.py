@@ -22,9 +22,10 @@ _MIN_REGRESSION_CLASS_COUNT = 8
 
 
 class _SimulatedSamples:
-    """``sample_count`` Gaussian samples, whose labels are spread evenly over ``labels``."""
+    """``sample_count`` Gaussian samples, whose labels are spread evenly over the anchors in ``labels``."""
 
     def __init__(self, classes: GaussianClasses, labels: Array, sample_count: int) -> None:
+        labels = classes.subset.select_anchors(labels)
         self._labels, self._center = (
             labels[np.arange(sample_count) * labels.size // sample_count],
             classes.center,
@@ -59,18 +60,32 @@ def lower_missing_biases(
     less accurate than with the head ``read_mean()``, or than without those classes if that is lower.
     ``is_encoded`` (C,) marks the classes that the base has learned.
     """
+    missing = np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)
+    discriminant[1][missing] -= classes.subset.shared.get_float(
+        lambda: _compute_shift(discriminant, read_mean, classes, missing, is_encoded, parameters)
+    )
+
+
+def _compute_shift(
+    discriminant: Head,
+    read_mean: Callable[[], Head],
+    classes: GaussianClasses,
+    missing: Array,
+    is_encoded: Array,
+    parameters: ClassifierParameters,
+) -> float:
     all_classes, measured = np.arange(len(classes.means)), classes.measured_classes
-    if not (missing := np.setdiff1d(all_classes, measured)).size:
-        return
+    if not classes.subset.select_anchors(missing).size:
+        return 0.0
     samples = _SimulatedSamples(classes, measured, parameters.simulated_sample_count)
     margins = samples.compute_margins(discriminant, missing)
     max_loss_count = int(parameters.missing_class_cost * margins.size)
     if np.count_nonzero(margins < 0) <= max_loss_count:  # The other products are usually far larger.
-        return
+        return 0.0
     is_correct = samples.compute_margins(discriminant, measured) > 0
     shifts = np.sort(-margins[is_correct & (margins < 0)])
     if shifts.size <= max_loss_count:  # The plain mean's errors could only raise this limit.
-        return
+        return 0.0
     error_count = int(np.count_nonzero(~is_correct))
     mean_error_count = int(np.count_nonzero(samples.compute_margins(read_mean(), all_classes) <= 0))
     extra_count = max(mean_error_count - error_count, 0)
@@ -82,7 +97,7 @@ def lower_missing_biases(
     shifts = shifts[: max(shifts.size - max_loss_count - extra_count, 0)]
     if shifts.size and not is_undetermined:  # Samples of undetermined means would not show the cost.
         shifts = _select_shifts(discriminant, classes, missing, shifts, parameters)
-    discriminant[1][missing] -= shifts.max(initial=0)
+    return float(shifts.max(initial=0))
 
 
 def _select_shifts(
@@ -96,6 +111,7 @@ def _select_shifts(
     samples = _SimulatedSamples(classes, missing, sample_count)
     margins = samples.compute_margins(head, measured)
     margins = np.sort(margins[(margins > 0) & (samples.compute_margins(head, missing) > 0)])
-    costs = margins.searchsorted(shifts) * missing.size - np.arange(shifts.size) * measured.size
-    max_cost = parameters.missing_class_cost * sample_count * len(classes.means)
+    missing_count, measured_count = map(classes.subset.count_classes, (missing, measured))
+    costs = margins.searchsorted(shifts) * missing_count - np.arange(shifts.size) * measured_count
+    max_cost = parameters.missing_class_cost * sample_count * (missing_count + measured_count)
     return np.asarray(shifts[costs <= max_cost])

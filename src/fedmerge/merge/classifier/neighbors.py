@@ -6,8 +6,8 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head_rows import normalize_rows
-from fedmerge.merge.classifier.pooling import sample_evenly
 from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks
+from fedmerge.merge.classifier.subset import sample_evenly
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
@@ -35,7 +35,9 @@ def find_neighbors(means: Array, classes: Array, candidates: Array, count: int) 
 
     With many of both, the search is approximate; see journal/design/neighbor-search.md.
     """
-    count = min(count, candidates.size - 1)
+    count = max(min(count, candidates.size - 1), 0)
+    if not (count and classes.size):
+        return np.empty((classes.size, count), np.int64)
     if classes.size <= _MAX_EXACT_CLASS_COUNT or candidates.size <= _MAX_EXACT_CANDIDATE_COUNT:
         return _search_exactly(means, classes, candidates, count)
     neighbors, is_complete = _search_cells(means, classes, candidates, count)
@@ -44,7 +46,7 @@ def find_neighbors(means: Array, classes: Array, candidates: Array, count: int) 
     return neighbors
 
 
-def _select_minima(values: Array, count: int) -> tuple[Array, Array]:
+def select_minima(values: Array, count: int) -> tuple[Array, Array]:
     """Return the columns and the values (M, ``count``) of each row's minima. ``values`` is overwritten."""
     rows, shape = np.arange(len(values)), (len(values), count)
     columns, minima = np.empty(shape, np.int64), np.empty(shape, np.float32)
@@ -69,7 +71,7 @@ def _search_exactly(means: Array, classes: Array, candidates: Array, count: int)
 
         map_class_blocks(compute_columns, means.shape, distances.T)
         distances[np.arange(len(distances)), classes[block]] = np.inf
-        neighbors[block] = _select_minima(distances, count)[0]
+        neighbors[block] = select_minima(distances, count)[0]
 
     map_row_blocks(search_rows, (classes.size, len(means)))
     return neighbors
@@ -82,7 +84,7 @@ def _assign_cells(means: Array, classes: Array, pivots: Array, count: int) -> li
     """
 
     def select_cells(block: slice) -> Array:
-        return _select_minima(multiply_matrices(-means[classes[block]], pivots.T), count)[0]
+        return select_minima(multiply_matrices(-means[classes[block]], pivots.T), count)[0]
 
     cells = np.concatenate(map_row_blocks(select_cells, (classes.size, max(pivots.shape)))).ravel()
     entries = np.argsort(cells, kind="stable")
@@ -108,14 +110,14 @@ def _search_cells(means: Array, classes: Array, candidates: Array, count: int) -
             rows = classes[entries // _CELLS_PER_CLASS]
             values = compute_squared_distances(means[rows], member_means, squared_norms[members])
             values[rows[:, None] == members] = np.inf
-            columns, distances[entries] = _select_minima(values, count)
+            columns, distances[entries] = select_minima(values, count)
             found[entries] = members[columns]
 
     map_in_parallel(search_cell, range(len(pivots)), means.size)
     found, distances = found.reshape(classes.size, -1), distances.reshape(classes.size, -1)
     neighbors, is_complete = np.empty((classes.size, count), np.int64), np.ones(classes.size, bool)
     for rank in range(count):
-        columns, minima = _select_minima(distances, 1)
+        columns, minima = select_minima(distances, 1)
         neighbors[:, rank] = np.take_along_axis(found, columns, 1)[:, 0]
         is_complete &= np.isfinite(minima[:, 0])
         distances[found == neighbors[:, rank, None]] = np.inf  # Several cells can hold one neighbour.
@@ -127,12 +129,20 @@ class Neighborhoods:
 
     Weights are in proportion to 1 / distance⁴ to the neighbours' ``means``. The origin takes a part too:
     almost all for a class that was never described. Each of ``columns`` holds one neighbour and its weight
-    for each of ``missing_classes``.
+    for each of ``missing_classes``. ``known`` is ``ClassSubset.neighbors``.
     """
 
-    def __init__(self, estimates: Array, means: Array, measured: Array, count: int) -> None:
-        self.missing_classes = np.setdiff1d(np.arange(len(means)), measured)
-        neighbors = find_neighbors(estimates, self.missing_classes, measured, count)
+    def __init__(
+        self, estimates: Array, means: Array, measured: Array, count: int, known: Array | None
+    ) -> None:
+        self.missing_classes = missing = np.setdiff1d(np.arange(len(means)), measured)
+        if known is None:
+            neighbors = find_neighbors(estimates, missing, measured, count)
+        else:
+            is_unknown = ~np.isin(known[missing], measured).all(axis=1)
+            found = find_neighbors(estimates, missing[is_unknown], measured, count)
+            neighbors = known[missing, : found.shape[1]]
+            neighbors[is_unknown] = found
 
         def compute_distances(block: slice) -> Array:
             rows = estimates[self.missing_classes[block]]

@@ -13,8 +13,9 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.classifier.neighbors import compute_squared_distances
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import ClassMeans, InputStatistics, average_means, sample_evenly
+from fedmerge.merge.classifier.pooling import ClassMeans, InputStatistics, average_means
 from fedmerge.merge.classifier.row_operations import map_class_blocks
+from fedmerge.merge.classifier.subset import SharedValues, sample_evenly
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
@@ -44,14 +45,36 @@ class _Regression(NamedTuple):
 
 
 def remove_member_offsets(
-    members: Sequence[InputStatistics], pooled: ClassMeans, parameters: ClassifierParameters
+    members: Sequence[InputStatistics],
+    pooled: ClassMeans,
+    shared: SharedValues,
+    parameters: ClassifierParameters,
 ) -> None:
     """Replace ``pooled.means`` by the μ of the model mean[k, c] = μ_c + φ_c Θ_k, with Σ Θ_k = 0.
 
-    φ_c is a smooth function of the class's mean, so look-alike classes have similar offsets. The ridge
-    regression visits the members once forward and once backward, and fits each Θ_k with the others fixed.
+    φ_c is a smooth function of the class's mean, so look-alike classes have similar offsets.
     """
-    basis = _compute_basis(pooled, parameters)
+    basis = _compute_basis(pooled, shared, parameters)
+    coefficients = shared.get_array(partial(_fit_coefficients, members, pooled, basis, parameters))
+
+    def replace_means(member: InputStatistics, matrix: Array) -> InputStatistics:
+        def compute_offsets(rows: slice | Array) -> Array:
+            return multiply_matrices(basis[member.statistics.classes[rows]], matrix)
+
+        return member._replace(statistics=member.statistics._replace(read_means=compute_offsets))
+
+    offsets = average_means(list(map(replace_means, members, coefficients)), pooled.means.shape)
+    map_class_blocks(lambda rows: pooled.means[rows] - offsets.means[rows], pooled.means.shape, pooled.means)
+
+
+def _fit_coefficients(
+    members: Sequence[InputStatistics], pooled: ClassMeans, basis: Array, parameters: ClassifierParameters
+) -> Array:
+    """Return Θ (K, R, D).
+
+    The ridge regression visits the members once forward and once backward, and fits each Θ_k with the others
+    fixed.
+    """
     holder_counts = np.bincount(np.concatenate([member.statistics.classes for member in members]))
     sample = sample_evenly(np.flatnonzero(holder_counts > 1), parameters.large_sample_size)
     sampled = ClassMeans(pooled.counts[sample], pooled.means[sample])
@@ -64,28 +87,27 @@ def remove_member_offsets(
         fit = partial(_fit_columns, regressions, [coefficients[index] for index in batch], sampled.means)
         map_equal_parts(fit, pooled.means.shape[1], sampled.means.size // MIN_PARALLEL_ELEMENT_COUNT)
     coefficients -= (sum_rows(coefficients) / len(members)).astype(np.float32)
-
-    def replace_means(member: InputStatistics, matrix: Array) -> InputStatistics:
-        def compute_offsets(rows: slice | Array) -> Array:
-            return multiply_matrices(basis[member.statistics.classes[rows]], matrix)
-
-        return member._replace(statistics=member.statistics._replace(read_means=compute_offsets))
-
-    offsets = average_means(list(map(replace_means, members, coefficients)), pooled.means.shape)
-    map_class_blocks(lambda rows: pooled.means[rows] - offsets.means[rows], pooled.means.shape, pooled.means)
+    return coefficients
 
 
-def _compute_basis(pooled: ClassMeans, parameters: ClassifierParameters) -> Array:
+def _compute_basis(pooled: ClassMeans, shared: SharedValues, parameters: ClassifierParameters) -> Array:
     """Return float32 Nyström features φ (C, R) of the kernel 1 / (1 + d² / mean d²), for the distance d."""
-    landmarks = sample_evenly(np.flatnonzero(pooled.counts), parameters.small_sample_size)
+    means, landmarks = (
+        pooled.means,
+        sample_evenly(np.flatnonzero(pooled.counts), parameters.small_sample_size),
+    )
+    points = shared.get_array(lambda: means[landmarks])
     # Without a nearby origin, the distances of nearly equal means are lost to cancellation in float32.
-    means, origin = pooled.means, pooled.means[landmarks[0]]
-    points = means[landmarks] - origin
+    origin, points = points[0], points - points[0]
     distances = np.concatenate(
         map_row_blocks(lambda rows: compute_squared_distances(means[rows] - origin, points), means.shape)
     )
-    kernel = 1 / (1 + distances / np.float32(sum_floats(distances[landmarks]) / landmarks.size**2 or 1.0))
-    return Whitening.from_covariance(kernel[landmarks], parameters.covariance_damping).whiten_features(kernel)
+    mean_distance = shared.get_float(lambda: sum_floats(distances[landmarks]) / landmarks.size**2 or 1.0)
+    kernel = 1 / (1 + distances / np.float32(mean_distance))
+    roots = shared.get_arrays(
+        lambda: Whitening.from_covariance(kernel[landmarks], parameters.covariance_damping)
+    )
+    return Whitening(*roots).whiten_features(kernel)
 
 
 def _prepare_regression(

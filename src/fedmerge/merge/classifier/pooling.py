@@ -19,10 +19,11 @@ from fedmerge.merge.averaging.class_statistics import (
 from fedmerge.merge.averaging.factors import Factor
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.subset import ClassSubset, sample_evenly
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
-from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
+from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, map_equal_parts, map_in_parallel
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, find_trusted_inputs, normalize_weights
 
 _FACTOR_BATCH_SIZE = 8
@@ -59,15 +60,26 @@ def round_counts(counts: Array) -> Array:
     return rounded
 
 
-def sample_evenly(items: Array, max_count: int) -> Array:
-    return items[:: max(1, -(-len(items) // max_count))]
-
-
-def sample_classes(counts: Array, parameters: ClassifierParameters) -> tuple[Array, Array]:
+def sample_classes(
+    counts: Array, subset: ClassSubset, parameters: ClassifierParameters
+) -> tuple[Array, Array]:
     """Return a sample of the classes with positive ``counts``, and float32 weights with the sum 1."""
-    classes = sample_evenly(np.flatnonzero(counts), parameters.large_sample_size)
+    classes = subset.select_sample(np.flatnonzero(counts), parameters.large_sample_size)
     weights = np.minimum(counts[classes], parameters.max_sample_count)
     return classes, (weights / sum_floats(weights)).astype(np.float32)
+
+
+def select_classes(member: InputStatistics, classes: Array) -> InputStatistics:
+    """Return the statistics of the ascending ``classes``, which it numbers by their index in that array."""
+    statistics = member.statistics
+    _, rows, indices = np.intersect1d(statistics.classes, classes, assume_unique=True, return_indices=True)
+    selected = statistics._replace(
+        classes=indices,
+        frequencies=statistics.frequencies[rows],
+        read_means=lambda selection: statistics.read_means(rows[selection]),
+        stored_rows=statistics.stored_rows[rows],
+    )
+    return member._replace(counts=member.counts[rows], statistics=selected)
 
 
 def read_statistics(
@@ -119,11 +131,12 @@ def average_means(members: Sequence[InputStatistics], shape: Sequence[int]) -> C
     def add_means(block: slice) -> None:
         for member in members:
             rows = member.statistics.find_rows(block)
-            classes, values = member.statistics.classes[rows], member.statistics.read_means(rows)
-            add_scaled_rows(values, member.counts[rows] / counts[classes], means, classes)
+            if (classes := member.statistics.classes[rows]).size:
+                values = member.statistics.read_means(rows)
+                add_scaled_rows(values, member.counts[rows] / counts[classes], means, classes)
 
-    # A member stocks a fraction of each block's classes.
-    map_in_parallel(add_means, list_row_blocks(shape[0], shape[1], size_multiple=4), means.size)
+    # A read may pass over all means of a member that stores them in its own order, so blocks are large.
+    map_equal_parts(add_means, shape[0], means.size // MIN_PARALLEL_ELEMENT_COUNT)
     return ClassMeans(counts, means)
 
 

@@ -1,6 +1,7 @@
 """Predicts the classes in the merged model's features, which nobody can measure before it is published."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,6 +17,8 @@ from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import ClassMeans, InputStatistics, average_means, compute_covariance
 from fedmerge.merge.classifier.row_operations import map_class_blocks
+from fedmerge.merge.classifier.subset import SharedValues
+from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats
@@ -23,79 +26,103 @@ from fedmerge.merge.permutation import compute_column_index
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
 
 
-def predict_classes(
+class FeatureMove(NamedTuple):
+    """A whitened mean z of the base moves to z · ``root`` + a part of its shift, relative to ``center``.
+
+    ``whitening`` is that of the merged features. With ``is_measured``, reference inputs gave the move.
+    ``estimate_errors`` returns what the move adds to the squared errors (C,) of the base's classes.
+    """
+
+    root: Array
+    center: Array
+    whitening: Whitening
+    shifts: ClassMeans
+    is_measured: bool
+    estimate_errors: Callable[[GaussianClasses], Array | float] = lambda base: 0.0
+
+
+def predict_move(
     inputs: AlignedInputs,
     weight: TensorSpec,
     members: Sequence[InputStatistics],
-    base: GaussianClasses,
-    neighborhoods: Neighborhoods,
+    base: WhitenedMeans,
+    shared: SharedValues,
     parameters: ClassifierParameters,
-) -> GaussianClasses:
-    """Apply the mean of the feature maps of ``members`` to every class of ``base``.
+) -> FeatureMove:
+    """Return the mean of the feature maps of ``members``.
 
     One map for all classes keeps look-alike classes comparable, whoever stocks them. A class also moves by a
     part of what the maps leave unexplained at the members that stock it, and that part widens the covariance.
-    A class without samples moves with its neighbours. ``members`` must have the age 0, because the map of
-    a late input is defined on the features of an older base.
+    ``members`` must have the age 0, because the map of a late input is defined on the features of an older
+    base.
     """
-    matrix, offset = _average_maps(inputs, weight, members)
     residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
-    shifts = average_means(residuals, weight.shape)
-    root = multiply_matrices(base.whitening.root, matrix)
-    covariance = multiply_by_transpose(
-        root, add_to=compute_covariance(residuals, shifts.means, 1, parameters)
-    )
-    multiply_by_transpose(_compute_center_deviations(inputs, weight, members, base.center), add_to=covariance)
-    whitening = Whitening.from_covariance(covariance, parameters.covariance_damping)
-    holder_errors = np.zeros(len(base.means))
-    if len(base.means) <= parameters.small_sample_size:
-        changes = _follow_holders(inputs, weight, members, base, (matrix, offset))
-        changes = whitening.whiten_features(changes)
+    shifts = average_means(residuals, base.groups[0].means.shape)
+
+    def fit_move() -> tuple[Array, ...]:
+        matrix, offset = _average_maps(inputs, weight, members)
+        root = multiply_matrices(base.whitening.root, matrix)
+        covariance = multiply_by_transpose(
+            root, add_to=compute_covariance(residuals, shifts.means, 1, parameters)
+        )
+        deviations = _compute_center_deviations(inputs, weight, members, base.center)
+        multiply_by_transpose(deviations, add_to=covariance)
+        center = multiply_matrices(base.center[None], matrix)[0] + offset
+        return root, center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
+
+    root, center, *roots = shared.get_arrays(fit_move)
+    move = FeatureMove(root, center, Whitening(*roots), shifts, is_measured=False)
+
+    def estimate_holder_errors(classes: GaussianClasses) -> Array:
+        changes = move.whitening.whiten_features(_follow_holders(inputs, weight, members, classes))
         # The move's direction is unreliable, so only its squared norm is used, in the class's bias.
-        holder_errors = dot_rows(changes, changes) / parameters.uncertainty_bias
-    means, contraction = move_means(base.means, root, shifts, neighborhoods, whitening)
-    return base._replace(
-        whitening=whitening,
-        center=multiply_matrices(base.center[None], matrix)[0] + offset,
-        means=means,
-        errors=contraction * base.errors + holder_errors,
-    )
+        return dot_rows(changes, changes) / parameters.uncertainty_bias
+
+    has_few_classes = weight.shape[0] <= parameters.small_sample_size
+    return move._replace(estimate_errors=estimate_holder_errors) if has_few_classes else move
 
 
-def move_means(
-    base_means: Array, root: Array, shifts: ClassMeans, neighborhoods: Neighborhoods, whitening: Whitening
-) -> tuple[Array, float]:
-    """Return the whitened ``base_means`` · ``root`` + the shrunk ``shifts``, which it overwrites.
+def move_classes(base: GaussianClasses, move: FeatureMove, neighborhoods: Neighborhoods) -> GaussianClasses:
+    """Return ``base`` in the merged features. A class without samples moves with its neighbours.
 
-    The second result is the ratio of its squared norm to that of ``base_means``.
+    ``move.shifts`` is overwritten. The errors scale as the squared norm of the means does.
     """
-    means, fractions = shifts.means, (shifts.counts / (shifts.counts + 1)).astype(np.float32)[:, None]
+    counts, means = move.shifts
+    fractions = (counts / (counts + 1)).astype(np.float32)[:, None]
     map_class_blocks(lambda rows: means[rows] * fractions[rows], means.shape, means)
     neighborhoods.add_average(means, means)
+    base, means = base.select_outputs(), means[: base.subset.output_count]
 
     def move_block(rows: slice) -> Array:
-        return whitening.whiten_features(multiply_matrices(base_means[rows], root, add_to=means[rows]))
+        moved = multiply_matrices(base.means[rows], move.root, add_to=means[rows])
+        return move.whitening.whiten_features(moved)
 
     map_class_blocks(move_block, means.shape, means)
-    return means, dot_all(means, means) / (dot_all(base_means, base_means) or 1.0)
+    contraction = base.subset.shared.get_float(
+        lambda: dot_all(means, means) / (dot_all(base.means, base.means) or 1.0)
+    )
+    errors = contraction * base.errors + move.estimate_errors(base)
+    return base._replace(whitening=move.whitening, center=move.center, means=means, errors=errors)
 
 
-def estimate_absence_error(
-    inputs: AlignedInputs,
-    members: Sequence[InputStatistics],
-    base: GaussianClasses,
-    parameters: ClassifierParameters,
+def measure_unexplained_variance(
+    inputs: AlignedInputs, members: Sequence[InputStatistics], whitening: Whitening
 ) -> float:
-    """Return the squared error that the backbone's change adds to the mean of a class without samples.
-
-    It follows the variance that the median feature map leaves unexplained. It vanishes with twice as many
-    measured classes as features, because those then keep every feature in use.
-    """
-    key, root = FEATURE_MAP_KEYS.residual_diagonal, base.whitening.root
+    """Return the whitened variance that the median feature map of ``members`` leaves unexplained."""
+    key, root = FEATURE_MAP_KEYS.residual_diagonal, whitening.root
     indices = [item.input_index for item in members if key in inputs.plan.inputs[item.input_index].keys]
     sums = [sum_floats(inputs.context.read_tensor(index, key)) for index in indices]
-    variance = float(np.median(sums or [0.0])) * len(root) / dot_all(root, root)
-    fraction = min(max(2 - base.measured_classes.size / len(root), 0), 1)
+    return float(np.median(sums or [0.0])) * len(root) / dot_all(root, root)
+
+
+def estimate_absence_error(variance: float, base: GaussianClasses, parameters: ClassifierParameters) -> float:
+    """Return the squared error that the backbone's change adds to the mean of a class without samples.
+
+    It follows the unexplained ``variance``. It vanishes with twice as many measured classes as features,
+    because those then keep every feature in use.
+    """
+    measured_count = base.subset.shared.get_float(lambda: base.subset.count_classes(base.measured_classes))
+    fraction = min(max(2 - measured_count / len(base.center), 0), 1)
     return parameters.absence_error_weight * fraction * variance
 
 
@@ -123,15 +150,17 @@ def _follow_holders(
     weight: TensorSpec,
     members: Sequence[InputStatistics],
     base: GaussianClasses,
-    mean_map: tuple[Array, Array],
 ) -> Array:
-    """Return each class's float32 move (C, D) from ``mean_map`` toward the maps of its holders.
+    """Return each class's float32 move (C, D) from the mean map toward the maps of its holders.
 
     The merged backbone follows a member on inputs that only it has. This ridge regression estimates that. Its
     result vanishes with many classes, because no class then has a direction of its own. It is
     reduced on scarce data, where the maps are overfitted.
     """
-    means = multiply_matrices(base.means, base.whitening.root)
+    means, mean_map = (
+        multiply_matrices(base.means, base.whitening.root),
+        _average_maps(inputs, weight, members),
+    )
     weights, targets = np.zeros(len(means), np.float32), np.zeros_like(means)
     for member in members:
         classes, (matrix, offset) = member.statistics.classes, _average_maps(inputs, weight, [member])

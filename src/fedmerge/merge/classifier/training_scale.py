@@ -14,7 +14,7 @@ from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.update_schema import SCALES_LOGITS_KEY
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.subset import SharedValues, sample_evenly
 from fedmerge.merge.graph import Arrays, MergePlan
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, sum_rows
@@ -31,10 +31,8 @@ class FeatureSample(NamedTuple):
 
 
 def sample_features(classes: GaussianClasses, parameters: ClassifierParameters) -> FeatureSample:
-    sample, root = (
-        sample_evenly(classes.measured_classes, parameters.small_sample_size),
-        classes.whitening.root,
-    )
+    sample = classes.subset.select_sample(classes.measured_classes, parameters.small_sample_size)
+    root = classes.whitening.root
     return FeatureSample(multiply_matrices(classes.means[sample], root), dot_all(root, root))
 
 
@@ -60,7 +58,12 @@ def compute_training_scale(
 
 
 def apply_training_scale(
-    plan: MergePlan, discriminant: Head, scale: float, trained_weight: Array, parameters: ClassifierParameters
+    plan: MergePlan,
+    discriminant: Head,
+    scale: float,
+    trained_weight: Array,
+    shared: SharedValues,
+    parameters: ClassifierParameters,
 ) -> Arrays:
     """Shorten ``discriminant`` in place for members that do not scale their logits, and return the rest.
 
@@ -72,7 +75,11 @@ def apply_training_scale(
     is_minority, factor = 2 * unscaled_count < len(plan.inputs), 1.0
     if unscaled_count:
         excess = parameters.max_row_excess if is_minority or not plan.has_base else 1.0
-        ratio = _compute_row_norm(trained_weight, parameters) / _compute_row_norm(discriminant[0], parameters)
+        ratio = shared.get_float(
+            lambda: (
+                _compute_row_norm(trained_weight, parameters) / _compute_row_norm(discriminant[0], parameters)
+            )
+        )
         factor = min(max(excess * scale, ratio), 1.0)
         for array in discriminant:
             array *= factor

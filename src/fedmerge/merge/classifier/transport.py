@@ -8,6 +8,7 @@ from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import sample_classes
 from fedmerge.merge.classifier.row_operations import map_class_blocks, transform_rows
+from fedmerge.merge.classifier.subset import ClassSubset
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
@@ -15,16 +16,44 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
 _TINY = np.finfo(np.float32).tiny
 
 
-def transport_vectors(sources: Array, means: Array, counts: Array, parameters: ClassifierParameters) -> Array:
+def transport_vectors(
+    sources: Array, means: Array, counts: Array, subset: ClassSubset, parameters: ClassifierParameters
+) -> Array:
     """Return the prediction of ``means`` (C, D) from ``sources`` (C, D), which are overwritten; all float32.
 
     The prediction is a shift and a scale, plus a ridge regression of the rest, fitted on the classes with
     positive ``counts`` (C,). Each of those gets its leave-one-out prediction, so its error is like that of
     any other class. Look-alike classes move together, so the others also get their neighbours' residuals.
     """
-    classes, weights = sample_classes(counts, parameters)
-    if classes.size < 2:
+    if not (
+        regression := subset.shared.get_arrays(lambda: _fit_map(sources, means, counts, subset, parameters))
+    ):
         return sources
+    source_center, matrix, mean_center, fitted_classes, complements = regression
+    predictions = transform_rows(
+        lambda rows: multiply_matrices(rows - source_center, matrix) + mean_center, sources
+    )
+    neighborhoods = Neighborhoods(
+        predictions, means, np.flatnonzero(counts), parameters.neighbor_count, subset.neighbors
+    )
+    neighborhoods.add_average(means, predictions)
+    neighborhoods.add_average(predictions, predictions, factor=-1)
+
+    _, rows, indices = np.intersect1d(subset.classes, fitted_classes, assume_unique=True, return_indices=True)
+    predictions[rows] = means[rows] - (means[rows] - predictions[rows]) / complements[indices, None]
+    return predictions
+
+
+def _fit_map(
+    sources: Array, means: Array, counts: Array, subset: ClassSubset, parameters: ClassifierParameters
+) -> tuple[Array, ...]:
+    """Return a, M and b of the prediction (x - a) M + b, the fitted classes, and 1 minus their leverages.
+
+    Return nothing for fewer than two classes.
+    """
+    classes, weights = sample_classes(counts, subset, parameters)
+    if classes.size < 2:
+        return ()
     source_center, mean_center = (
         multiply_matrices(weights[None], rows[classes]) for rows in (sources, means)
     )
@@ -41,17 +70,8 @@ def transport_vectors(sources: Array, means: Array, counts: Array, parameters: C
     moments = multiply_matrices(design.T, targets)
     matrix = multiply_matrices(root.T, moments)
     matrix[np.diag_indices(len(matrix))] += scale
-    predictions = transform_rows(
-        lambda rows: multiply_matrices(rows - source_center, matrix) + mean_center, sources
-    )
-    neighborhoods = Neighborhoods(predictions, means, np.flatnonzero(counts), parameters.neighbor_count)
-    neighborhoods.add_average(means, predictions)
-    neighborhoods.add_average(predictions, predictions, factor=-1)
-
     complements = np.maximum(1 - weights - dot_rows(design, design), np.finfo(np.float16).eps)
-    residuals = means[classes] - predictions[classes]
-    predictions[classes] = means[classes] - residuals / complements.astype(np.float32)[:, None]
-    return predictions
+    return source_center, matrix, mean_center, subset.classes[classes], complements.astype(np.float32)
 
 
 def infer_inherited_errors(

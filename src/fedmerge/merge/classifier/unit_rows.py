@@ -13,7 +13,7 @@ from fedmerge.merge.classifier.discriminant import absorb_bias
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
-from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.subset import SharedValues
 from fedmerge.merge.kernels.cholesky import divide_by_damped, invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector, sum_floats, sum_rows
@@ -32,17 +32,18 @@ def fit_unit_rows(
     weight: Array, bias: Array, classes: GaussianClasses, parameters: ClassifierParameters
 ) -> Array:
     """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight`` and ``bias``."""
-    sample = sample_evenly(classes.measured_classes, parameters.large_sample_size)
+    sample = classes.subset.select_sample(classes.measured_classes, parameters.large_sample_size)
+    shared = classes.subset.shared
     offsets = multiply_matrices(classes.means, classes.whitening.root)
     within = multiply_by_transpose(classes.whitening.root)
-    between = multiply_by_transpose(offsets[sample]) / np.float32(sample.size)
+    between = shared.get_array(lambda: multiply_by_transpose(offsets[sample]) / np.float32(sample.size))
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     deviation, separation = pairs.measure_margin(weight)
     errors = np.minimum(classes.errors, dot_rows(classes.means, classes.means))
     rows, scale = weight.copy(), 1.0
     absorb_bias(rows, bias, classes, parameters)
     for between_weight in _BETWEEN_CLASS_WEIGHTS:
-        if scale * _center_rows(rows, sample) <= _MAX_NORM:
+        if scale * _center_rows(rows, sample, shared) <= _MAX_NORM:
             break
         damping = _DAMPING + _DAMPING_PER_WEIGHT * between_weight
         damping *= sum_floats(within.diagonal()) / len(within)
@@ -50,31 +51,34 @@ def fit_unit_rows(
         rows = multiply_matrices(weight, matrix)
         logit_unit = pairs.measure_margin(rows).deviation / max(separation, 1)
         _add_local_biases(
-            rows, parameters.uncertainty_bias * logit_unit * errors, offsets, classes.center, sample
+            rows, parameters.uncertainty_bias * logit_unit * errors, offsets, classes.center, sample, shared
         )
         scale = deviation / (pairs.measure_margin(rows).deviation or 1.0)
-    rows *= np.float32(min(scale, _MAX_NORM / _center_rows(rows, sample)))
+    rows *= np.float32(min(scale, _MAX_NORM / _center_rows(rows, sample, shared)))
     _shorten_rows(rows, normalize_rows(offsets + classes.center))
     moment = multiply_by_transpose(classes.center[None], add_to=within + between)
-    return equalize_row_norms(rows, _find_unused_axis(moment))
+    return equalize_row_norms(rows, shared.get_array(lambda: _find_unused_axis(moment)))
 
 
-def _center_rows(rows: Array, sample: Array) -> float:
+def _center_rows(rows: Array, sample: Array, shared: SharedValues) -> float:
     """Subtract the mean row in place, and return the median norm of the rows ``sample``."""
-    rows -= (sum_rows(rows) / len(rows)).astype(np.float32)
-    return float(np.median(compute_row_norms(rows[sample])))
+    rows -= shared.get_array(lambda: (sum_rows(rows) / len(rows)).astype(np.float32))
+    return shared.get_float(lambda: np.median(compute_row_norms(rows[sample])))
 
 
-def _add_local_biases(rows: Array, biases: Array, offsets: Array, center: Array, sample: Array) -> None:
+def _add_local_biases(
+    rows: Array, biases: Array, offsets: Array, center: Array, sample: Array, shared: SharedValues
+) -> None:
     """Put the boundaries of ``rows`` midway between neighbouring means, and move them by ``biases`` (C,).
 
     The means are ``offsets`` (C, D) plus ``center``. All features have the same norm, so a row's component
     along its class's mean acts as a bias near that class.
     """
     norms, means = compute_row_norms(rows) * rows.any(axis=1, keepdims=True), offsets + center
-    weights = np.minimum(norms / (_MIN_RELATIVE_NORM * float(np.median(norms[sample])) or 1.0), 1)
+    median_norm = shared.get_float(lambda: np.median(norms[sample]))
+    weights = np.minimum(norms / (_MIN_RELATIVE_NORM * median_norm or 1.0), 1)
     biases = biases - dot_rows(rows, offsets) / 2 - multiply_vector(rows, center)
-    biases -= sum_floats(biases[sample]) / sample.size
+    biases -= shared.get_float(lambda: sum_floats(biases[sample]) / sample.size)
     rows += (weights * biases[:, None] / np.square(compute_row_norms(means))).astype(np.float32) * means
 
 

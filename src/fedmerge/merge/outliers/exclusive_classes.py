@@ -15,7 +15,7 @@ from fedmerge.merge.averaging.class_statistics import (
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.estimation import find_encoded_classes
-from fedmerge.merge.classifier.pooling import sample_evenly
+from fedmerge.merge.classifier.subset import sample_evenly
 from fedmerge.merge.graph import BASE_INDEX, Arrays, Rows, TaskContext, select_rows
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows
