@@ -13,6 +13,7 @@ import json
 import logging
 import os
 import random
+import re
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ from functools import partial
 from pathlib import Path
 from statistics import fmean, median
 
+import aiohttp
 import psutil
 
 from fedmerge import Client, create_mlp_spec
@@ -28,7 +30,9 @@ from fedmerge.cluster.etcd.process import get_member_directory
 from fedmerge.concurrency import run_for_each
 from fedmerge.metadata.commit_log import DATABASE_NAME
 from fedmerge.metadata.keys import LEASE_PATH
+from fedmerge.metadata.store import Delete
 from fedmerge.node.executor.worker import _RELEASE_DELAY_SECONDS
+from fedmerge.node.history import PAGE_VERSION_COUNT
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor
 from fedmerge.rounds.repository import Repository
@@ -73,13 +77,18 @@ def measure_files(paths):
     return sum(path.stat().st_size for path in paths if path.is_file())
 
 
+def get_kind(entry):
+    parts = entry.key.split("/")
+    return "tombstones" if is_tombstone(entry) else parts[2 if parts[0] == "federation-data" else 0]
+
+
 async def measure_metadata(cluster):
     """Return the bytes of the keys and values, by the kind of record."""
     sizes = Counter()
     async with cluster.nodes["node-1"].config.create_store() as store:
         for entry in (await store.list_prefix("")).entries:
-            parts = entry.key.split("/")
-            kind = "tombstones" if is_tombstone(entry) else parts[2 if parts[0] == "federation-data" else 0]
+            kind = get_kind(entry)
+            sizes["exempt keys" if kind in _EXEMPT_KINDS else "other keys"] += 1
             names = ("metadata", f"metadata/{_EXEMPT_KINDS.get(kind, 'other')}")
             for name in names if kind in _EXEMPT_KINDS else (*names, f"metadata/other/{kind}"):
                 sizes[name] += len(entry.key) + len(entry.value)
@@ -104,7 +113,7 @@ def measure_cluster(cluster, state_directory):
 
 
 async def measure_idle_etcd_memory(cluster):
-    """Return a voter's mean resident bytes between two rounds, without its mapped database.
+    """Return a voter's mean resident bytes, without its mapped database, and its live heap.
 
     etcd keeps 5,000 to 15,000 log entries in memory, and the lease's renewals write that many in an hour.
     Transactions whose comparison fails replace the entries in the same way, and change no record.
@@ -115,23 +124,71 @@ async def measure_idle_etcd_memory(cluster):
         "success": [{"request_put": {"key": key, "value": base64.b64encode(bytes(150)).decode()}}],
     }
     processes, samples = list(filter(None, map(cluster.find_etcd_process, cluster.nodes))), []
+    heap_samples = []
     async with config.create_etcd_gateway() as gateway:
 
         async def append_entry(index):
             assert not (await gateway.call("/v3/kv/txn", request)).get("succeeded")
             if index >= 3 * _RAFT_SNAPSHOT_ENTRY_COUNT and index % 100 == 0:
                 samples.extend(info.rss - info.shared for info in (item.memory_info() for item in processes))
+                if index % 1000 == 0:
+                    heap_samples.extend(
+                        [await read_live_heap_bytes(n.config) for n in cluster.nodes.values()]
+                    )
 
         await run_for_each(append_entry, range(4 * _RAFT_SNAPSHOT_ENTRY_COUNT), 8)
-    return fmean(samples)
+    return {"memory": fmean(samples), "live heap": fmean(heap_samples)}
 
 
 def measure_idle_memory(cluster):
     """Return the mean bytes between two rounds. A node collects a merge's garbage only once it is idle."""
-    etcd_bytes = asyncio.run(measure_idle_etcd_memory(cluster))
+    etcd_sizes = asyncio.run(measure_idle_etcd_memory(cluster))
     time.sleep(_RELEASE_DELAY_SECONDS)
     node_bytes = fmean(psutil.Process(node.pid).memory_info().rss for node in cluster.nodes.values())
-    return {"node memory": node_bytes, "etcd memory": etcd_bytes}
+    return {"node memory": node_bytes} | {f"etcd {key}": size for key, size in etcd_sizes.items()}
+
+
+async def list_exempt_entries(cluster):
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        entries = [
+            entry for entry in (await store.list_prefix("")).entries if get_kind(entry) in _EXEMPT_KINDS
+        ]
+    return sorted(entries, key=lambda entry: entry.revision)
+
+
+async def delete_oldest_exempt_entries(cluster, kept_entries):
+    """Leave as many manifests, receipts and catalogs as ``kept_entries`` has. This ruins the federation."""
+    surplus_counts = Counter(map(get_kind, entries := await list_exempt_entries(cluster)))
+    surplus_counts.subtract(map(get_kind, kept_entries))
+    async with cluster.nodes["node-1"].config.create_store() as store:
+        for entry in entries:
+            if surplus_counts[get_kind(entry)] > 0:
+                surplus_counts[get_kind(entry)] -= 1
+                await store.commit([], [Delete(entry.key)])
+
+
+async def measure_defragmented_etcd(cluster):
+    """Return a voter's mean bytes without free pages, and its memory after that."""
+    await compact_history(cluster)
+    sizes = []
+    for config in (node.config for node in cluster.nodes.values()):
+        async with config.create_etcd_gateway() as gateway:
+            await gateway.call_member(
+                config.etcd_url, "/v3/maintenance/defragment", {}, DEFAULT_TIMEOUT_SECONDS
+            )
+        sizes.append(measure_files([get_member_directory(config) / "member/snap/db"]))
+    return {"database": fmean(sizes)} | await measure_idle_etcd_memory(cluster)
+
+
+async def read_live_heap_bytes(config):
+    """Go starts its next collection at twice the heap that was live after the last one."""
+    async with (
+        aiohttp.ClientSession() as session,
+        session.get(f"{config.etcd_url}/metrics", ssl=config.tls.create_client_context()) as response,
+    ):
+        return (
+            float(re.search(r"^go_memstats_next_gc_bytes (\S+)", await response.text(), re.MULTILINE)[1]) / 2
+        )
 
 
 async def is_policy_applied(cluster, name, has_archive):
@@ -142,9 +199,15 @@ async def is_policy_applied(cluster, name, has_archive):
         cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
         retention = await read_retention(repository, name)
         await mirror.refresh()
+        pages = await repository.history.list_pages(name)
         descriptors = await store.list_prefix(FederationKeys(name).get_descriptor_key("").path)
     directories = [node.config.data_directory / "chunks/chunks" for node in cluster.nodes.values()]
     stored_ids = {path.stem for directory in directories for path in directory.iterdir()}
+    unpaged_count = retention.find_oldest_recent_version(federation) - (
+        pages[-1].stop_version if pages else 1
+    )
+    if unpaged_count >= PAGE_VERSION_COUNT:
+        return False
     if has_archive:
         kept_count = _KEPT_INPUT_COUNT * len(federation.members)
         return len(descriptors.entries) == kept_count and stored_ids == mirror.entries.keys()
@@ -162,7 +225,7 @@ async def compact_history(cluster):
     async with config.create_etcd_gateway() as gateway:
         status = await gateway.call_member(config.etcd_url, "/v3/maintenance/status", {})
         await gateway.call_member(
-            config.etcd_url, "/v3/kv/compaction", {"revision": status["header"]["revision"]}
+            config.etcd_url, "/v3/kv/compaction", {"revision": status["header"]["revision"], "physical": True}
         )
 
 
@@ -184,7 +247,7 @@ def run_member_round(client, spec, active_names, number):
 
 def run_year(arguments):
     """Return the sizes at ``--first-round`` and at the last round."""
-    directory, samples, memory_samples = arguments.output_directory, {}, []
+    directory, samples, memory_samples, adjusted_samples = arguments.output_directory, {}, [], []
     active_names = list(create_class_names(arguments.classes))
     widths = (*[arguments.width] * (arguments.layers + 1), arguments.classes)
     change_count = max(round(_CHANGED_FRACTION * arguments.classes), 1)
@@ -230,8 +293,21 @@ def run_year(arguments):
                 print(f"Round {number}: {json.dumps(samples[number])}", flush=True)
             if number in stops:
                 memory_samples.append(measure_idle_memory(cluster))
+                print(f"Memory: {json.dumps(memory_samples[-1])}", flush=True)
+            if number == arguments.first_round:
+                exempt_entries = asyncio.run(list_exempt_entries(cluster))
+                adjusted_samples.append(asyncio.run(measure_defragmented_etcd(cluster)))
         for number in (1, arguments.rounds) if arguments.archive else (arguments.rounds,):
             assert operator.replay_on_cluster(number) == operator.get_version(number).model_digest
+        assert len(operator.list_evaluations()) == arguments.rounds
+        assert (
+            sum(entry.action == "classes_added" for entry in operator.list_audit_entries())
+            == arguments.rounds
+        )
+        asyncio.run(delete_oldest_exempt_entries(cluster, exempt_entries))
+        adjusted_samples.append(asyncio.run(measure_defragmented_etcd(cluster)))
+    for memory_sample, adjusted in zip(memory_samples, adjusted_samples, strict=True):
+        memory_sample.update({f"etcd {key}, same exempt records": size for key, size in adjusted.items()})
     keys = sorted({key for sample in samples.values() for key in sample})
     return {key: [sample[key] for sample in memory_samples] for key in memory_samples[0]} | {
         key: [median(samples[stop - index][key] for index in range(_SAMPLE_COUNT)) for stop in stops]

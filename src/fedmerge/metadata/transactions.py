@@ -6,7 +6,7 @@ import uuid
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from datetime import UTC, datetime
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import Generic, NamedTuple, TypeVar
 
 from pydantic import JsonValue
@@ -139,14 +139,21 @@ class TransactionRunner(StoreReader, Generic[TransactionType]):
         self.get_time = get_time
         self._commit_permits = asyncio.Semaphore(_MAX_CONCURRENT_COMMIT_COUNT)
         self._committer = GroupCommitter(store)
-        self._get_view = lru_cache(_CACHED_PREFIX_COUNT)(partial(_PrefixView, store))
+        self._get_view = lru_cache(_CACHED_PREFIX_COUNT)(
+            lambda prefix, record_type, _: _PrefixView(store, prefix, record_type)
+        )
 
     async def read_entry(self, path: str) -> Entry | None:
         return await self.store.get(path)
 
-    async def list_records(self, prefix: str, record_type: type[Record]) -> Mapping[str, Record]:
-        """Return records that are never deleted, sorted by the rest of their keys, as of one revision."""
-        view: _PrefixView[Record] = self._get_view(prefix, record_type)
+    async def list_records(
+        self, prefix: str, record_type: type[Record], generation: int = 0
+    ) -> Mapping[str, Record]:
+        """Return the records, sorted by the rest of their keys, as of one revision.
+
+        The result can also have deleted records that an earlier call with the same ``generation`` returned.
+        """
+        view: _PrefixView[Record] = self._get_view(prefix, record_type, generation)
         return await view.batcher.submit_request(None)
 
     async def run_transaction(

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from async_lru import alru_cache
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.protocol.operator_messages import VersionOverview
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.repository import Repository
@@ -37,7 +37,7 @@ class VersionAvailability:
             return tuple(versions)
         marked = []
         for version in versions:
-            file_ids, layout, input_ids = await self._get_objects(federation_name, version.version)
+            file_ids, layout, input_ids = await self._find_objects(federation_name, version.version)
             kinds = {kind for kind, object_id in file_ids.items() if object_id in chunks}
             if layout and not chunks.keys().isdisjoint(layout.source_ids):
                 kinds.discard("model")
@@ -49,9 +49,15 @@ class VersionAvailability:
             marked.append(version.model_copy(update=changes))
         return tuple(marked)
 
-    async def _read_objects(self, federation_name: str, number: int) -> _VersionObjects:
+    async def _find_objects(self, federation_name: str, number: int) -> _VersionObjects:
+        try:
+            return await self._get_objects(federation_name, number, True)
+        except UnavailableError:  # The history page with the merge request can be unavailable too.
+            return await self._get_objects(federation_name, number, False)
+
+    async def _read_objects(self, federation_name: str, number: int, reads_inputs: bool) -> _VersionObjects:
         version, input_ids = await read_version(self._repository, federation_name, number), {}
-        if version.manifest.inputs:
+        if version.manifest.inputs and reads_inputs:
             federation = await self._repository.read_federation(federation_name)
             request = await read_version_request(self._repository, federation, number)
             input_ids = {item.member: item.upload_id for item in request.inputs if item.upload_id}

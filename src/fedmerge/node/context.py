@@ -26,6 +26,7 @@ from fedmerge.node.commit_log.service import CommitLogService
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.descriptors import read_descriptor
 from fedmerge.node.executor import ClusterExecutor
+from fedmerge.node.history import HistoryService
 from fedmerge.node.monitoring.counters import NodeCounters
 from fedmerge.node.spec_store import SpecStore
 from fedmerge.node.watcher import FederationWatcher
@@ -96,6 +97,7 @@ class NodeContext:
         self.request_log_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
         self.specs = SpecStore(self.repository, self.storage, self.membership)
+        self.history = HistoryService(self.repository, self.storage, self.membership)
         self.get_spec = self.specs.get_spec
         self.get_token_table = alru_cache(64)(self._read_token_table)
         self.get_version = alru_cache(32)(self._read_version)

@@ -23,7 +23,8 @@ from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.specs import get_spec_record_key
 from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.records import StoredObject
-from fedmerge.storage.service import StorageService, owner_deletion_key
+from fedmerge.storage.service import StorageService
+from fedmerge.storage.version_files import set_object_owner
 
 
 async def repair_objects(node: NodeContext, path: Path) -> FileRepair:
@@ -74,14 +75,12 @@ async def _repair_versions(
     is_removed = (await read_retention(node.repository, federation.name)).is_removed
     for number, version in sorted((int(k), item) for k, item in versions.items() if not is_removed(int(k))):
         for kind in (kind for kind in version.object_ids if version.manifest.get_file_digest(kind) == digest):
-            token = owner_deletion_key.set(get_deletion_key(federation.id).path)
             try:
-                record = await node.get_file_object(federation.name, number, kind)
-                count = await _restore_file(node.storage, record, np.memmap(path, np.uint8, "r").data)
+                with set_object_owner(get_deletion_key(federation.id).path):
+                    record = await node.get_file_object(federation.name, number, kind)
+                    count = await _restore_file(node.storage, record, np.memmap(path, np.uint8, "r").data)
             except NotFoundError:
                 continue
-            finally:
-                owner_deletion_key.reset(token)
             node.get_file_object.cache_clear()
             yield RepairedObject(
                 federation=federation.public_name, kind=kind, version=number, restored_chunk_count=count

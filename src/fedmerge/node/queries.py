@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 from datetime import UTC, datetime
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.membership.fault_tolerance import assess_fault_tolerance
 from fedmerge.membership.topology import compute_configured_redundancy
 from fedmerge.node.context import NodeContext
@@ -48,8 +48,11 @@ async def read_round_status(node: NodeContext, federation: Federation, viewer: s
 async def read_versions(
     node: NodeContext, federation: Federation, viewer: str | None
 ) -> tuple[VersionOverview, ...]:
-    prefix = FederationKeys(federation.name).review_prefix
-    reviews = await node.repository.list_records(prefix, Review) if viewer is None else {}
+    """The operator needs this list during an outage too, so it omits the reviews of an unreadable page."""
+    history, prefix = node.repository.history, FederationKeys(federation.name).review_prefix
+    reviews = (
+        {} if viewer else await history.list_records(federation.name, prefix, Review, 0, UnavailableError)
+    )
     versions, retention = [], await read_retention(node.repository, federation.name)
     for number in federation.list_version_numbers():
         overview = await node.get_version_overview(federation.name, number)
@@ -144,7 +147,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         status=await read_round_status(node, federation, None),
         pruned_through_version=federation.pruned_through_version,
         versions=versions,
-        evaluations=await evaluations.summarize_for_operator(node.repository, name),
+        evaluations=await evaluations.summarize_for_operator(node.repository, name, UnavailableError),
         earlier_rejections=await _read_earlier_rejections(node, federation),
         missing_members=merge.missing_members if merge else (),
         carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),

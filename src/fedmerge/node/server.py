@@ -94,6 +94,7 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
             stack.push_async_callback(service.close)
             await service.start()
         stack.push_async_callback(cancel_tasks, [asyncio.create_task(monitor_voter(node))])
+        stack.push_async_callback(cancel_tasks, [asyncio.create_task(node.history.apply_tombstones())])
 
         api = Api(node)
         api_context = config.tls.create_api_context()

@@ -14,7 +14,8 @@ from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.specs import SpecDifference, SpecRecord, get_spec_record_key
 from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.object_index import build_commit, build_deletion
-from fedmerge.storage.service import StorageService, owner_deletion_key
+from fedmerge.storage.service import StorageService
+from fedmerge.storage.version_files import set_object_owner
 
 logger = logging.getLogger(__name__)
 
@@ -62,11 +63,8 @@ class SpecStore:
         record_key = get_spec_record_key(name, spec.digest)
         await _delete_object(transaction, name, spec.digest)
         if is_reducible and len(spec.content) > MAX_INLINE_SPEC_BYTES:
-            token = owner_deletion_key.set(get_deletion_key(federation.id).path)
-            try:
+            with set_object_owner(get_deletion_key(federation.id).path):
                 stored = await self._storage.store_parts([memoryview(spec.content)], retry_key="spec")
-            finally:
-                owner_deletion_key.reset(token)
             transaction.include_operations(*build_commit(stored))
             transaction.put_record(record_key, SpecRecord(object_id=stored.object_id))
             transaction.delete_record(whole_key)
@@ -114,7 +112,7 @@ class SpecStore:
             return await asyncio.to_thread(record.difference.rebuild_spec, current, digest)
         try:
             stored = await self._storage.get_object(str(record.object_id))
-            content = b"".join([piece async for piece in self._storage.iterate_range(stored, 0, stored.size)])
+            content = await self._storage.read_object(stored)
         except (NotFoundError, UnavailableError):
             if await self._repository.read_entry(record_key.path) == entry:
                 raise

@@ -1,12 +1,18 @@
-"""The stored objects that a federation's rounds require: its spec, reference inputs and attachments."""
+"""The stored objects that a federation's rounds require: its spec, reference inputs and attachments.
+
+History pages count as such files, because each replaces records of the metadata.
+"""
 
 from fedmerge.metadata.store import Entry
+from fedmerge.rounds.history.pages import find_page_object_id
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.specs import get_spec_record_key
 
 
 def find_configuration_object_id(entry: Entry) -> str | None:
     """Return the object that ``entry`` names, if it is the record of such a file."""
+    if object_id := find_page_object_id(entry):
+        return object_id
     parts = entry.key.split("/")
     if len(parts) != 4:
         return None

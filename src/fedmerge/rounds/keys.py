@@ -36,6 +36,7 @@ class FederationKeys:
         self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.Acceptance)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
         self.upload_prefix = self.data_prefix + "uploads/"
+        self.participation_prefix = self.data_prefix + "participations/"
         self.outcome_prefix = self.data_prefix + "outcomes/"
         self.version_prefix = self.data_prefix + "versions/"
         self.public_evaluation_prefix = self.data_prefix + "public-evaluations/"
@@ -74,7 +75,7 @@ class FederationKeys:
         return Key(f"{self.data_prefix}receipts/{member}/{digest}", records.UploadReference)
 
     def get_participation_prefix(self, round_number: int) -> str:
-        return f"{self.data_prefix}participations/{round_number}/"
+        return f"{self.participation_prefix}{round_number}/"
 
     def get_participation_key(self, round_number: int, member: str) -> Key[records.Participation]:
         return Key(self.get_participation_prefix(round_number) + member, records.Participation)

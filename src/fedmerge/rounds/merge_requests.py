@@ -63,7 +63,9 @@ async def read_version_request(repository: Repository, federation: Federation, n
     """
     version, keys = await read_version(repository, federation.name, number), FederationKeys(federation.name)
     if version.request_digest and (
-        request := await repository.read_record(keys.get_request_key(version.request_digest))
+        request := await repository.read_version_record(
+            federation.name, number, keys.get_request_key(version.request_digest)
+        )
     ):
         return request
     manifest = version.manifest

@@ -6,8 +6,10 @@ from functools import lru_cache
 from pydantic import JsonValue
 
 from fedmerge.errors import NotFoundError, UnavailableError
+from fedmerge.metadata.keys import Key, Record
 from fedmerge.metadata.store import Entry, MetadataStore
 from fedmerge.metadata.transactions import StoreReader, StoreTransaction, TransactionRunner
+from fedmerge.rounds.history.reader import HistoryReader
 from fedmerge.rounds.invariants import check_transition
 from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.records import Federation, Participation, get_public_name
@@ -32,6 +34,12 @@ def _stores_current_time(previous: Federation | None, federation: Federation) ->
 
 
 class Reader(StoreReader):
+    history: HistoryReader
+
+    async def read_version_record(self, name: str, number: int, key: Key[Record]) -> Record | None:
+        """Read a report, an aggregate, the review or the merge request of version ``number``."""
+        return await self.history.read_record(self, name, number, key)
+
     async def read_federation(self, name: str) -> Federation:
         federation = await self.find_federation(name)
         if federation is None:
@@ -88,9 +96,12 @@ class Repository(TransactionRunner[Transaction], Reader):
         is_clock_confirmed: Callable[[], bool] = lambda: True,
     ) -> None:
         def create_transaction(reader: StoreReader, now: float, attempt_index: int) -> Transaction:
-            return Transaction(reader, now, attempt_index, is_clock_confirmed())
+            transaction = Transaction(reader, now, attempt_index, is_clock_confirmed())
+            transaction.history = self.history
+            return transaction
 
         super().__init__(store, get_time, create_transaction)
+        self.history = HistoryReader(self)
 
     async def find_confirmed_federation(self, public_name: str) -> Federation | None:
         """Neither the result nor any later read misses a commit that completed before the call."""

@@ -30,7 +30,8 @@ async def read_merged_version(reader: Reader, federation_name: str, number: int)
     if retention.oldest_kept_version and (
         digest := (await read_version(reader, federation_name, manifest.version)).request_digest
     ):
-        request = await reader.read_record(FederationKeys(federation_name).get_request_key(digest))
+        key = FederationKeys(federation_name).get_request_key(digest)
+        request = await reader.read_version_record(federation_name, manifest.version, key)
         retention.check_not_removed(*(list_base_versions(request) if request else ()))
     for item in (*manifest.inputs, *manifest.carried_inputs):
         check_not_erased(federation, item.member, manifest.round)

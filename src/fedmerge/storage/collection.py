@@ -118,8 +118,7 @@ class GarbageCollector:
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
         object_ids -= {marker.key.removeprefix(UNCOMMITTED_PREFIX) for marker in markers}
         await self._mirror.refresh()
-        object_ids -= self._mirror.offloaded.keys()
-        return object_ids - self._mirror.entries.keys() - self._mirror.tombstone_revisions.keys()
+        return self._mirror.select_unrecorded_ids(object_ids)
 
     async def _delete_expired_objects(self) -> None:
         """Age is measured on this node's monotonic clock, because clocks of different nodes may disagree."""

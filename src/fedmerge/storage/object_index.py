@@ -1,17 +1,17 @@
 """The object records in the metadata store.
 
 ``objects/<id>`` is absent while an object is written, holds its ``StoredObject`` once it is committed, and
-holds a tombstone once it is deleted. The tombstone is permanent, a commit requires the key to be absent,
-and nodes delete an object with a record only on seeing its tombstone. So a commit and a clean-up cannot both
-succeed.
+holds a tombstone once it is deleted. A commit requires the key to be absent, and nodes delete an object with
+a record only on seeing its tombstone. So a commit and a clean-up cannot both succeed. A tombstone leaves the
+store only for a history page, once the end of its round refuses every commit of the object.
 
-etcd reads every value of a range before it filters by revision, and ``objects/`` only grows. So each write
+etcd reads every value of a range before it filters by revision, and ``objects/`` is large. So each write
 also overwrites the marker of its *shard*, the first characters of its id, and nodes poll the markers.
 """
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from fedmerge.errors import NotFoundError, UnavailableError
@@ -36,6 +36,8 @@ ORPHAN_DELETION_KEY = "orphan-deletion"
 _TOMBSTONE = b"deleted"
 _SHARD_MARKER_PREFIX = "object-shards/"
 _SHARD_NAME_LENGTH = 2
+# Accompanies the removal of tombstones. A listing of changes omits deleted keys, so nodes read all again.
+TOMBSTONE_REMOVAL_MARKER = Put(_SHARD_MARKER_PREFIX + "~removal", b"1")
 _MIN_JOINED_SHARD_COUNT = 4
 _MAX_CHANGE_ATTEMPT_COUNT = 4
 
@@ -75,6 +77,10 @@ def build_deletion(object_id: str) -> TransactionPart:
     Parts for several objects may write the same marker, so a caller that joins them keeps one write per key.
     """
     return TransactionPart([], _build_writes(object_id, _TOMBSTONE))
+
+
+def build_tombstone_entry(object_id: str, revision: int) -> Entry:
+    return Entry(OBJECT_PREFIX + object_id, _TOMBSTONE, revision)
 
 
 def _build_writes(object_id: str, value: bytes) -> list[Write]:
@@ -186,6 +192,9 @@ class ObjectIndex:
             key: entry.chunk_count for key, entry in self.offloaded.items() if entry.archive_id == archive_id
         }
 
+    def select_unrecorded_ids(self, object_ids: set[str]) -> set[str]:
+        return object_ids - self.entries.keys() - self.offloaded.keys() - self.tombstone_revisions.keys()
+
     def build_unchanged_guard(self) -> Guard:
         """Return a guard that fails once any object's record is later than the last refresh."""
         return PrefixUnchanged(_SHARD_MARKER_PREFIX, self.revision)
@@ -194,13 +203,26 @@ class ObjectIndex:
         async with self._lock:
             markers = await self._store.list_prefix(_SHARD_MARKER_PREFIX, after_revision=self.revision)
             shards = [entry.key.removeprefix(_SHARD_MARKER_PREFIX) for entry in markers.entries]
-            for shard in _join_shards(shards) if self.revision else [""]:
-                await self._read_changes(OBJECT_PREFIX + shard)
+            if not self.revision or any(item.key == TOMBSTONE_REMOVAL_MARKER.key for item in markers.entries):
+                await self._read_all_records()
+            else:
+                for shard in _join_shards(shards):
+                    listing = await self._store.list_prefix(
+                        OBJECT_PREFIX + shard, after_revision=self.revision
+                    )
+                    self._apply_entries(listing.entries)
             self.revision = markers.revision
 
-    async def _read_changes(self, prefix: str) -> None:
-        listing = await self._store.list_prefix(prefix, after_revision=self.revision)
-        for entry in listing.entries:
+    async def _read_all_records(self) -> None:
+        listing = await self._store.list_prefix(OBJECT_PREFIX)
+        listed_ids = {entry.key.removeprefix(OBJECT_PREFIX) for entry in listing.entries}
+        for records in (self.entries, self.offloaded, self.tombstone_revisions):
+            for object_id in records.keys() - listed_ids:
+                del records[object_id]
+        self._apply_entries(entry for entry in listing.entries if entry.revision > self.revision)
+
+    def _apply_entries(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
             object_id = entry.key.removeprefix(OBJECT_PREFIX)
             self.offloaded.pop(object_id, None)
             if entry.value == _TOMBSTONE:

@@ -194,6 +194,11 @@ class StorageService:
         await self._mirror.refresh()
         return self._mirror
 
+    async def list_unrecorded_ids(self) -> set[str]:
+        """Return the objects on this node's disk that have neither a record nor a tombstone."""
+        object_ids = await self._access.run_disk_read(self._chunk_store.list_object_ids)
+        return (await self.refresh_object_index()).select_unrecorded_ids(object_ids)
+
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""
         sources = await asyncio.gather(*map(self.get_object, layout.source_ids))
@@ -214,6 +219,9 @@ class StorageService:
     def iterate_range(self, stored_object: StoredObject, start: int, stop: int) -> AsyncIterator[memoryview]:
         """Yield the verified bytes in [start, stop) of the concatenated chunks."""
         return self._reader.iterate_range(stored_object, start, stop)
+
+    async def read_object(self, stored_object: StoredObject) -> bytes:
+        return b"".join([piece async for piece in self.iterate_range(stored_object, 0, stored_object.size)])
 
     def get_chunk_nodes(self, stored_object: StoredObject, index: int) -> list[str]:
         """Return the live nodes that are recorded as holding the chunk, or most of a composed one.

@@ -5,7 +5,8 @@ import hashlib
 import logging
 import random
 import uuid
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from pathlib import Path
 
@@ -40,6 +41,15 @@ owner_deletion_key: ContextVar[str | None] = ContextVar("owner_deletion_key", de
 
 Their markers hold it, so that the deletion finds them before they are committed.
 """
+
+
+@contextmanager
+def set_object_owner(deletion_key: str) -> Iterator[None]:
+    token = owner_deletion_key.set(deletion_key)
+    try:
+        yield
+    finally:
+        owner_deletion_key.reset(token)
 
 
 class VersionFileWriter:

@@ -4,14 +4,14 @@ from aiohttp import web
 
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.topology import compute_coverage, compute_required_redundancy
-from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.node import queries
 from fedmerge.node.api.call import Call
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import Health
 from fedmerge.protocol.openapi import render_openapi_document
-from fedmerge.protocol.operator_messages import AuditEntry, AuditLog, ClusterStatus
+from fedmerge.protocol.operator_messages import AuditLog, ClusterStatus
 from fedmerge.protocol.request_ids import NewRequestId
+from fedmerge.rounds.history.audit_log import read_audit_log
 
 
 async def get_health(call: Call) -> Health:
@@ -47,10 +47,4 @@ async def get_cluster_status(call: Call) -> ClusterStatus:
 
 
 async def list_audit_entries(call: Call) -> AuditLog:
-    listing = await call.node.repository.store.list_prefix(AUDIT_PREFIX)
-    return AuditLog(
-        entries=tuple(
-            AuditEntry.decode_stored(entry.value).model_copy(update={"sequence": entry.revision})
-            for entry in sorted(listing.entries, key=lambda entry: entry.revision)
-        )
-    )
+    return AuditLog(entries=tuple(await read_audit_log(call.node.repository)))

@@ -110,10 +110,11 @@ async def report_evaluation(call: Call) -> None:
     evaluation = StoredEvaluation(**dict(report), spec_digest=call.federation.spec_digest)
 
     async def write_evaluation(transaction: Transaction) -> None:
-        key = FederationKeys(call.federation.name).get_evaluation_key(
-            get_version_number(call), call.federation.get_member_id(call.get_member())
+        name, number = call.federation.name, get_version_number(call)
+        key = FederationKeys(name).get_evaluation_key(
+            number, call.federation.get_member_id(call.get_member())
         )
-        if (stored := await transaction.read_record(key)) != evaluation:
+        if (stored := await transaction.read_version_record(name, number, key)) != evaluation:
             if stored is not None:
                 call.require_client_request_id(
                     "The report would replace another, which may be the later one."

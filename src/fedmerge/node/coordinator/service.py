@@ -28,6 +28,7 @@ _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0
 _CLEANUP_CONCURRENCY = 16
 _SPEC_CONVERSION_INTERVAL_SECONDS = 5.0
+_HISTORY_INTERVAL_SECONDS = 5.0
 _REPLAY_ATTEMPT_COUNT = 5
 _REPLAY_RETRY_SECONDS = 2.0
 
@@ -53,6 +54,11 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         await run_for_each(partial(cleanup.clean_up_federation, repository), names, _CLEANUP_CONCURRENCY)
         await cleanup.delete_expired_models(repository)
 
+    async def write_history_pages() -> None:
+        await run_for_each(
+            node.history.write_pages, await repository.list_federation_names(), _CLEANUP_CONCURRENCY
+        )
+
     async def advance_deletions() -> None:
         await purging.advance_deletions(repository, node.membership)
 
@@ -61,6 +67,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
         group.create_task(repeat_step(node.specs.reduce_earlier_specs, _SPEC_CONVERSION_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
+        group.create_task(repeat_step(write_history_pages, _HISTORY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
         group.create_task(maintain_archive(node))
         group.create_task(maintain_voters(node))

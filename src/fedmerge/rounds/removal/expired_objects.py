@@ -1,10 +1,12 @@
 """Divides the inputs and the versions' files into those that the retention policies keep, and the others."""
 
 import asyncio
+from contextlib import suppress
 from typing import NamedTuple
 
 from async_lru import alru_cache
 
+from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.removal.expiry import find_required_versions, list_merges
@@ -54,7 +56,10 @@ class ExpiredObjectFinder:
         merges = [n for n in list_merges(federation) if n > federation.pruned_through_version]
         kept_merges = set(merges if retention.keep_inputs == "all" else merges[-retention.keep_inputs :])
         for number in merges:
-            (kept_ids if number in kept_merges else all_ids).update(await self._get_input_ids(name, number))
+            with suppress(PageLostError):  # The inputs of a lost request stay where they are.
+                (kept_ids if number in kept_merges else all_ids).update(
+                    await self._get_input_ids(name, number)
+                )
         oldest = retention.find_oldest_recent_version(federation)
         required = await find_required_versions(self._repository, federation, retention)
         for number in (n for n in federation.list_version_numbers() if not retention.is_removed(n)):

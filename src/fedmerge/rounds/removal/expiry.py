@@ -86,8 +86,12 @@ async def _delete_files(repository: Repository, name: str, retention: Retention)
             version.object_ids.values(), version.model_layout.source_ids if version.model_layout else ()
         )
 
+    has_pages = bool(await repository.history.list_pages(name))
+
     async def delete_file(transaction: Transaction, object_id: str) -> None:
-        if not is_tombstone(await transaction.read_entry(OBJECT_PREFIX + object_id)):
+        entry = await transaction.read_entry(OBJECT_PREFIX + object_id)
+        # Without an entry, a history page has the tombstone.
+        if not is_tombstone(entry) and (entry or not has_pages):
             await delete_version_file(transaction, object_id, kept_ids)
 
     async def finish_deletion(transaction: Transaction) -> None:

@@ -14,6 +14,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
 from fedmerge.rounds import uploads
+from fedmerge.rounds.history.pages import find_page_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Deletion, ReferenceFile, Upload, Version, get_public_name
 from fedmerge.rounds.recovery.continuation import has_lost_metadata
@@ -128,6 +129,8 @@ async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
             transaction.include_operations(
                 *build_deletion(ReferenceFile.decode_stored(entry.value).object_id)
             )
+        elif page_object_id := find_page_object_id(entry):
+            transaction.include_operations(*build_deletion(page_object_id))
         elif entry.key.startswith(spec_key.path) and (
             spec_object_id := spec_key.decode_record(entry.value).object_id
         ):

@@ -9,8 +9,9 @@ from collections.abc import Collection, Iterable
 from functools import partial
 from statistics import fmean, median
 
-from fedmerge.metadata.keys import Key
+from fedmerge.errors import UnavailableError
 from fedmerge.protocol.messages import Evaluation, EvaluationSummary
+from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, PublicEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
@@ -30,9 +31,9 @@ def compute_public_evaluation(reports: Collection[Evaluation]) -> PublicEvaluati
 
 
 async def summarize_for_operator(
-    repository: Repository, federation_name: str
+    repository: Repository, federation_name: str, skipped_error: type[UnavailableError] = PageLostError
 ) -> tuple[EvaluationSummary, ...]:
-    reports_by_version = await _list_reports(repository, federation_name)
+    reports_by_version = await _list_reports(repository, federation_name, skipped_error)
     return tuple(_summarize_reports(version, reports.values()) for version, reports in reports_by_version)
 
 
@@ -60,7 +61,9 @@ async def summarize_for_member(
 ) -> tuple[EvaluationSummary, ...]:
     """A version's aggregate is stored once all members have reported, or a later version exists."""
     keys = FederationKeys(federation.name)
-    stored = await repository.list_records(keys.public_evaluation_prefix, PublicEvaluation)
+    stored = await repository.history.list_records(
+        federation.name, keys.public_evaluation_prefix, PublicEvaluation
+    )
     member_ids = set(map(federation.get_member_id, federation.members))
     latest_number = federation.latest_version.number if federation.latest_version else 0
     summaries = []
@@ -74,12 +77,11 @@ async def summarize_for_member(
             and (version < latest_number or len(current_reports) == len(member_ids))
             and version not in federation.rollback_origins  # That model has its own aggregate.
         ):
-            key = keys.get_public_evaluation_key(version)
             public = await repository.run_transaction(
                 partial(
                     _store_once,
                     name=federation.name,
-                    key=key,
+                    version=version,
                     candidate=compute_public_evaluation(complete_reports),
                 )
             )
@@ -95,22 +97,24 @@ async def summarize_for_member(
 
 
 async def _store_once(
-    transaction: Transaction, name: str, key: Key[PublicEvaluation], candidate: PublicEvaluation
+    transaction: Transaction, name: str, version: int, candidate: PublicEvaluation
 ) -> PublicEvaluation:
     await transaction.read_federation(name)  # No write may follow its deletion.
-    if stored := await transaction.read_record(key):
+    key = FederationKeys(name).get_public_evaluation_key(version)
+    if stored := await transaction.read_version_record(name, version, key):
         return stored
     transaction.put_record(key, candidate)
     return candidate
 
 
 async def _list_reports(
-    repository: Repository, federation_name: str
+    repository: Repository, federation_name: str, skipped_error: type[UnavailableError] = PageLostError
 ) -> list[tuple[int, dict[str, Evaluation]]]:
     """Return each version, in ascending order, with its reports by member id."""
     prefix = FederationKeys(federation_name).evaluation_prefix
     reports: defaultdict[int, dict[str, Evaluation]] = defaultdict(dict)
-    for path, evaluation in (await repository.list_records(prefix, Evaluation)).items():
+    stored = await repository.history.list_records(federation_name, prefix, Evaluation, 0, skipped_error)
+    for path, evaluation in stored.items():
         version, member_id = path.split("/")
         reports[int(version)][member_id] = evaluation
     return sorted(reports.items())

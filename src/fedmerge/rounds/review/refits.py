@@ -1,14 +1,24 @@
 """Finds the version that holds a model's refitted classifier."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from itertools import pairwise
 
+from fedmerge.protocol.operator_messages import Review
+from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, Version
 from fedmerge.rounds.repository import Reader
 
 ReadVersion = Callable[[str, int], Awaitable[Version]]
 """Takes a federation's name and a version number."""
+
+
+async def read_review(reader: Reader, name: str, origin: int) -> Review | None:
+    """A lost review counts as absent, so that it blocks no later decision."""
+    with suppress(PageLostError):
+        return await reader.read_version_record(name, origin, FederationKeys(name).get_review_key(origin))
+    return None
 
 
 async def find_refitting_version(
@@ -33,5 +43,5 @@ async def find_deployed_refit(
     """Return the refitting version of ``number``, unless the reports have rejected its classifier."""
     if number is None or (source := await find_refitting_version(read_version, federation, number)) is None:
         return None
-    review = await reader.read_record(FederationKeys(federation.name).get_review_key(source))
+    review = await read_review(reader, federation.name, source)
     return None if review is not None and review.is_refit_rejected else source

@@ -18,7 +18,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.review import version_status
-from fedmerge.rounds.review.refits import find_deployed_refit
+from fedmerge.rounds.review.refits import find_deployed_refit, read_review
 from fedmerge.rounds.review.reported_scores import Model, ReportedScores
 from fedmerge.rounds.review.score_comparison import (
     MIN_REPORT_COUNT,
@@ -55,7 +55,7 @@ def _is_pending(federation: Federation, number: int) -> bool:
 async def _review_version(transaction: Transaction, repository: Repository, name: str, number: int) -> None:
     keys, federation = FederationKeys(name), await transaction.read_federation(name)
     origin = federation.get_origin(number)
-    if not _is_pending(federation, number) or await transaction.read_record(keys.get_review_key(origin)):
+    if not _is_pending(federation, number) or await read_review(transaction, name, origin):
         return
     assert federation.latest_version is not None
     is_latest = origin == federation.get_origin(federation.latest_version.number)
@@ -83,7 +83,7 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     scores = replace(scores, min_pair_count=get_required_report_count(len(active_ids), True))
     comparisons = [] if reference is None else scores.pair_scores(Model(origin), Model(reference))
     if reference is not None and len(comparisons) >= required_count:
-        earlier_review = await transaction.read_record(keys.get_review_key(reference)) or Review(time=0)
+        earlier_review = await read_review(transaction, name, reference) or Review(time=0)
         result = compare_scores(comparisons, _get_reference_change(earlier_review))
         is_suspended = (
             result.status == "withdrawn"
@@ -153,7 +153,8 @@ async def _count_withdrawals(
     repository: Repository, federation: Federation, reference: int, start_time: float
 ) -> int:
     """Count the versions that reports have withdrawn since the model ``reference`` was last approved."""
-    reviews = await repository.list_records(FederationKeys(federation.name).review_prefix, Review)
+    prefix = FederationKeys(federation.name).review_prefix
+    reviews = await repository.history.list_records(federation.name, prefix, Review, reference + 1)
     return sum(
         review.verdict == "withdrawn" and review.time >= start_time and int(origin) > reference
         for origin, review in reviews.items()
@@ -226,5 +227,7 @@ async def _read_reports(
     """Return each current member's report on the newest version with the model of ``origin``."""
     keys, reports = FederationKeys(federation.name), dict[str, StoredEvaluation]()
     for number in [origin, *sorted(n for n, value in federation.rollback_origins.items() if value == origin)]:
-        reports |= await repository.list_records(keys.get_evaluation_prefix(number), StoredEvaluation)
+        reports |= await repository.history.list_records(
+            federation.name, keys.get_evaluation_prefix(number), StoredEvaluation, number
+        )
     return {key: reports[key] for key in map(federation.get_member_id, federation.members) if key in reports}

@@ -13,7 +13,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.retention import read_retention
-from fedmerge.rounds.review.refits import ReadVersion, find_deployed_refit
+from fedmerge.rounds.review.refits import ReadVersion, find_deployed_refit, read_review
 
 _TIME_INCREMENT_SECONDS = 0.001  # Above the resolution of ``published_at``.
 
@@ -87,7 +87,7 @@ async def _record_decision(
     if status == "approved":  # The limit on withdrawals counts from this time. A withdrawal must not wait.
         transaction.require_confirmed_clock()
     key = FederationKeys(name).get_review_key(origin)
-    review = await transaction.read_record(key) or Review(time=time)
+    review = await read_review(transaction, name, origin) or Review(time=time)
     transaction.put_record(
         key, review.model_copy(update={"time": time, "operator_status": status, "operator_reason": reason})
     )
