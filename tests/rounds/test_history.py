@@ -114,7 +114,7 @@ async def test_unreadable_page_fails_only_the_reads_of_its_versions(paged):
         with pytest.raises(UnavailableError, match="No holder"):
             await read
     assert await read_review(paged.repository, "alliance", 3) is None
-    assert await paged.list_review_times(2) == await paged.list_review_times(0, UnavailableError) == {"2": 2}
+    assert await paged.list_review_times(2) == await paged.list_review_times(0, True) == {"2": 2}
 
     paged.objects["page-0"] = PageLostError("page-0")
     assert await paged.list_review_times() == {"2": 2}

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 from datetime import UTC, datetime
 
-from fedmerge.errors import NotFoundError, UnavailableError
+from fedmerge.errors import NotFoundError
 from fedmerge.membership.fault_tolerance import assess_fault_tolerance
 from fedmerge.membership.topology import compute_configured_redundancy
 from fedmerge.node.context import NodeContext
@@ -51,7 +51,7 @@ async def read_versions(
     """The operator needs this list during an outage too, so it omits the reviews of an unreadable page."""
     history, prefix = node.repository.history, FederationKeys(federation.name).review_prefix
     reviews = (
-        {} if viewer else await history.list_records(federation.name, prefix, Review, 0, UnavailableError)
+        {} if viewer else await history.list_records(federation.name, prefix, Review, is_best_effort=True)
     )
     versions, retention = [], await read_retention(node.repository, federation.name)
     for number in federation.list_version_numbers():
@@ -147,7 +147,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         status=await read_round_status(node, federation, None),
         pruned_through_version=federation.pruned_through_version,
         versions=versions,
-        evaluations=await evaluations.summarize_for_operator(node.repository, name, UnavailableError),
+        evaluations=await evaluations.summarize_for_operator(node.repository, name, is_best_effort=True),
         earlier_rejections=await _read_earlier_rejections(node, federation),
         missing_members=merge.missing_members if merge else (),
         carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),

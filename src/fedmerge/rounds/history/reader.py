@@ -21,6 +21,7 @@ from fedmerge.rounds.history.pages import (
 _CACHED_PAGE_COUNT = 8
 _CACHED_LISTING_COUNT = 1024
 _CACHE_LIFETIME_SECONDS = 600
+_BEST_EFFORT_TIMEOUT_SECONDS = 5.0
 
 
 class PageLostError(UnavailableError):
@@ -67,11 +68,11 @@ class HistoryReader:
         prefix: str,
         record_type: type[Record],
         min_version: int = 0,
-        skipped_error: type[UnavailableError] = PageLostError,
+        is_best_effort: bool = False,
     ) -> Mapping[str, Record]:
         """Like ``TransactionRunner.list_records``, with at least the records from ``min_version`` on.
 
-        The result lacks the records of each page whose read raises ``skipped_error``.
+        The result lacks the records of lost pages and, with ``is_best_effort``, of unreachable or slow ones.
         """
         while True:
             page_count = self._page_counts.get(name, 0)
@@ -81,8 +82,9 @@ class HistoryReader:
             self._page_counts[name] = len(pages)
 
         async def list_page(page: VersionPage) -> Mapping[str, Any]:
-            with suppress(skipped_error):
-                return await self._get_records(page.object_id, prefix, record_type)
+            with suppress(UnavailableError, TimeoutError) if is_best_effort else suppress(PageLostError):
+                async with asyncio.timeout(_BEST_EFFORT_TIMEOUT_SECONDS if is_best_effort else None):
+                    return await self._get_records(page.object_id, prefix, record_type)
             return {}
 
         if not (pages := [page for page in pages if max(page.versions, default=-1) >= min_version]):

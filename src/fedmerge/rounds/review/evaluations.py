@@ -9,9 +9,7 @@ from collections.abc import Collection, Iterable
 from functools import partial
 from statistics import fmean, median
 
-from fedmerge.errors import UnavailableError
 from fedmerge.protocol.messages import Evaluation, EvaluationSummary
-from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, PublicEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
@@ -31,9 +29,9 @@ def compute_public_evaluation(reports: Collection[Evaluation]) -> PublicEvaluati
 
 
 async def summarize_for_operator(
-    repository: Repository, federation_name: str, skipped_error: type[UnavailableError] = PageLostError
+    repository: Repository, federation_name: str, is_best_effort: bool = False
 ) -> tuple[EvaluationSummary, ...]:
-    reports_by_version = await _list_reports(repository, federation_name, skipped_error)
+    reports_by_version = await _list_reports(repository, federation_name, is_best_effort)
     return tuple(_summarize_reports(version, reports.values()) for version, reports in reports_by_version)
 
 
@@ -108,12 +106,14 @@ async def _store_once(
 
 
 async def _list_reports(
-    repository: Repository, federation_name: str, skipped_error: type[UnavailableError] = PageLostError
+    repository: Repository, federation_name: str, is_best_effort: bool = False
 ) -> list[tuple[int, dict[str, Evaluation]]]:
     """Return each version, in ascending order, with its reports by member id."""
     prefix = FederationKeys(federation_name).evaluation_prefix
     reports: defaultdict[int, dict[str, Evaluation]] = defaultdict(dict)
-    stored = await repository.history.list_records(federation_name, prefix, Evaluation, 0, skipped_error)
+    stored = await repository.history.list_records(
+        federation_name, prefix, Evaluation, is_best_effort=is_best_effort
+    )
     for path, evaluation in stored.items():
         version, member_id = path.split("/")
         reports[int(version)][member_id] = evaluation
