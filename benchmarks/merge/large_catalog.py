@@ -7,11 +7,15 @@ DIRECTORY unless they exist, so that runs of several commits can share them.
 """
 
 import argparse
+import re
 import threading
 import time
+import tracemalloc
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -30,6 +34,7 @@ from fedmerge.merge.local_executor import compute_priorities, run_task_graph
 INPUT_WIDTH = 64
 BRAND_SIZE = 10
 BASE_VERSION = 1
+PRINTED_STEP_COUNT = 16
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -81,24 +86,35 @@ def write_inputs(arguments: argparse.Namespace) -> None:
     spec.save(directory / "spec.json")
 
 
-def sample_memory(samples: list[tuple[float, int]], is_finished: threading.Event) -> None:
-    """Append the time and the resident bytes apart from mapped files, until ``is_finished`` is set."""
+def sample_memory(samples: list[int], is_finished: threading.Event) -> None:
+    """Append the resident bytes apart from mapped files, until ``is_finished`` is set."""
     process = psutil.Process()
     while not is_finished.wait(0.02):
         memory = process.memory_info()
-        samples.append((time.perf_counter(), memory.rss - memory.shared))
+        samples.append(memory.rss - memory.shared)
+
+
+def count_bytes(result: dict[str, np.ndarray]) -> int:
+    return sum(array.nbytes for array in result.values())
 
 
 def profile_merge(directory: Path, thread_count: int) -> None:
+    """With one thread, also trace each task's peak, with the results that a task process would copy."""
     spec, paths = ModelSpec.load(directory / "spec.json"), sorted(directory.glob("update-*"))
     plan, read_tensor = prepare_merge(spec, paths, directory / "base.safetensors", thread_count)
     graph, samples, is_finished = build_task_graph(plan), [], threading.Event()
-    intervals = dict.fromkeys(graph.tasks, (0.0, 0.0))
+    durations, peaks, sizes = (dict.fromkeys(graph.tasks, 0.0) for _ in range(3))
 
     def time_task(task, context):
+        if thread_count == 1:
+            tracemalloc.start()
         start_time = time.perf_counter()
         result = task.function(context)
-        intervals[task.key] = start_time, time.perf_counter()
+        durations[task.key], sizes[task.key] = time.perf_counter() - start_time, count_bytes(result)
+        if thread_count == 1:
+            copied_bytes = sum(map(sizes.get, task.dependencies)) if task.reads or task.memory_bytes else 0
+            peaks[task.key] = tracemalloc.get_traced_memory()[1] + copied_bytes
+            tracemalloc.stop()
         return result
 
     tasks = {key: replace(task, function=partial(time_task, task)) for key, task in graph.tasks.items()}
@@ -107,16 +123,21 @@ def profile_merge(directory: Path, thread_count: int) -> None:
     results = run_task_graph(replace(graph, tasks=tasks), read_tensor, thread_count)
     seconds, cpu_seconds = time.perf_counter() - start_time, time.process_time() - start_cpu_seconds
     is_finished.set()
-    durations = {key: end - start for key, (start, end) in intervals.items()}
     tasks = {key: replace(task, cost_seconds=durations[key]) for key, task in graph.tasks.items()}
     print(
-        f"{seconds:.1f} s, {cpu_seconds:.1f} core-seconds, {max(size for _, size in samples) / 1e9:.2f} GB, "
+        f"{seconds:.1f} s, {cpu_seconds:.1f} core-seconds, {max(samples) / 1e9:.2f} GB, "
         f"critical path {max(compute_priorities(replace(graph, tasks=tasks)).values()):.1f} s"
     )
-    for key in sorted(durations, key=durations.get, reverse=True)[:8]:
-        start, end = intervals[key]
-        peak_bytes = max((size for sample_time, size in samples if start <= sample_time <= end), default=0)
-        print(f"  {key}: {end - start:.1f} s, {peak_bytes / 1e9:.2f} GB")
+    steps = defaultdict(list)
+    for key in sorted(durations, key=durations.get, reverse=True):
+        steps[re.sub(r"[/-]\d+$", "", key)].append(key)
+    for step, keys in islice(steps.items(), PRINTED_STEP_COUNT):
+        seconds, result_bytes = (sum(map(values.get, keys)) for values in (durations, sizes))
+        peak = f"peak {max(map(peaks.get, keys)) / 1e6:.0f} MB, " * (thread_count == 1)
+        print(
+            f"  {step}: {len(keys)} tasks, {seconds:.1f} s, longest {durations[keys[0]]:.1f} s, results "
+            f"{result_bytes / 1e6:.0f} MB, {peak}estimate {graph.tasks[keys[0]].memory_bytes / 1e6:.0f} MB"
+        )
     result = create_merge_result(graph, results)
     print(f"objective {result.objective!r}, model {result.model_digest[:20]}")
     print(", ".join(f"{kind} {output.digest[:20]}" for kind, output in result.side_outputs.items()))

@@ -166,3 +166,13 @@ def test_round_whose_results_exceed_the_memory_publishes_the_offline_model(start
     ]
     version = federation.clients["member-00"].wait_for_version(receipts[0], 3 * DEFAULT_TIMEOUT_SECONDS)
     assert version.model_digest == merge_updates(spec, updates, thread_count=1).model_digest
+
+
+async def test_large_parts_are_joined_in_a_file_and_small_ones_in_memory(spiller, tmp_path):
+    parts = [{"large": rows, "small": rows[:, 0]} for rows in np.split(LARGE_ARRAY, [3, 40])]
+    joined = await spiller.join_results(parts)
+    np.testing.assert_equal(joined, {"large": LARGE_ARRAY, "small": LARGE_ARRAY[:, 0]})
+    verify_arrays([joined])
+    assert corrupt_files(tmp_path) == 1
+    with pytest.raises(CorruptResultError):
+        verify_arrays([joined])

@@ -24,3 +24,9 @@ def test_a_flipped_bit_is_detected_in_every_extent_that_contains_it(size):
         assert read_range(start, stop) is None
         assert read_range(index, index + 1) is None
         payload[index] ^= mask
+
+
+@pytest.mark.parametrize("sizes", [(0, 5), (5, 0, 7), (2**18, 3), (2**18 - 1, 1, 2**19 + 9, 2**18)])
+def test_parts_have_the_checksums_of_their_concatenation(sizes):
+    parts = [random.Random(size).randbytes(size) for size in sizes]
+    assert SegmentChecksums(*map(memoryview, parts)) == SegmentChecksums(memoryview(b"".join(parts)))

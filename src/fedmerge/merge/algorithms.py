@@ -58,10 +58,10 @@ class Algorithm:
         )
 
     def estimate_memory(
-        self, spec: ModelSpec, importance: ImportanceKind, input_count: int
+        self, spec: ModelSpec, importance: ImportanceKind, input_count: int, has_base: bool = True
     ) -> MemoryEstimate:
         if isinstance(self.rules, MergeRules):
-            return estimate_guarded_merge(spec, importance, input_count)
+            return estimate_guarded_merge(spec, importance, input_count, has_base)
         costs = self.rules.kronecker_bytes
         return MemoryEstimate(*released_memory.estimate_guarded_merge(spec, importance, input_count, costs))
 

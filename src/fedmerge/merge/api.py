@@ -26,6 +26,7 @@ from fedmerge.merge.graph import (
     InputSummary,
     MergePlan,
     TaskGraph,
+    join_parts,
 )
 from fedmerge.merge.local_executor import (
     ProgressCallback,
@@ -119,6 +120,10 @@ class MergeResult:
 
 def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> MergeResult:
     """Assemble the results of ``graph.result_keys``, given by task key."""
+    results = {
+        **results,
+        **{key: join_parts(parts) for key, parts in graph.list_split_results(results).items()},
+    }
     summary = results[graph.summary_key]
     arrays = {name: results[key][name] for name, key in graph.output_keys.items()}
     steps = {name: array for key in graph.mean_step_keys for name, array in results[key].items()}

@@ -5,19 +5,27 @@
 
 <c> is a component. If no unit moved, the aligned and rescored tasks are skipped, and publishing does not wait
 for the guard. A layer that every input omits has no candidates: its publish task copies the base.
+The classifier of a large catalog has the tasks of ``sharding/tasks.py``, and is published in blocks.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
-from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.formats.update_schema import FEATURE_MAP_KEYS, WEIGHT_PREFIX
 from fedmerge.merge.alignment import Alignment, build_alignment
 from fedmerge.merge.alignment.tasks import MOVED_KEY
-from fedmerge.merge.averaging.components import Component, list_component_reads, list_components
+from fedmerge.merge.averaging.components import (
+    Component,
+    ComponentPart,
+    list_component_reads,
+    list_components,
+)
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier.blocks import list_class_blocks
 from fedmerge.merge.classifier.component import REFIT_PREFIX, list_classifier_parts
 from fedmerge.merge.classifier.coverage import build_coverage_tasks
 from fedmerge.merge.classifier.late_statistics import build_late_tasks
@@ -26,7 +34,7 @@ from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContex
 from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
 from fedmerge.merge.importance import has_kronecker_factors
 from fedmerge.merge.mean_step import list_mean_step_tensors, select_mean_step
-from fedmerge.merge.memory import estimate_component_bytes
+from fedmerge.merge.memory import estimate_component_bytes, estimate_shard_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_reports
 from fedmerge.merge.preparation import InputPreparer
@@ -34,6 +42,7 @@ from fedmerge.merge.quantized_outputs import has_model_change, select_model_chan
 from fedmerge.merge.reads import join_reads
 from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, Measurement, list_measured_inputs
 from fedmerge.merge.rules import MergeRules
+from fedmerge.merge.sharding.tasks import ShardBuilder, get_shard_key, is_sharded
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 
 GUARD_KEY = "guard"
@@ -59,6 +68,8 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
     outlier_key, objective_keys, output_tasks = (outliers, *late_tasks)[-1].key, [], []
     output_keys: dict[str, str] = {}
+    part_keys: dict[str, tuple[str, ...]] = {}
+    side_keys: defaultdict[str, list[str]] = defaultdict(list)
     has_change = has_model_change(plan)
     tied_tensors = [tensor for tensor in plan.spec.tensors if tensor.tied_to]
     candidate_keys: dict[str, Sequence[str]] = {}
@@ -78,11 +89,15 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         if is_omitted:
             reads = _list_model_reads([BASE_INDEX], component)
             output_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
-        else:
-            output_tasks += _build_output_tasks(
-                plan, component, sources, tasks[-1].dependencies[:2], has_change
-            )
-            candidate_keys |= dict.fromkeys(component.tensor_names, tasks[-1].dependencies[:2])
+            continue
+        keys = tasks[-1].dependencies[:2]
+        for key, select in _list_outputs(plan, component, sources, has_change).items():
+            parts = _build_output_tasks(plan, component, key, select, keys)
+            if parts[0].key != key:
+                part_keys[key] = tuple(task.key for task in parts)
+            output_tasks += parts
+            side_keys[key.partition("/")[0]].append(key)
+        candidate_keys |= dict.fromkeys(component.tensor_names, keys)
     function = partial(apply_guard, plan, outlier_key, objective_keys)
     tasks.append(Task(GUARD_KEY, function, dependencies=(*objective_keys, outlier_key)))
     choice = Task(CHOICE_KEY, lambda context: {})
@@ -93,9 +108,10 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         GUARD_KEY,
         {tensor.name: output_keys[tensor.name] for tensor in plan.spec.tensors},
         partial(read_input_reports, plan),
-        mean_step_keys=tuple(task.key for task in output_tasks if task.key.startswith("mean_step/")),
-        change_keys=tuple(task.key for task in output_tasks if task.key.startswith("change/")),
-        refit_keys=tuple(task.key for task in output_tasks if task.key.startswith("refit/")),
+        mean_step_keys=tuple(side_keys["mean_step"]),
+        change_keys=tuple(side_keys["change"]),
+        refit_keys=tuple(side_keys["refit"]),
+        part_keys=part_keys,
     )
 
 
@@ -125,15 +141,19 @@ def _build_scoring_tasks(
     name = preparer.component.name
     regression_keys = _list_regression_keys(reference_tasks, "unaligned")
     guard, tasks = _build_candidate_tasks(preparer, rules, regression_keys, is_aligned=False)
-    unaligned, keys = tasks[-1], [tasks[-1].key]
+    unaligned, keys = tasks[-1], [f"unaligned/{name}"]
     if preparer.alignment_keys:
         regression_keys = _list_regression_keys(reference_tasks, "aligned") or regression_keys
         _, conditional_tasks = _build_candidate_tasks(preparer, rules, regression_keys, is_aligned=True)
-        keys += [conditional_tasks[-1].key, f"rescored/{name}"]
-        function, dependencies = partial(guard.score_candidate, keys[1]), (*unaligned.dependencies, keys[1])
-        conditional_tasks.append(
-            replace(unaligned, key=keys[2], function=function, dependencies=dependencies)
-        )
+        keys += [f"aligned/{name}", f"rescored/{name}"]
+        if not is_sharded(preparer.plan, preparer.component):
+            function, dependencies = (
+                partial(guard.score_candidate, keys[1]),
+                (*unaligned.dependencies, keys[1]),
+            )
+            conditional_tasks.append(
+                replace(unaligned, key=keys[2], function=function, dependencies=dependencies)
+            )
         tasks += [
             replace(task, dependencies=(*task.dependencies, MOVED_KEY), condition_key=MOVED_KEY)
             for task in conditional_tasks
@@ -145,7 +165,7 @@ def _build_scoring_tasks(
 def _build_candidate_tasks(
     preparer: InputPreparer, rules: MergeRules, regression_keys: Sequence[str], is_aligned: bool
 ) -> tuple[ComponentGuard, list[Task]]:
-    """Return the tasks of the component's parts in one unit order, and last that of its candidate."""
+    """Return the tasks of the component's parts in one unit order, and then those of its candidate."""
     plan, component = preparer.plan, preparer.component
     unaligned_key = f"unaligned/{component.name}"
     key = f"aligned/{component.name}" if is_aligned else unaligned_key
@@ -157,6 +177,9 @@ def _build_candidate_tasks(
     guard = ComponentGuard(preparer, rules.classifier_parameters, is_aligned, part_keys)
     dependencies = (*preparer.alignment_keys, preparer.outlier_key)
     size = len(plan.inputs) * sum(plan.spec.tensors_by_name[n].element_count for n in component.tensor_names)
+    part_bytes = (
+        estimate_shard_bytes(plan.spec, len(plan.inputs))["part"] if is_sharded(plan, component) else 0
+    )
     part_tasks = [
         Task(
             part_keys[part.name],
@@ -164,9 +187,17 @@ def _build_candidate_tasks(
             part.reads,
             (*dependencies, *map(part_keys.__getitem__, part.dependencies)),
             DIAGONAL_COST * size / len(parts),
+            memory_bytes=part_bytes,
+            unlikely_reads=_list_unlikely_reads(part),
         )
         for part in parts
     ]
+    if is_sharded(plan, component):
+        shards = ShardBuilder(guard, rules, key, reads, regression_keys)
+        shards.add_candidate_tasks(unaligned_key)
+        if is_aligned:
+            shards.add_rescoring_tasks(unaligned_key, f"rescored/{component.name}")
+        return guard, [*part_tasks, *shards.tasks]
     is_kronecker = any(has_kronecker_factors(plan, layer) for layer in component.layers)
     candidate = Task(
         key,
@@ -181,6 +212,12 @@ def _build_candidate_tasks(
     return guard, [*part_tasks, candidate]
 
 
+def _list_unlikely_reads(part: ComponentPart) -> frozenset[TensorReference]:
+    """A part that reads the inputs' factors or statistics needs at most the first rows of the base."""
+    reads_statistics = any(read.key == FEATURE_MAP_KEYS.slopes for read in part.reads)
+    return frozenset(read for read in part.reads if reads_statistics and read.input_index < 0)
+
+
 def _run_part(
     guard: ComponentGuard, compute: Callable[[AlignedInputs], Arrays], context: TaskContext
 ) -> Arrays:
@@ -188,14 +225,13 @@ def _run_part(
     return compute(inputs) if inputs else {}
 
 
-def _build_output_tasks(
-    plan: MergePlan,
-    component: Component,
-    sources: dict[str, str],
-    candidate_keys: Sequence[str],
-    has_change: bool,
-) -> list[Task]:
-    """``sources`` maps the name of each published tensor, tied ones included, to that in the candidates."""
+def _list_outputs(
+    plan: MergePlan, component: Component, sources: dict[str, str], has_change: bool
+) -> dict[str, Callable[[Arrays], Arrays]]:
+    """Return the key of each output, and the function that selects it from a candidate.
+
+    ``sources`` maps the name of each published tensor, tied ones included, to that in the candidates.
+    """
     selectors: dict[str, Callable[[Arrays], Arrays]] = {
         "publish": partial(_select_tensors, WEIGHT_PREFIX, sources)
     }
@@ -205,13 +241,30 @@ def _build_output_tasks(
         selectors["mean_step"] = select_mean_step
     if supports_discriminant(plan, component):
         selectors["refit"] = partial(_select_tensors, WEIGHT_PREFIX + REFIT_PREFIX, sources)
+    return {f"{kind}/{component.name}": select for kind, select in selectors.items()}
+
+
+def _build_output_tasks(
+    plan: MergePlan,
+    component: Component,
+    key: str,
+    select: Callable[[Arrays], Arrays],
+    candidate_keys: Sequence[str],
+) -> list[Task]:
+    """Return the task ``key``, or its parts."""
+
+    def create_task(task_key: str, keys: Sequence[str]) -> Task:
+        return Task(task_key, partial(_read_chosen_candidate, keys, select), dependencies=(CHOICE_KEY, *keys))
+
+    if not is_sharded(plan, component):
+        return [create_task(key, candidate_keys)]
+    if select is select_mean_step:
+        return [create_task(key, [get_shard_key("step", item) for item in candidate_keys])]
     return [
-        Task(
-            f"{kind}/{component.name}",
-            partial(_read_chosen_candidate, candidate_keys, select),
-            dependencies=(CHOICE_KEY, *candidate_keys),
+        create_task(
+            f"{key}/{rows.start}", [get_shard_key("candidate", item, rows) for item in candidate_keys]
         )
-        for kind, select in selectors.items()
+        for rows in list_class_blocks(plan.spec)
     ]
 
 

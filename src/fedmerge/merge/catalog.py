@@ -39,6 +39,7 @@ from fedmerge.merge.graph import (
     select_rows,
 )
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.mean_rows import MeanRows
 from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
@@ -110,6 +111,7 @@ class _Catalog:
         self.classes = np.arange(len(self.class_names))
         self._encoded_names = plan.spec.encoded_class_names  # Forked task processes share it.
         self._rows: dict[bytes | int, _InputRows] = {}
+        self.mean_rows = MeanRows()
 
     def get_row_source(self, index: int) -> TensorReference:
         """Return the tensor that tells which classes an input holds."""
@@ -144,7 +146,9 @@ class _Catalog:
         if key not in self._rows:
             names: RowNames
             if not isinstance(key, bytes):
-                names = self.class_names[: len(context.read_tensor(*source))]
+                names = self.class_names[
+                    : self.plan.base_class_counts.get(index) or len(context.read_tensor(*source))
+                ]
             elif key == self._encoded_names:
                 names = self.class_names
             else:
@@ -182,7 +186,6 @@ class _CatalogReader(ContextView):
     catalog: _Catalog
     is_alignment: bool = False
     _input_rows: dict[int, _InputRows] = field(default_factory=dict)
-    _mean_rows: dict[TensorReference, Array] = field(default_factory=dict)
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if key != _ROWS_KEY and not self.catalog.has_classes(key):
@@ -219,15 +222,12 @@ class _CatalogReader(ContextView):
             return ordered
         ordered = np.require(ordered, requirements="W")
         if input_index < 0:
-            ordered[is_absent] = self._read_mean_row(TensorReference(input_index, key))
+            ordered[is_absent] = self.catalog.mean_rows.get_mean(
+                self.context, input_index, key, np.arange(stored_count)
+            )
         elif not is_filled:
             np.moveaxis(ordered, axis, 0)[is_absent] = 0
         return ordered
-
-    def _read_mean_row(self, reference: TensorReference) -> Array:
-        if reference not in self._mean_rows:
-            self._mean_rows[reference] = _compute_mean_row(self.context.read_tensor(*reference))
-        return self._mean_rows[reference]
 
 
 def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: TaskContext) -> Arrays:

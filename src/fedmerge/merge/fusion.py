@@ -45,6 +45,9 @@ def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
     result_kinds |= {key: kind for kind, keys in graph.side_output_keys.items() for key in keys}
     read_keys = {key for task in graph.tasks.values() for key in task.dependencies}
     tiny_keys -= {graph.summary_key, *read_keys.intersection(result_kinds)}
+    # A batch would fetch all blocks of a sharded classifier to one node.
+    part_keys = {key for keys in graph.part_keys.values() for key in keys}
+    tiny_keys = {key for key in tiny_keys - part_keys if part_keys.isdisjoint(graph.tasks[key].dependencies)}
 
     depths: dict[str, int] = {}
     levels: defaultdict[tuple[int, str], list[Task]] = defaultdict(list)

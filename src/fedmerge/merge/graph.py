@@ -4,9 +4,11 @@ The graph depends only on a ``MergePlan``, so every node builds the same graph a
 A task returns the same bits wherever and however often it runs.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
+
+import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import ReferenceInputs
@@ -151,6 +153,9 @@ class TaskGraph:
     ``metadata`` is that of the model's safetensors file. The results of ``mean_step_keys`` together are the
     tensors of the mean step's file, and those of ``refit_keys`` the tensors of the refitted classifier. A
     side output whose results are all empty is not published.
+
+    Any of these keys may instead be in ``part_keys``. Its result is then the concatenation of the equally
+    named arrays of those tasks, which each have one of ``list_class_blocks``.
     """
 
     tasks: Mapping[str, Task]
@@ -162,6 +167,10 @@ class TaskGraph:
     refit_keys: tuple[str, ...] = ()
     change_keys: tuple[str, ...] = ()
     """Their results are the tensors of the model change, if any of them is quantised."""
+    part_keys: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+
+    def list_parts(self, key: str) -> tuple[str, ...]:
+        return self.part_keys.get(key, (key,))
 
     @property
     def side_output_keys(self) -> dict[SideOutputKind, tuple[str, ...]]:
@@ -175,4 +184,16 @@ class TaskGraph:
     def result_keys(self) -> tuple[str, ...]:
         """The tasks whose results an executor returns."""
         side_keys = (key for keys in self.side_output_keys.values() for key in keys)
-        return tuple(dict.fromkeys([self.summary_key, *self.output_keys.values(), *side_keys]))
+        keys = [self.summary_key, *self.output_keys.values(), *side_keys]
+        return tuple(dict.fromkeys(part for key in keys for part in self.list_parts(key)))
+
+    def list_split_results(self, results: Mapping[str, Arrays]) -> dict[str, list[Arrays]]:
+        """Return the parts of each key in ``part_keys`` whose concatenation ``results`` still lacks."""
+        keys = (key for key, parts in self.part_keys.items() if key not in results and parts[0] in results)
+        return {key: [results[part] for part in self.part_keys[key]] for key in keys}
+
+
+def join_parts(parts: Sequence[Arrays]) -> Arrays:
+    return (
+        parts[0] if len(parts) == 1 else {name: np.concatenate([p[name] for p in parts]) for name in parts[0]}
+    )

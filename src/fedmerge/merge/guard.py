@@ -54,7 +54,7 @@ class ComponentGuard:
             proposals += [self._get_tensors(unaligned, prefix) for prefix in (WEIGHT_PREFIX, _MEAN_PREFIX)]
         values = [objective.evaluate(tensors) for tensors in proposals]
         index = min(range(len(values)), key=values.__getitem__)
-        self._check_range(inputs, proposals[index], values)
+        self.check_range(inputs, proposals[index], values)
         tensors, changes = quantize_candidate(inputs.plan, context, proposals[index])
         if not changes or not (value := objective.evaluate(tensors)) <= min(values[1], values[-1]):
             tensors, changes, value = proposals[index], {}, values[index]  # It stays below the plain mean.
@@ -83,7 +83,7 @@ class ComponentGuard:
         names = self.preparer.component.tensor_names
         return {name: context.read_tensor(index, WEIGHT_PREFIX + name) for name in names}
 
-    def _check_range(self, inputs: AlignedInputs, tensors: Arrays, objectives: Sequence[float]) -> None:
+    def check_range(self, inputs: AlignedInputs, tensors: Arrays, objectives: Sequence[float]) -> None:
         computed = (array for name, array in tensors.items() if inputs.get_tensor_spec(name).role != "buffer")
         if not all(np.isfinite(array).all() for array in (np.array(objectives), *computed)):
             raise InvalidInputError(

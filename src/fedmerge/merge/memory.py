@@ -11,6 +11,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.update_schema import MAX_FEATURE_COUNT
 from fedmerge.merge.averaging.components import Component, list_components
+from fedmerge.merge.classifier.blocks import has_large_catalog, list_class_blocks
 
 MIN_RESULT_FILE_BYTES = 2**20
 """A smaller array always stays in memory, and so does every result that a worker reports inline."""
@@ -21,6 +22,7 @@ CONCURRENT_RESULT_COUNT = 4
 # Two candidates, and on the coordinator the collected result and the chunks that it stores.
 _MODEL_COPY_COUNT = 4
 _RESULT_COPY_COUNT = 3  # A candidate, the plain mean, and the side outputs.
+_SHARD_COPY_COUNT = 4  # Further ones of a sharded classifier: the pooled means, the neighbours and the refit.
 _BACKBONE_BYTES_PER_ELEMENT = 8
 # The chunks in transit while the model is stored, the replica buffers and the chunk cache.
 _BUFFER_COPY_COUNT = 2
@@ -32,14 +34,22 @@ _KRONECKER_BYTES_PER_ELEMENT = 44
 _KRONECKER_BYTES_PER_ROW = 500
 _KRONECKER_BYTES_PER_COLUMN = 1900
 _CLASSIFIER_BYTES_PER_FEATURE_PAIR = 56
+_BYTES_PER_INPUT_CLASS = 32  # An input's rows in the catalog, and its classes if it stocks half of them.
+_OFFSET_BYTES_PER_INPUT_FEATURE = 1024
+_SKETCH_BYTES_PER_CLASS = 1600
+_SAMPLE_CLASS_COUNT = 1 << 14
 
 
 class MemoryEstimate(NamedTuple):
-    """``result_bytes`` can accumulate on one node. ``task_subject`` names the largest task."""
+    """``result_bytes`` can accumulate on one node. ``task_subject`` names the largest task.
+
+    ``sharded_names`` are the tensors whose results are blocks of classes.
+    """
 
     result_bytes: int
     task_bytes: int
     task_subject: str
+    sharded_names: tuple[str, ...] = ()
 
 
 def estimate_matching_bytes(unit_count: int) -> int:
@@ -65,20 +75,51 @@ def estimate_component_bytes(
     return _DIAGONAL_BYTES_PER_ELEMENT * element_count
 
 
-def estimate_guarded_merge(spec: ModelSpec, importance: ImportanceKind, input_count: int) -> MemoryEstimate:
+def estimate_shard_bytes(spec: ModelSpec, input_count: int) -> dict[str, int]:
+    """Return the memory of a sharded classifier's tasks, by their steps in ``sharding/tasks.py``."""
+    row_bytes = 4 * spec.feature_count
+    block, sample = row_bytes * list_class_blocks(spec)[0].stop, row_bytes * _SAMPLE_CLASS_COUNT
+    squares = _CLASSIFIER_BYTES_PER_FEATURE_PAIR * spec.feature_count**2
+    classes = input_count * _BYTES_PER_INPUT_CLASS * spec.class_count
+    summary = squares + input_count * _OFFSET_BYTES_PER_INPUT_FEATURE * spec.feature_count
+    return {
+        "part": 3 * block + classes,
+        "summary": 3 * sample + summary + classes,
+        "pool": 5 * block + summary + classes,
+        "search": 2 * block + summary + _SKETCH_BYTES_PER_CLASS * spec.class_count,
+        "base": 3 * block,
+        "fit": 14 * sample + squares + summary + classes,
+        "block": 20 * block + squares,
+    }
+
+
+def estimate_guarded_merge(
+    spec: ModelSpec, importance: ImportanceKind, input_count: int, has_base: bool
+) -> MemoryEstimate:
+    """It assumes that Kronecker factors come with class statistics, as they do from every SDK."""
+    is_sharded = has_base and importance == "kronecker" and has_large_catalog(spec)
+    sharded_names = tuple(spec.class_tensor_names) if is_sharded else ()
     tasks = [
         (
             estimate_component_bytes(spec, importance, input_count, component),
             f"averaging {component.name!r}",
         )
         for component in list_components(spec)
+        if set(component.tensor_names).isdisjoint(sharded_names)
     ]
+    if is_sharded:
+        tasks.append((max(estimate_shard_bytes(spec, input_count).values()), "a block of the classifier"))
+        if spec.classifier_head.class_axis:  # One task joins and transposes the blocks.
+            size = _get_byte_count(spec.tensors_by_name[sharded_names[0]])
+            tasks.append((_MODEL_COPY_COUNT * size, "transposing the classifier"))
     tasks += [
         (estimate_matching_bytes(group.size), f"aligning the {group.size:,} units of group {group.name!r}")
         for group in spec.groups
         if input_count > 1
     ]
-    return MemoryEstimate(_MODEL_COPY_COUNT * sum(map(_get_byte_count, spec.tensors)), *max(tasks))
+    result_bytes = _MODEL_COPY_COUNT * sum(map(_get_byte_count, spec.tensors))
+    result_bytes += _SHARD_COPY_COUNT * sum(_get_byte_count(spec.tensors_by_name[n]) for n in sharded_names)
+    return MemoryEstimate(result_bytes, *max(tasks), sharded_names)
 
 
 def estimate_backbone_bytes(spec: ModelSpec) -> int:
@@ -89,10 +130,13 @@ def estimate_backbone_bytes(spec: ModelSpec) -> int:
 
 def estimate_with_result_files(spec: ModelSpec, estimate: MemoryEstimate) -> MemoryEstimate:
     """Return what remains of ``estimate`` on a node that keeps the large arrays of results in files."""
-    component_sizes = sorted(
-        sum(_get_byte_count(spec.tensors_by_name[name]) for name in component.tensor_names)
-        for component in list_components(spec)
-    )
+    component_sizes = []
+    for component in list_components(spec):
+        size = sum(_get_byte_count(spec.tensors_by_name[name]) for name in component.tensor_names)
+        is_sharded = not set(component.tensor_names).isdisjoint(estimate.sharded_names)
+        count = len(list_class_blocks(spec)) if is_sharded else 1
+        component_sizes += [size // count] * count
+    component_sizes.sort()
     small_bytes = sum(size for size in map(_get_byte_count, spec.tensors) if size < MIN_RESULT_FILE_BYTES)
     transfer_bytes = _RESULT_COPY_COUNT * sum(component_sizes[-CONCURRENT_RESULT_COUNT:])
     buffer_bytes = min(_BUFFER_COPY_COUNT * sum(component_sizes), _MAX_BUFFER_BYTES)

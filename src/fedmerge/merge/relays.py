@@ -60,6 +60,7 @@ def relay_class_vectors(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     keys = {CLASS_NAMES_KEY, CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.classes, CLASS_STATISTIC_KEYS.counts}
     keys |= {WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names}
     tasks = [task for task in graph.tasks.values() if {weights[0].key} < get_read_keys(task.reads) <= keys]
+    tasks = [task for task in tasks if weights[0] in task.reads]
     reads = (read for task in tasks for read in task.reads if read.input_index >= 0 and read not in weights)
     return _add_relay(graph, "relay/vectors", tasks, dict.fromkeys(reads), lambda context, read: [None])
 
@@ -88,7 +89,7 @@ def _add_relay(
     names = {read: str(position) for position, read in enumerate(reads)}
     relay = Task(key, partial(_copy_rows, names, list_rows), tuple(reads))
     readers = (
-        replace(task, dependencies=(*task.dependencies, key), unlikely_reads=frozenset(reads))
+        replace(task, dependencies=(*task.dependencies, key), unlikely_reads=task.unlikely_reads.union(reads))
         for task in tasks
     )
     graph = apply_view(graph, readers, partial(_RelayedContext, task_key=key, names=names))

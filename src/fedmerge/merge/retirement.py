@@ -10,7 +10,7 @@ from that base, so the row keeps following the features until the class is added
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import filterfalse
 
@@ -19,8 +19,10 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
+from fedmerge.merge.classifier.blocks import list_class_blocks
 from fedmerge.merge.graph import Arrays, MergePlan, Rows, Task, TaskContext, TaskGraph, select_rows
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.mean_rows import MeanRows
 from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
@@ -35,7 +37,7 @@ def restore_retired_rows(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     keys = frozenset(WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names)
     tasks = (task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys))
     # In alignment, a base's rows would favour the identity.
-    create_view = partial(_RestoringReader, plan=plan, keys=keys)
+    create_view = partial(_RestoringReader, plan=plan, keys=keys, mean_rows=MeanRows())
     return apply_view(graph, filterfalse(is_alignment_task, tasks), create_view)
 
 
@@ -43,38 +45,59 @@ def retire_output_rows(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
     """Apply this last: a later change of w̄ would return 64 times as large in each restored row."""
     if not spec.retired_rows:
         return graph
-    tasks = dict(graph.tasks)
+    tasks, part_keys = dict(graph.tasks), dict(graph.part_keys)
 
-    def add_task(key: str, source_keys: Sequence[str]) -> str:
-        dependencies = tuple(dict.fromkeys(source_keys))
-        tasks[key] = Task(key, partial(_retire_rows, spec, dependencies), dependencies=dependencies)
+    def add_tasks(source_key: str) -> str:
+        key = f"retirement/{source_key}"
+        sources, is_split = graph.list_parts(source_key), source_key in graph.part_keys
+        blocks = list_class_blocks(spec) if is_split else [slice(0, spec.class_count)]
+        sum_keys = tuple(f"{key}/sum-{rows.start}" for rows in blocks)
+        keys = tuple(f"{key}/{rows.start}" if is_split else key for rows in blocks)
+        for sum_key, source, rows in zip(sum_keys, sources, blocks, strict=True):
+            tasks[sum_key] = Task(
+                sum_key, partial(_sum_active_rows, spec, rows, source), dependencies=(source,)
+            )
+        for part_key, source, rows in zip(keys, sources, blocks, strict=True):
+            function = partial(_retire_rows, spec, rows, source, sum_keys)
+            tasks[part_key] = Task(part_key, function, dependencies=(source, *sum_keys))
+        if is_split:
+            part_keys[key] = keys
         return key
 
-    model_key = add_task("retirement/model", [graph.output_keys[name] for name in spec.class_tensor_names])
+    model_keys = {name: add_tasks(graph.output_keys[name]) for name in spec.class_tensor_names}
     return replace(
         graph,
+        output_keys={**graph.output_keys, **model_keys},
+        refit_keys=tuple(map(add_tasks, graph.refit_keys)),
         tasks=tasks,
-        output_keys={**graph.output_keys, **dict.fromkeys(spec.class_tensor_names, model_key)},
-        refit_keys=(add_task("retirement/refit", graph.refit_keys),) if graph.refit_keys else (),
+        part_keys=part_keys,
     )
 
 
-def _compute_active_mean(active_rows: Array) -> Array:
-    mean: Array = sum_rows(active_rows.reshape(len(active_rows), -1)) / len(active_rows)
-    return mean.reshape(active_rows.shape[1:])
+def _find_retired_rows(spec: ModelSpec, rows: slice) -> Array:
+    return np.flatnonzero(np.isin(np.arange(rows.start, rows.stop), spec.retired_rows))
 
 
-def _retire_rows(spec: ModelSpec, source_keys: Sequence[str], context: TaskContext) -> Arrays:
-    tensors = {name: array for key in source_keys for name, array in context.get_result(key).items()}
-    rows, scale = (
-        np.array(spec.retired_rows),
-        ROW_SCALE if spec.layers_by_name[str(spec.classifier)].bias else 0,
-    )
-    for name in filter(tensors.__contains__, spec.class_tensor_names):
+def _sum_active_rows(spec: ModelSpec, rows: slice, source_key: str, context: TaskContext) -> Arrays:
+    tensors, retired = context.get_result(source_key), _find_retired_rows(spec, rows)
+    names = filter(tensors.__contains__, spec.class_tensor_names)
+    return {
+        name: sum_rows(np.delete(tensors[name], retired, 0) if retired.size else tensors[name])
+        for name in names
+    }
+
+
+def _retire_rows(
+    spec: ModelSpec, rows: slice, source_key: str, sum_keys: Sequence[str], context: TaskContext
+) -> Arrays:
+    tensors, retired = dict(context.get_result(source_key)), _find_retired_rows(spec, rows)
+    scale = ROW_SCALE if spec.layers_by_name[str(spec.classifier)].bias else 0
+    for name in filter(tensors.__contains__, spec.class_tensor_names if retired.size else ()):
         array = tensors[name] = tensors[name].copy()
-        mean = _compute_active_mean(np.delete(array, rows, axis=0))
-        array[rows] = mean + (
-            BIAS_OFFSET if array.ndim == 1 else scale * (array[rows].astype(np.float64) - mean)
+        total = sum_rows(np.array([context.get_result(key)[name] for key in sum_keys]))
+        mean = total / (spec.class_count - len(spec.retired_rows))
+        array[retired] = mean + (
+            BIAS_OFFSET if array.ndim == 1 else scale * (array[retired].astype(np.float64) - mean)
         )
     return tensors
 
@@ -85,7 +108,7 @@ class _RestoringReader(ContextView):
 
     plan: MergePlan
     keys: frozenset[str]
-    _means: dict[tuple[int, str], Array] = field(default_factory=dict)
+    mean_rows: MeanRows
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         array = self.context.read_tensor(input_index, key, rows)
@@ -96,10 +119,10 @@ class _RestoringReader(ContextView):
         classes = select_rows(np.arange(self.plan.spec.class_count), rows)
         if not (is_retired := np.isin(classes, np.flatnonzero(mask))).any():
             return array
-        if (base_index, key) not in self._means:
-            active_rows = self.context.read_tensor(base_index, key, np.flatnonzero(~mask))
-            self._means[base_index, key] = _compute_active_mean(active_rows)
-        array, mean = array.copy(), self._means[base_index, key]
+        array, mean = (
+            array.copy(),
+            self.mean_rows.get_mean(self.context, base_index, key, np.flatnonzero(~mask)),
+        )
         retired = self.context.read_tensor(base_index, key, classes[is_retired]).astype(np.float64)
         array[is_retired] = mean if array.ndim == 1 else mean + (retired - mean) / ROW_SCALE
         return array

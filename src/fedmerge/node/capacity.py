@@ -44,7 +44,7 @@ def _compute_required_bytes(estimate: MemoryEstimate) -> float:
 def needs_result_files(plan: MergePlan, rank_factor: float, memory_bytes: int) -> bool:
     """Return whether the merge's results may not fit a node with ``memory_bytes``."""
     estimate = get_algorithm(plan.algorithm_version).estimate_memory(
-        plan.spec, plan.settings.importance, math.ceil(len(plan.inputs) * rank_factor)
+        plan.spec, plan.settings.importance, math.ceil(len(plan.inputs) * rank_factor), plan.has_base
     )
     return _compute_required_bytes(estimate) > memory_bytes
 
@@ -58,13 +58,15 @@ def check_merge_fits(
     extra_bytes: int = 0,
     rank_factor: float = 1.0,
     needs_every_node: bool = True,
+    has_base: bool = True,
 ) -> None:
     """``extra_bytes`` is the memory of other work during the merge.
 
-    Without ``needs_every_node``, the largest node decides, because the others can leave the job.
+    Without ``needs_every_node``, the largest node decides, because the others can leave the job. Without
+    ``has_base``, the merge cannot shard a large classifier.
     """
     estimate = get_algorithm(algorithm_version).estimate_memory(
-        spec, importance, math.ceil(input_count * rank_factor)
+        spec, importance, math.ceil(input_count * rank_factor), has_base
     )
     memory_bytes, name = list_memory_limits(membership)[0 if needs_every_node else -1]
     if _compute_required_bytes(estimate) > memory_bytes:  # The nodes then keep results in files.

@@ -14,11 +14,15 @@ SEGMENT_BYTES = 2**18
 
 
 class SegmentChecksums:
-    """The CRC-32C of each 256 KiB segment of a payload."""
+    """The CRC-32C of each 256 KiB segment of a payload, which is the concatenation of ``parts``."""
 
-    def __init__(self, payload: memoryview) -> None:
-        self._values = _compute_values(payload)
-        self._size = len(payload)
+    def __init__(self, *parts: memoryview) -> None:
+        self._values, self._size = array("I"), 0
+        for part in parts:
+            if remainder := part[: -self._size % SEGMENT_BYTES]:
+                self._values[-1] = google_crc32c.extend(self._values[-1], np.frombuffer(remainder, np.uint8))
+            self._values += _compute_values(part[len(remainder) :])
+            self._size += len(part)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, SegmentChecksums) and self._values == other._values

@@ -58,7 +58,8 @@ def list_classifier_reads(plan: MergePlan, layer: LayerSpec) -> list[TensorRefer
 
 def has_fitted_classifier(plan: MergePlan) -> bool:
     """Return whether the classifier is fitted to class statistics, so that it holds no input's rows."""
-    return plan.has_base and any(CLASS_COUNTS_KEY in summary.keys for summary in plan.inputs)
+    keys = (CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.counts)
+    return plan.has_base and any(key in summary.keys for summary in plan.inputs for key in keys)
 
 
 def _is_sparse(inputs: AlignedInputs, index: int) -> bool:

@@ -44,7 +44,7 @@ def estimate_classes(
     inputs' samples then correct it, as far as their number allows.
     """
     whitening, center, (pooled, *late_groups), ages = whitened
-    rows = decode_rows(base_weight, whitening, parameters)
+    rows = multiply_matrices(base_weight, compute_decoding_matrix(whitening, parameters))
     for late, age in zip(late_groups, ages[1:], strict=True):
         shared_count = subset.shared.get_float(partial(subset.count_classes, pooled.counts * late.counts > 0))
         if age and shared_count < _MIN_SHARED_CLASS_COUNT:
@@ -72,15 +72,15 @@ def estimate_classes(
     return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts), subset)
 
 
-def decode_rows(weight: Array, whitening: Whitening, parameters: ClassifierParameters) -> Array:
-    """Return whitened vectors (C, D) that are proportional to the means which a version's ``weight`` encodes.
+def compute_decoding_matrix(whitening: Whitening, parameters: ClassifierParameters) -> Array:
+    """Return the map (D, D) from a version's rows to multiples of the whitened means that they encode.
 
     That version's covariance was damped twice: in its base's features, and in its own. Ignoring the second
     damping would shrink the directions of low variance in every round in which a class has no samples.
     """
     root = whitening.root
     damping = np.float32(parameters.covariance_damping * dot_all(root, root) / len(root))
-    return multiply_matrices(weight, (root + damping * whitening.inverse_root).T)
+    return np.asarray(root + damping * whitening.inverse_root).T
 
 
 def _add_late_means(

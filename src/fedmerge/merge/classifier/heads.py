@@ -22,7 +22,8 @@ from fedmerge.formats.update_schema import (
     FISHER_PREFIX,
     WEIGHT_PREFIX,
 )
-from fedmerge.merge.averaging.inputs import round_to_tensor
+from fedmerge.merge.averaging.inputs import round_to_dtype
+from fedmerge.merge.classifier.blocks import list_class_blocks
 from fedmerge.merge.graph import (
     BASE_INDEX,
     Arrays,
@@ -32,6 +33,7 @@ from fedmerge.merge.graph import (
     TaskContext,
     TaskGraph,
     TensorReference,
+    join_parts,
     select_rows,
 )
 from fedmerge.merge.parallel import list_row_blocks
@@ -75,27 +77,40 @@ def build_with_linear_head(plan: MergePlan, build_graph: Callable[[MergePlan], T
     keys = (WEIGHT_PREFIX + head.weight, FISHER_PREFIX + head.weight)
     readers = [task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys)]
     graph = apply_view(graph, readers, partial(_RowReader, spec=spec), partial(_list_sources, head))
-    tasks = dict(graph.tasks)
-    base_reads = tuple(_list_sources(head, TensorReference(BASE_INDEX, keys[0]))) if plan.has_base else ()
+    tasks, part_keys = dict(graph.tasks), dict(graph.part_keys)
+    base_reads = tuple(_list_sources(head, TensorReference(BASE_INDEX, keys[0])))
+    base_reads = base_reads if plan.has_base and head.magnitude else ()
 
-    def add_task(key: str, source_keys: Sequence[str]) -> str:
-        tasks[key] = Task(key, partial(_store_rows, plan, source_keys), base_reads, tuple(source_keys))
+    def add_task(key: str, source_key: str) -> str:
+        """Blocks of columns are no ranges of the model's file, so one task joins them."""
+        sources = graph.list_parts(source_key)
+        if len(sources) == 1 or head.class_axis:
+            tasks[key] = Task(key, partial(_store_rows, plan, sources, None), base_reads, sources)
+            return key
+        blocks = list_class_blocks(spec)
+        part_keys[key] = tuple(f"{key}/{rows.start}" for rows in blocks)
+        for part_key, source, rows in zip(part_keys[key], sources, blocks, strict=True):
+            function = partial(_store_rows, plan, [source], rows)
+            tasks[part_key] = Task(
+                part_key, function, base_reads, (source,), unlikely_reads=frozenset(base_reads)
+            )
         return key
 
     output_keys = dict(graph.output_keys)
     if head.weight in output_keys:
-        model_key = add_task("head/model", [output_keys[head.weight]])
+        model_key = add_task("head/model", output_keys[head.weight])
         output_keys |= dict.fromkeys(_list_row_tensors(head), model_key)
     step_key = f"mean_step/layer/{spec.classifier}"
     return replace(
         graph,
         output_keys={item.name: output_keys[item.name] for item in spec.tensors if item.name in output_keys},
         metadata=build_model_metadata(spec),
-        refit_keys=(add_task("head/refit", graph.refit_keys),) if graph.refit_keys else (),
+        refit_keys=tuple(add_task("head/refit", key) for key in graph.refit_keys),
         mean_step_keys=tuple(
-            add_task("head/mean_step", [key]) if key == step_key else key for key in graph.mean_step_keys
+            add_task("head/mean_step", key) if key == step_key else key for key in graph.mean_step_keys
         ),
         tasks=tasks,
+        part_keys=part_keys,
     )
 
 
@@ -128,19 +143,25 @@ class _RowReader(ContextView):
         return decode_rows(HeadSpec(weight=head.weight, class_axis=head.class_axis), tensors)
 
 
-def _store_rows(plan: MergePlan, source_keys: Sequence[str], context: TaskContext) -> Arrays:
-    """Convert the head in the results of ``source_keys``. Unchanged rows keep the base's tensors."""
+def _store_rows(
+    plan: MergePlan, source_keys: Sequence[str], rows: slice | None, context: TaskContext
+) -> Arrays:
+    """Convert ``rows`` of the head, from the parts ``source_keys``. Unchanged ones keep the base's values."""
     head, specs = plan.spec.classifier_head, plan.spec.tensors_by_name
-    tensors = {name: array for key in source_keys for name, array in context.get_result(key).items()}
+    tensors = dict(join_parts(list(map(context.get_result, source_keys))))
     if VALUES_PREFIX + head.weight in tensors:
         tensors |= encode_missing_step(head.weight, specs[head.weight].shape)
     if head.weight not in tensors:
         return tensors
     if plan.has_base and head.magnitude:
         base = {
-            name: context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name) for name in _list_row_tensors(head)
+            name: context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name, rows)
+            for name in _list_row_tensors(head)
         }
-        if np.array_equal(decode_rows(head, base), tensors[head.weight]):
+        if len(base[head.weight]) and np.array_equal(decode_rows(head, base), tensors[head.weight]):
             return tensors | {name: np.array(array) for name, array in base.items()}
     encoded = encode_rows(head, tensors[head.weight])
-    return tensors | {name: round_to_tensor(array, specs[name]) for name, array in encoded.items()}
+    return tensors | {
+        name: round_to_dtype(array, specs[name]).reshape(-1, *specs[name].shape[1:])
+        for name, array in encoded.items()
+    }

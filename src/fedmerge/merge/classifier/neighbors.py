@@ -1,6 +1,7 @@
 """Distances between class means."""
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from fedmerge.merge.kernels.floats import dot_rows, sum_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
 
 _MAX_EXACT_CLASS_COUNT, _MAX_EXACT_CANDIDATE_COUNT = 4096, 16384
+_EXACT_BLOCK_SIZE = 1024
 _CELL_COUNT_FACTOR = 2
 """The number of cells is this multiple of the square root of the number of candidates."""
 _CELLS_PER_CLASS, _CELLS_PER_CANDIDATE = 8, 4
@@ -58,23 +60,22 @@ def select_minima(values: Array, count: int) -> tuple[Array, Array]:
 
 
 def _search_exactly(means: Array, classes: Array, candidates: Array, count: int) -> Array:
-    squared_norms = np.full(len(means), np.inf)
-    squared_norms[candidates] = compute_squared_norms(means)[candidates]
-    neighbors = np.empty((classes.size, count), np.int64)
+    """Of equally distant candidates, the first is the nearest."""
 
-    def search_rows(block: slice) -> None:
-        queries = means[classes[block]]
-        distances = np.empty((len(queries), len(means)), np.float32)
+    def search_block(rows: Array, queries: Array, columns: Array) -> tuple[Array, Array]:
+        distances = compute_squared_distances(queries, means[columns])
+        distances[rows[:, None] == columns] = np.inf
+        indices, minima = select_minima(distances, count)
+        return columns[indices], minima
 
-        def compute_columns(columns: slice) -> Array:
-            return compute_squared_distances(queries, means[columns], squared_norms[columns]).T
-
-        map_class_blocks(compute_columns, means.shape, distances.T)
-        distances[np.arange(len(distances)), classes[block]] = np.inf
-        neighbors[block] = select_minima(distances, count)[0]
-
-    map_row_blocks(search_rows, (classes.size, len(means)))
-    return neighbors
+    column_blocks = np.split(candidates, range(_EXACT_BLOCK_SIZE, candidates.size, _EXACT_BLOCK_SIZE))
+    neighbors = []
+    for rows in np.split(classes, range(_EXACT_BLOCK_SIZE, classes.size, _EXACT_BLOCK_SIZE)):
+        search = partial(search_block, rows, means[rows])
+        results = map_in_parallel(search, column_blocks, _EXACT_BLOCK_SIZE * means.shape[1])
+        found, distances = map(np.hstack, zip(*results, strict=True))
+        neighbors.append(np.take_along_axis(found, select_minima(distances, count)[0], 1))
+    return np.concatenate(neighbors)
 
 
 def _assign_cells(means: Array, classes: Array, pivots: Array, count: int) -> list[Array]:

@@ -45,3 +45,8 @@ class ClassifierParameters:
     large_sample_size: int = 4096
     """The number of classes in a regression or a covariance."""
     simulated_sample_count: int = 2048
+
+    anchor_count: int = 256
+    """The sample of a sharded catalog includes the neighbours of so many classes with and without samples."""
+    sketch_size: int = 256
+    """The number of dimensions in which a sharded catalog is searched for neighbours."""

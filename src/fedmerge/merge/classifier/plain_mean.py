@@ -22,8 +22,9 @@ from fedmerge.merge.kernels.averaging import WeightedMatrix, add_scaled_rows, cr
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.rare_changes import hide_rare_changes
 
+MEAN_PART_PREFIX = "mean-"
+BIAS_PART = "bias"
 _IMPORTANCE_PART = "importance"
-_ROW_PART_PREFIX = "mean-"
 
 
 def list_mean_parts(
@@ -34,22 +35,33 @@ def list_mean_parts(
     row_reads = tuple(read for read in reads if read.key.startswith((WEIGHT_PREFIX, FISHER_PREFIX)))
     row_parts = [
         ComponentPart(
-            f"{_ROW_PART_PREFIX}{rows.start}",
+            f"{MEAN_PART_PREFIX}{rows.start}",
             row_reads,
             partial(_average_rows, layer, rows),
             (_IMPORTANCE_PART,),
         )
         for rows in list_part_rows(plan, component)
     ]
-    return [ComponentPart(_IMPORTANCE_PART, reads, partial(_summarize_importance, layer)), *row_parts]
+    return [
+        ComponentPart(_IMPORTANCE_PART, reads, partial(_summarize_importance, layer)),
+        ComponentPart(BIAS_PART, reads, partial(_average_bias, layer), (_IMPORTANCE_PART,)),
+        *row_parts,
+    ]
 
 
 def assemble_mean(inputs: AlignedInputs, layer: LayerSpec) -> Arrays:
-    parts = inputs.read_parts(_ROW_PART_PREFIX)
-    tensors = {str(layer.weight): np.concatenate([part["rows"] for part in parts])}
-    if layer.bias:
-        tensors[layer.bias] = _average_tensor(inputs, layer, layer.bias, slice(0, 1))["rows"][0]
-    return tensors
+    weight = np.concatenate([part["rows"] for part in inputs.read_parts(MEAN_PART_PREFIX)])
+    bias = {layer.bias: inputs.read_parts(BIAS_PART)[0]["bias"].copy()} if layer.bias else {}
+    return {str(layer.weight): weight} | bias
+
+
+def _average_bias(layer: LayerSpec, inputs: AlignedInputs) -> Arrays:
+    """The ``bias`` of a layer without one is empty."""
+    return {
+        "bias": _average_tensor(inputs, layer, layer.bias, slice(0, 1))["rows"][0]
+        if layer.bias
+        else np.empty(0)
+    }
 
 
 def _summarize_importance(layer: LayerSpec, inputs: AlignedInputs) -> Arrays:

@@ -10,16 +10,20 @@ from fedmerge.merge.averaging.class_statistics import list_classifier_reads, rea
 from fedmerge.merge.averaging.components import Component, ComponentPart
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.rebasing import list_rebasing_reads
+from fedmerge.merge.classifier.blocks import has_large_catalog, list_class_blocks
 from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel
 
+CHANGE_PART_PREFIX = "rows-"
 _PART_SIZE_MULTIPLE = 8  # About 16 MiB of each input. It does not affect the result.
 _MAX_PART_COUNT = 16  # Each part reads and sorts every input's classes.
 
 
 def list_part_rows(plan: MergePlan, component: Component) -> list[slice]:
+    if plan.has_base and has_large_catalog(plan.spec):
+        return list_class_blocks(plan.spec)
     row_count, column_count = plan.spec.tensors_by_name[str(component.layers[0].weight)].shape
     blocks = list_row_blocks(row_count, column_count, _PART_SIZE_MULTIPLE)
     step = max(1, -(-len(blocks) // _MAX_PART_COUNT))
@@ -39,7 +43,9 @@ def list_row_parts(plan: MergePlan, component: Component) -> list[ComponentPart]
     reads += list_rebasing_reads(plan, component.tensor_names)
     return [
         ComponentPart(
-            f"rows-{rows.start}", tuple(dict.fromkeys(reads)), partial(_sum_changes, component, rows)
+            f"{CHANGE_PART_PREFIX}{rows.start}",
+            tuple(dict.fromkeys(reads)),
+            partial(_sum_changes, component, rows),
         )
         for rows in list_part_rows(plan, component)
     ]
@@ -81,4 +87,4 @@ def add_trained_changes(inputs: AlignedInputs, base_weight: Array) -> None:
     def add_part(part: Arrays) -> None:
         add_scaled_rows(part["change"], np.ones(len(part["classes"])), base_weight, part["classes"])
 
-    map_in_parallel(add_part, inputs.read_parts("rows-"), base_weight.size)
+    map_in_parallel(add_part, inputs.read_parts(CHANGE_PART_PREFIX), base_weight.size)

@@ -91,6 +91,7 @@ async def record_attempt(
                 len(request.inputs),
                 request.algorithm_version,
                 needs_every_node=False,
+                has_base=request.base is not None,
             )
         except ConflictError as error:
             code, message, delay_seconds = error.code, error.message, RETRY_DELAYS_SECONDS[-1]

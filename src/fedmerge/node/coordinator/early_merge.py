@@ -81,7 +81,12 @@ class _EarlyMerge:
         spec, settings = job.specs[request.spec_digest], StorageSettings()
         buffer_bytes = settings.upload_buffer_bytes + settings.replica_buffer_bytes
         check_merge_fits(
-            node.membership, spec, request.settings.importance, len(request.inputs), extra_bytes=buffer_bytes
+            node.membership,
+            spec,
+            request.settings.importance,
+            len(request.inputs),
+            extra_bytes=buffer_bytes,
+            has_base=request.base is not None,
         )
         async with record_attempt(node, name, format_early_activity_id(number), request, spec, is_early=True):
             logger.info("Round %d of %s is merged while %d uploads arrive", number, name, len(pending_ids))

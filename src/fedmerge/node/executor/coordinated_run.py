@@ -205,10 +205,19 @@ class CoordinatedRun:
         finally:
             await cancel_tasks([self._timer, *self._receivers.values(), *self._collector.list_transfers()])
 
-    def locate_results(self, keys: Mapping[str, str]) -> dict[str, outputs.ResultSource]:
-        """Return the source of each array, given the task key of each."""
+    def locate_results(
+        self, keys: Mapping[str, str], results: Mapping[str, Arrays]
+    ) -> dict[str, list[outputs.ResultSource]]:
+        """Return the sources of each array's consecutive parts, given its key in ``results``."""
         return {
-            name: outputs.ResultSource(key, self._scheduler.get_holder(key) or self._producers[key])
+            name: [
+                outputs.ResultSource(
+                    part,
+                    self._scheduler.get_holder(part) or self._producers[part],
+                    results[part][name].nbytes,
+                )
+                for part in self._graph.list_parts(key)
+            ]
             for name, key in keys.items()
         }
 

@@ -119,6 +119,8 @@ class ClusterExecutor:
             results = await run.execute_tasks(
                 catalog, graph, spiller, self._locate_chunks(objects), pending_indices
             )
+            for key, parts in graph.list_split_results(results).items():
+                results[key] = await spiller.join_results(parts)
             await confirmation
             result, files = await asyncio.to_thread(create_merge_result, graph, results), None
             if store_files and not any(report.rejection_code for report in result.input_reports.values()):
@@ -144,7 +146,9 @@ class ClusterExecutor:
         for side_kind, keys in graph.side_output_keys.items():
             task_keys[side_kind] = {name: key for key in keys for name in results[key]}
         delegates = {
-            kind: outputs.create_delegate(arrays, run.locate_results(task_keys[kind]), run.store_chunk)
+            kind: outputs.create_delegate(
+                arrays, run.locate_results(task_keys[kind], results), run.store_chunk
+            )
             for kind, arrays in result.files.items()
         }
         try:

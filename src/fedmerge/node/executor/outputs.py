@@ -1,7 +1,7 @@
 """Stores a merge's files from the workers that hold their tensors, so that no node sends all replicas."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from fedmerge.formats.byte_ranges import locate_range
@@ -19,10 +19,11 @@ _MAX_RESULT_COUNT = 64  # Per delegated chunk. Each result costs the worker a re
 
 
 class ResultSource(NamedTuple):
-    """The task whose result has a tensor, and the node that computed it."""
+    """The task whose result has ``size`` bytes of a tensor, and the node that computed it."""
 
     key: str
     holder: str
+    size: int
 
 
 async def store_files(
@@ -46,20 +47,21 @@ async def _store_file(
 
 def create_delegate(
     arrays: Arrays,
-    sources: Mapping[str, ResultSource],
+    sources: Mapping[str, Sequence[ResultSource]],
     send_request: Callable[[str, StoreChunk], Awaitable[list[NodeRecord]]],
 ) -> ChunkDelegate:
     """Return a delegate that gives each chunk of the file to the holder of its largest range."""
-    names = list_file_order(arrays)
-    header_size, sizes = len(next(serialize_tensors(arrays))), [arrays[name].nbytes for name in names]
+    parts = [(name, source) for name in list_file_order(arrays) for source in sources[name]]
+    header_size, sizes = len(next(serialize_tensors(arrays))), [source.size for _, source in parts]
 
     async def write_chunk(header: ChunkHeader, position: float) -> list[NodeRecord]:
         start = header.index * MAX_CHUNK_BYTES - header_size
         if start < 0:  # Only the coordinator has the file's header.
             return []
         ranges = tuple(
-            ResultRange(*sources[names[index]], names[index], overlap.start, overlap.stop)
+            ResultRange(source.key, source.holder, name, overlap.start, overlap.stop)
             for index, overlap in locate_range(sizes, start, start + header.chunk.size)
+            for name, source in [parts[index]]
         )
         if len({item.key for item in ranges}) > _MAX_RESULT_COUNT:
             return []

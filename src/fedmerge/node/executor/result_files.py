@@ -10,7 +10,7 @@ import mmap
 import shutil
 import tempfile
 import threading
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cache, partial
 from pathlib import Path
 from queue import SimpleQueue
@@ -21,7 +21,7 @@ from fedmerge.concurrency import BoundedThreadPool
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.tensor_file import get_array_bytes
-from fedmerge.merge.graph import Arrays
+from fedmerge.merge.graph import Arrays, join_parts
 from fedmerge.merge.memory import CONCURRENT_RESULT_COUNT, MIN_RESULT_FILE_BYTES
 from fedmerge.node.executor.inputs import MIN_FREE_DISK_BYTES
 from fedmerge.storage.checksums import SegmentChecksums
@@ -99,25 +99,37 @@ class ResultSpiller:
         """Return equal arrays. After a disk error, this and all later results stay in memory."""
         spilled = dict(result)
         for name, array in result.items():
-            if self.is_enabled and array.nbytes >= MIN_RESULT_FILE_BYTES and _find_file(array) is None:
-                try:
-                    async with asyncio.timeout(
-                        _WRITE_TIMEOUT_SECONDS + array.nbytes / _MIN_WRITE_BYTES_PER_SECOND
-                    ):
-                        spilled[name] = await self._pool.run_function(partial(self._write_array, array))
-                except OSError as error:
-                    logger.warning("The merge keeps its further results in memory: %r", error)
-                    self.is_enabled = False
+            if _find_file(array) is None and (mapped := await self._spill_parts([array])) is not None:
+                spilled[name] = mapped
         return spilled
 
-    def _write_array(self, array: Array) -> Array:
-        if shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES + array.nbytes:
-            raise OSError(f"{self._directory} has no space for {array.nbytes} bytes.")
+    async def join_results(self, parts: Sequence[Arrays]) -> Arrays:
+        """Return ``join_parts(parts)``. The caller must verify ``parts`` afterwards."""
+        mapped = {name: await self._spill_parts([part[name] for part in parts]) for name in parts[0]}
+        remaining = [{name: part[name] for name, array in mapped.items() if array is None} for part in parts]
+        joined = await asyncio.to_thread(join_parts, remaining)
+        return {name: joined[name] if array is None else array for name, array in mapped.items()}
+
+    async def _spill_parts(self, parts: Sequence[Array]) -> Array | None:
+        """Return the concatenation of ``parts`` in a file, or None if it belongs in memory."""
+        if not self.is_enabled or (size := sum(part.nbytes for part in parts)) < MIN_RESULT_FILE_BYTES:
+            return None
+        try:
+            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS + size / _MIN_WRITE_BYTES_PER_SECOND):
+                return await self._pool.run_function(partial(self._write_parts, parts, size))
+        except OSError as error:
+            logger.warning("The merge keeps its further results in memory: %r", error)
+            self.is_enabled = False
+            return None
+
+    def _write_parts(self, parts: Sequence[Array], size: int) -> Array:
+        if shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES + size:
+            raise OSError(f"{self._directory} has no space for {size} bytes.")
         _start_release_thread()
-        payload = get_array_bytes(array)
+        payloads = list(map(get_array_bytes, parts))
         with tempfile.TemporaryFile(dir=self._directory) as file:
-            file.write(payload)
+            file.writelines(payloads)
             file.flush()
             mapping = _ResultFile(file.fileno(), 0, access=mmap.ACCESS_READ)
-        mapping.checksums = SegmentChecksums(payload)
-        return np.ndarray(array.shape, array.dtype, mapping)
+        mapping.checksums = SegmentChecksums(*payloads)
+        return np.ndarray((sum(map(len, parts)), *parts[0].shape[1:]), parts[0].dtype, mapping)

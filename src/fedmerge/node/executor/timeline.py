@@ -26,7 +26,9 @@ class Timeline:
 
     def record_task(self, node_name: str, key: str, seconds: float) -> None:
         end_seconds = time.monotonic() - self._start_time
-        name = re.split(r"[^a-z]", key.removeprefix("align/"), maxsplit=1)[0]
+        name = re.split(
+            r"[^a-z ]", re.sub(r"^(speculative|repeated)/", r"\1 ", key).replace("align/", ""), maxsplit=1
+        )[0]
         phase = self._phases.setdefault(name, _Phase(end_seconds))
         phase.start_seconds = min(phase.start_seconds, end_seconds - seconds)
         phase.end_seconds = end_seconds
