@@ -91,4 +91,5 @@ def test_relays_separate_the_reads_and_change_no_bit(monkeypatch, has_names, is_
     files, read_keys = record_merge(plan, read_tensor)
     np.testing.assert_equal(files, expected_files)
     mixed_tasks = [key for key, keys in read_keys.items() if keys > {"weight/weight"}]
-    assert mixed_tasks == (["unaligned/layer/layer/importance", "unaligned/layer/layer"] if is_frozen else [])
+    suffixes = ["/importance", "/bias", ""] if is_frozen else []
+    assert mixed_tasks == [f"unaligned/layer/layer{suffix}" for suffix in suffixes]
