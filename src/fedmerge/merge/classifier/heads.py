@@ -73,7 +73,9 @@ def build_with_linear_head(plan: MergePlan, build_graph: Callable[[MergePlan], T
     spec = plan.spec
     if (head := spec.head) is None:
         return build_graph(plan)
-    graph = build_graph(replace(plan, spec=linearize_spec(spec)))
+    # Tasks cannot rely on reading only some classes of a base whose classes are its columns.
+    class_counts = {} if head.class_axis else plan.base_class_counts
+    graph = build_graph(replace(plan, spec=linearize_spec(spec), base_class_counts=class_counts))
     keys = (WEIGHT_PREFIX + head.weight, FISHER_PREFIX + head.weight)
     readers = [task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys)]
     graph = apply_view(graph, readers, partial(_RowReader, spec=spec), partial(_list_sources, head))

@@ -31,7 +31,7 @@ def read_base_rows(layer: LayerSpec, inputs: AlignedInputs, classes: Array, own_
     depends on the mean of all rows.
     """
     plan, weight = inputs.plan, inputs.get_tensor_spec(str(layer.weight))
-    is_stored = (np.arange(classes.size) < own_count) & (classes < plan.base_class_counts[BASE_INDEX])
+    is_stored = (np.arange(classes.size) < own_count) & (classes < plan.base_class_counts.get(BASE_INDEX, 0))
     is_retired = np.isin(classes, np.flatnonzero(plan.retirement_masks.get(BASE_INDEX, ())))
     rows = np.flatnonzero(~is_stored | is_retired)
     matrix = np.empty((rows.size, weight.shape[1]), np.float32)

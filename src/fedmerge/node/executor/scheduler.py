@@ -188,7 +188,7 @@ class Scheduler:
             return []
         assignments = []
         for key, runner, start_time in self._list_overdue_tasks(now):
-            transfer_seconds = self._estimate_transfer_seconds(key, is_alone=True)
+            transfer_seconds = self._estimate_transfer_seconds(key)
             idle_names = [
                 name
                 for name, worker in self._workers.items()
@@ -388,13 +388,10 @@ class Scheduler:
         if key is None or busiest.has_capacity:
             return None
         # A worker's tasks share one link, so each transfer that it already runs slows the next.
-        transfer_seconds = self._estimate_transfer_seconds(key, is_alone=True)[name] * (
-            2 + len(self._workers[name].running)
-        )
+        transfer_seconds = self._estimate_transfer_seconds(key)[name] * (2 + len(self._workers[name].running))
         return key if transfer_seconds < busiest.backlog_seconds / busiest.thread_count else None
 
-    def _estimate_transfer_seconds(self, key: str, is_alone: bool = False) -> dict[str, float]:
-        """With ``is_alone``, the other readers of the task's dependencies stay on their workers."""
+    def _estimate_transfer_seconds(self, key: str) -> dict[str, float]:
         task = self._tasks[key]
         total_bytes = 0.0
         local_bytes: defaultdict[str, float] = defaultdict(float)
@@ -408,9 +405,7 @@ class Scheduler:
         for dependency in task.dependencies:
             if dependency in self._holders:
                 # One fetch serves all of a worker's tasks that read the result.
-                size = self._result_sizes[dependency] / (
-                    1 if is_alone else max(1, self._consumer_counts[dependency])
-                )
+                size = self._result_sizes[dependency] / max(1, self._consumer_counts[dependency])
                 total_bytes += size
                 for name in self._copies[dependency]:
                     local_bytes[name] += size
