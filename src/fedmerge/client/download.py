@@ -163,6 +163,7 @@ class _PublishedFile:
     digest: str
     size: int
     ranges: tuple[ModelRange, ...]
+    is_optional: bool
 
     def __str__(self) -> str:
         return f"{describe_kind(self.kind)} of version {self.manifest.version}"
@@ -188,15 +189,19 @@ def download_file(
     path: Path,
     source_path: Path | None = None,
     is_base: bool = False,
+    is_optional: bool = False,
 ) -> None:
     """Write a version's file to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept.
 
     ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``. With
-    ``is_base``, it is the version's base, so the model change supplies most others.
+    ``is_base``, it is the version's base, so the model change supplies most others. With ``is_optional``,
+    a chunk that no node has fails the call within seconds.
     """
     ranges: tuple[ModelRange, ...] = info.ranges if kind == "model" else getattr(info, f"{kind}_ranges")
     size = info.model_size if kind == "model" else sum(item.size for item in ranges)
-    file = _PublishedFile(kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges)
+    file = _PublishedFile(
+        kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges, is_optional
+    )
     prepare_output_path(path)
     partial_path = get_partial_path(path)
     with lock_partial_file(path) as descriptor:
@@ -235,7 +240,7 @@ def _download_change(
     """Return None if no node can serve the model change. The caller holds the lock of ``model_path``."""
     path = get_partial_path(model_path).with_suffix(".change")
     try:
-        download_file(transport, info, "model_change", on_progress, path)
+        download_file(transport, info, "model_change", on_progress, path, is_optional=True)
     except (IntegrityError, NotFoundError, UnavailableError) as error:
         logger.warning("Downloading all of version %d, without its model change: %s", info.number, error)
         get_partial_path(path).unlink(missing_ok=True)
@@ -299,7 +304,7 @@ def _download_missing_ranges(
     ends = list(accumulate((item.size for item in file.ranges), initial=0))
     if ends != [*(item.offset for item in file.ranges), file.size]:
         raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
-    timer = create_transfer_timer(transport)
+    timer = create_transfer_timer(transport, file.is_optional)
     is_resumed = os.fstat(descriptor).st_size > 0
     os.ftruncate(descriptor, file.size)
     hasher = _FileHasher(descriptor, file.ranges)

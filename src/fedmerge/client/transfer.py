@@ -11,7 +11,8 @@ from typing import Protocol, TypeVar
 
 from fedmerge.client.connection import POLL_SECONDS, ConnectionFailedError
 from fedmerge.client.stream_count import StreamCountController
-from fedmerge.client.transport import RetryTimer, Transport
+from fedmerge.client.transport import RetryTimeoutError, RetryTimer, Transport
+from fedmerge.errors import UnavailableError
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the completed and the total amount. Transfer threads call it one at a time."""
@@ -21,6 +22,7 @@ PartAttempt = Callable[[Callable[[int], None]], None]
 
 SLICE_BYTES = 2**20
 _TRANSFER_TIMEOUT_FACTOR = 10
+_MISSING_CHUNK_TIMEOUT_SECONDS = 5.0
 
 
 class _Placed(Protocol):
@@ -31,9 +33,27 @@ class _Placed(Protocol):
 Placed = TypeVar("Placed", bound=_Placed)
 
 
-def create_transfer_timer(transport: Transport) -> RetryTimer:
+class _OptionalFileTimer(RetryTimer):
+    """Also expires soon after nodes answer that they lack a chunk, because the caller can do without it."""
+
+    _missing_chunk_time: float | None = None
+
+    def record_progress(self) -> None:
+        super().record_progress()
+        self._missing_chunk_time = None
+
+    def record_failure(self, error: UnavailableError) -> None:
+        super().record_failure(error)
+        if error.code == "chunk_unavailable":
+            start_time = self._missing_chunk_time = self._missing_chunk_time or time.monotonic()
+            if time.monotonic() - start_time >= _MISSING_CHUNK_TIMEOUT_SECONDS:
+                raise RetryTimeoutError(error.code, error.message)
+
+
+def create_transfer_timer(transport: Transport, is_optional: bool = False) -> RetryTimer:
     """A transfer that has started outlasts a longer outage than a single call does."""
-    return RetryTimer(transport.retry_timeout_seconds * _TRANSFER_TIMEOUT_FACTOR)
+    timer_type = _OptionalFileTimer if is_optional else RetryTimer
+    return timer_type(transport.retry_timeout_seconds * _TRANSFER_TIMEOUT_FACTOR)
 
 
 def interleave_by_node(parts: Iterable[Placed]) -> list[Placed]:

@@ -42,6 +42,7 @@ class VersionFiles:
         kind: FileKind,
         output_path: OutputPath = None,
         on_progress: ProgressCallback | None = None,
+        is_optional: bool = False,
     ) -> Path:
         if not info.ranges:
             raise ConflictError("version_removed", f"The cluster no longer keeps version {info.number}.")
@@ -56,6 +57,7 @@ class VersionFiles:
             on_progress,
             source_path=base_path if is_base else source_path,
             is_base=is_base,
+            is_optional=is_optional,
         )
         if output_path:
             write_file(Path(output_path))
@@ -69,7 +71,7 @@ class VersionFiles:
         if info.manifest.get_file_digest(kind) is None or not info.ranges:
             return None
         try:
-            return self.download_file(info, kind, output_path)
+            return self.download_file(info, kind, output_path, is_optional=True)
         except (IntegrityError, UnavailableError) as error:
             logger.warning("Continuing without the %s of version %d: %s", describe_kind(kind), number, error)
             return None
