@@ -31,7 +31,8 @@ of 40 to 60. Single runs, with all changes together:
 | After | 600 | 0 | 0 | 79 s |
 
 **Wrong guess.** A large spec was suspected too. On its thread, parsing holds the GIL for at most 0.05 s with 200,000 class names, and 0.3 s
-with a million. That stays.
+with a million. Most of that was one `set` of all names. Validating them in batches of 8,192 left 0.12 s of CPU time, which is the JSON parser's.
+A request body over 2 MiB is now parsed on a thread; such a spec had blocked the event loop for 0.6 s.
 
 ## "0 bytes read on a total of 4 expected bytes"
 

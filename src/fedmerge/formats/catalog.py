@@ -14,12 +14,16 @@ MAX_CLASS_NAME_LENGTH = 256
 MAX_CATALOG_BYTES = 32 * 2**20
 """The names fit half of a model's safetensors header."""
 
+NAME_OVERHEAD_BYTES = 5
+"""A safetensors header escapes the list a second time, so a name has two escaped quotes and a comma."""
+
 RowNames = tuple[str | None, ...]
 """The class of each row of a classifier. A row named None belongs to no class and is never merged."""
 
 Name = TypeVar("Name", bound=str | None)
 
 _MAX_LISTED_NAME_COUNT = 20
+_BATCH_NAME_COUNT = 2**13  # A built-in function holds the GIL for a whole batch.
 _INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
 
 
@@ -50,28 +54,39 @@ def _join_valid_names(names: Sequence[Any]) -> str | None:
     return text if is_valid else None
 
 
+def _create_name_error(name: object, subject: str) -> InvalidInputError:
+    if not isinstance(name, str):
+        return InvalidInputError(
+            "invalid_class_names",
+            f"{subject} holds {name!r:.80} of type {type(name).__name__}; expected a string. "
+            "A GTIN must be text, because a number has lost its leading zeros.",
+        )
+    return InvalidInputError(
+        "invalid_class_names",
+        f"{subject} holds {name!r:.80}; expected 1 to {MAX_CLASS_NAME_LENGTH} characters, without "
+        "control characters and without whitespace at either end.",
+    )
+
+
 def validate_class_names(names: Sequence[object], subject: str) -> None:
     if not names:
         raise InvalidInputError("invalid_class_names", f"{subject} is empty; expected at least one name.")
-    if (text := _join_valid_names(names)) is None:
-        name = next(name for name in names if _join_valid_names([name]) is None)
-        if not isinstance(name, str):
-            raise InvalidInputError(
-                "invalid_class_names",
-                f"{subject} holds {name!r:.80} of type {type(name).__name__}; expected a string. "
-                "A GTIN must be text, because a number has lost its leading zeros.",
+    distinct_names: set[object] = set()
+    size = 3
+    for start in range(0, len(names), _BATCH_NAME_COUNT):
+        batch = names[start : start + _BATCH_NAME_COUNT]
+        if (text := _join_valid_names(batch)) is None:
+            raise _create_name_error(
+                next(name for name in batch if _join_valid_names([name]) is None), subject
             )
-        raise InvalidInputError(
-            "invalid_class_names",
-            f"{subject} holds {name!r:.80}; expected 1 to {MAX_CLASS_NAME_LENGTH} characters, without "
-            "control characters and without whitespace at either end.",
+        distinct_names.update(batch)
+        # Each of a name's own quotes and backslashes takes four bytes.
+        size += (
+            len(text.encode()) + 3 * (text.count('"') + text.count("\\")) + NAME_OVERHEAD_BYTES * len(batch)
         )
-    if len(set(names)) < len(names):
+    if len(distinct_names) < len(names):
         duplicates = [str(name) for name, count in Counter(names).items() if count > 1]
         raise InvalidInputError("duplicate_class", f"{subject} repeats {format_class_names(duplicates)}.")
-    # A safetensors header holds the list as a string, and so escapes it a second time. A name then has two
-    # escaped quotes and a comma, and each of its own quotes and backslashes takes four bytes.
-    size = len(text.encode()) + 3 * (text.count('"') + text.count("\\")) + 5 * len(names) + 3
     if size > MAX_CATALOG_BYTES:
         raise LimitExceededError(
             "catalog_too_large",

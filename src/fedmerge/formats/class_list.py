@@ -7,7 +7,12 @@ from pathlib import Path
 
 from fedmerge.errors import LimitExceededError
 from fedmerge.formats.barcodes import GTIN, PRODUCE_CODE, has_check_digit, index_gtins, list_gtin_keys
-from fedmerge.formats.catalog import MAX_CATALOG_BYTES, decode_class_names, validate_class_names
+from fedmerge.formats.catalog import (
+    MAX_CATALOG_BYTES,
+    NAME_OVERHEAD_BYTES,
+    decode_class_names,
+    validate_class_names,
+)
 from fedmerge.formats.class_table import HEADING, Cell, create_line_error, is_table_file, select_name_cells
 from fedmerge.formats.files import read_text_file
 
@@ -49,6 +54,11 @@ def read_class_list(path: Path, catalog: Sequence[str] = (), column: str | None 
         )
     text = read_text_file(path, "invalid_class_file", str(path))
     if path.suffix.lower() == ".json":
+        # Each name has two quotes and a character, and a quote inside a name takes four bytes.
+        if text.count('"') // 2 * (NAME_OVERHEAD_BYTES + 1) > MAX_CATALOG_BYTES:
+            raise LimitExceededError(
+                "catalog_too_large", f"The names of {path} exceed {MAX_CATALOG_BYTES} bytes."
+            )
         listed = decode_class_names(text, str(path))
         validate_class_names(listed, str(path))
         return [*map(str, listed)]

@@ -1,14 +1,14 @@
 """Finds the cells that hold class names in a text file: below its heading, and in one of its columns."""
 
 import csv
-import io
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import InvalidInputError, LimitExceededError
 from fedmerge.formats.barcodes import GTIN, has_check_digit
+from fedmerge.formats.catalog import MAX_CATALOG_BYTES, NAME_OVERHEAD_BYTES
 
 _BARCODE_HEADING = re.compile(
     "(gtin|ean|upc|plu|barcode)s?([-_ /]?(gtin|ean|upc|plu|code|8|1[234])s?)*", re.I
@@ -19,6 +19,8 @@ HEADING = re.compile(
     "|((class|product|item|article)[ _]?)?(id|code|number)s?"
 )
 _QUOTED_CELL = re.compile(r'=?"((?:[^"]|"")*)"')
+_LINE = re.compile(".*\n|.+")
+_MAX_HEADING_BYTES = 2**16
 
 
 class Cell(NamedTuple):
@@ -49,8 +51,8 @@ def select_name_cells(
     ``column`` is a heading, or a number from 1. By default it is the only one of ``catalog``'s kind.
     """
     is_table = column is not None or is_table_file(path)
-    rows = _parse_table(text, path) if is_table else _parse_lines(text)
-    headings, rows = _split_headings([row for row in rows if any(cell.text for cell in row)], catalog, column)
+    rows = _parse_table(text, path) if is_table else _collect_rows(_iterate_line_rows(text), path)
+    headings, rows = _split_headings(rows, catalog, column)
     if not rows:
         return [], False
     indices = _list_candidate_columns(headings, rows, catalog, column)
@@ -71,15 +73,36 @@ def select_name_cells(
     return [row[index] for row in rows], bool(headings)
 
 
-def _parse_lines(text: str) -> list[list[Cell]]:
-    lines = enumerate(map(str.strip, text.split("\n")), 1)
-    return [[Cell(number, name := _unquote_cell(line), name != line)] for number, line in lines]
+def _collect_rows(rows: Iterable[list[Cell]], path: Path) -> list[list[Cell]]:
+    """Return the rows that are not blank. Raise once no column can fit a catalog, to bound the memory."""
+    collected, min_size = [], 0
+    for row in rows:
+        if lengths := [len(cell.text) for cell in row if cell.text]:
+            collected.append(row)
+            min_size += min(lengths) + NAME_OVERHEAD_BYTES
+            if min_size > MAX_CATALOG_BYTES + _MAX_HEADING_BYTES:
+                message = (
+                    f"The names up to line {row[0].line_number} of {path} exceed {MAX_CATALOG_BYTES} bytes."
+                )
+                raise LimitExceededError("catalog_too_large", message)
+    return collected
+
+
+def _iterate_lines(text: str) -> Iterator[str]:
+    return (match[0] for match in _LINE.finditer(text))
+
+
+def _iterate_line_rows(text: str) -> Iterator[list[Cell]]:
+    lines = enumerate(map(str.strip, _iterate_lines(text)), 1)
+    return ([Cell(number, name := _unquote_cell(line), name != line)] for number, line in lines)
 
 
 def _parse_table(text: str, path: Path) -> list[list[Cell]]:
     text = re.sub(r"(?i)\Asep=.", "", text)
-    lines = _QUOTED_CELL.sub("", text).split("\n")
-    delimiter = max("\t;,|", key=lambda character: sum(character in line for line in lines))
+    unquoted = _QUOTED_CELL.sub("", text)
+    delimiter = max(
+        "\t;,|", key=lambda character: sum(character in line for line in _iterate_lines(unquoted))
+    )
     rows = _read_rows(text, path, delimiter, is_strict=False)
     if any("\n" in cell.text for row in rows for cell in row):  # An unmatched quote includes the next rows.
         _read_rows(text, path, delimiter, is_strict=True)
@@ -87,9 +110,10 @@ def _parse_table(text: str, path: Path) -> list[list[Cell]]:
 
 
 def _read_rows(text: str, path: Path, delimiter: str, is_strict: bool) -> list[list[Cell]]:
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+    reader = csv.reader(_iterate_lines(text), delimiter=delimiter, skipinitialspace=True, strict=is_strict)
     try:
-        return [[Cell(reader.line_num, _unquote_cell(cell.strip()), True) for cell in row] for row in reader]
+        rows = ([Cell(reader.line_num, _unquote_cell(cell.strip()), True) for cell in row] for row in reader)
+        return _collect_rows(rows, path)
     except csv.Error as error:
         message = f"Line {reader.line_num} of {path} is not CSV: {error}."
         raise InvalidInputError("invalid_class_file", message) from None
