@@ -141,6 +141,7 @@ def time_publication(base, updates, role, fault, log_directory):
         asyncio.run(move_leadership(directory, leader))
         operator.change_round(deadline_seconds=0.001, round_number=1)
         start_time = time.monotonic()
+        (directory / "fault.log").write_text(f"{time.time()} {host}\n")
         if fault == "dead":
             run_commands(f"ip link set v{host} down")
             cleanup.callback(run_commands, f"ip link set v{host} up")
@@ -169,7 +170,7 @@ def run_benchmark():
             print(f"{role}, {fault}: {error}", flush=True)
         else:
             assert digest == expected_digest
-            print(f"{role}, {fault}: {seconds:.1f} s", flush=True)
+            print(f"{role}, {fault}: {seconds:.1f} s at a load of {os.getloadavg()[0]:.0f}", flush=True)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,9 @@ import pytest
 
 from fedmerge import create_mlp_spec, merge_updates
 from fedmerge.formats.tensor_file import write_model_file
+from fedmerge.metadata.keys import LEASE_PATH
+from fedmerge.metadata.store import Put
+from fedmerge.node.coordinator.election import Lease
 from tests.api.federation import Federation, create_tensors, create_update, get_error
 from tests.node.test_coordinator_faults import ControlledCluster, wait_for_version
 from tests.support.etcd import find_leader
@@ -95,6 +98,25 @@ def test_node_with_a_slow_link_sends_its_waiting_members_away(held_round):
         response = pool.submit(held_round.wait_on_node, name)
         with slow_down_link(held_round.cluster, name):
             assert get_error(response.result()) == (503, "slow_link")
+
+
+def test_lease_carries_the_mark_of_a_slow_coordinator(held_round):
+    async def access_lease(is_marking):
+        async with cluster.nodes[coordinator].config.create_store() as store:
+            lease = Lease.decode_stored((await store.get(LEASE_PATH)).value)
+            if is_marking:
+                content = lease.model_copy(update={"is_link_slow": True}).model_dump_json().encode()
+                await store.commit([], [Put(LEASE_PATH, content)])
+            return lease
+
+    def read_resigned_lease():
+        return None if (lease := asyncio.run(access_lease(is_marking=False))).process_id else lease
+
+    cluster, coordinator = held_round.cluster, held_round.choose_node("coordinator")
+    for name in cluster.nodes.keys() - {coordinator}:
+        cluster.write_control(f"{name}.follower")
+    asyncio.run(access_lease(is_marking=True))
+    assert wait_until(read_resigned_lease, "the resignation").is_link_slow
 
 
 def test_etcd_leader_with_a_slow_link_is_replaced(tmp_path):

@@ -53,6 +53,7 @@ _RECENTLY_LIVE_SECONDS = 10.0
 _FAILURE_SECONDS = 5.0  # An overloaded node misses single heartbeats.
 _LOOP_DELAY_SAMPLE_COUNT = 8
 _MAX_MEAN_LOOP_DELAY_SECONDS = 0.05
+_OVERLOAD_SECONDS = _LOOP_DELAY_SAMPLE_COUNT * _HEARTBEAT_INTERVAL_SECONDS
 _LATE_HEARTBEAT_WINDOW_SECONDS = 3.0
 
 
@@ -113,7 +114,7 @@ class Membership:
         self._late_refresh_time = -math.inf
         self._live_times: dict[str, float] = {}  # When each node was last live.
         self._start_time = time.monotonic()
-        self._overload_flags: dict[str, bool] = {}
+        self._overload_end_times: dict[str, float] = {}
         self._loop_delays: deque[float] = deque([0.0], maxlen=_LOOP_DELAY_SAMPLE_COUNT)
         self._monitors: dict[str, asyncio.Task[None]] = {}
         self._refresher: asyncio.Task[None] | None = None
@@ -214,8 +215,11 @@ class Membership:
         ]
 
     def is_overloaded(self, name: str) -> bool:
-        """Whether the node's last heartbeat reported a late event loop. The node need not be live."""
-        return self._overload_flags.get(name, False)
+        """Whether the node's last heartbeat reported a late event loop. The node need not be live.
+
+        The report expires, because a saturated link can lose every later heartbeat.
+        """
+        return time.monotonic() < self._overload_end_times.get(name, -math.inf)
 
     def report_slow_nodes(self, names: Iterable[str]) -> None:
         """Mark the nodes. All nodes repeat it in their heartbeats, because a saturated link loses many."""
@@ -346,7 +350,9 @@ class Membership:
                 self._clock_offsets[node.name] = heartbeat.wall_time - time.monotonic()
         if heartbeat is not None and self.is_live(node.name):
             self._live_times[node.name] = time.monotonic()
-            self._overload_flags[node.name] = heartbeat.is_overloaded
+            self._overload_end_times[node.name] = (
+                time.monotonic() + heartbeat.is_overloaded * _OVERLOAD_SECONDS
+            )
         if self.is_live(node.name) != was_live:
             logger.info("Node %s is %s", node.name, "unreachable" if was_live else "live")
         return heartbeat is not None

@@ -44,6 +44,7 @@ class Lease(StoredRecord):
     """``time`` is the holder's cluster time, and ``activities`` is keyed by seal id or replay id.
 
     ``storage_format_version`` makes a node of release 0.1.0 exit, because that refuses unknown fields.
+    ``is_link_slow`` passes on the mark of a resigning holder, whose heartbeats may all be lost.
     """
 
     storage_format_version: int = STORAGE_FORMAT_VERSION
@@ -51,6 +52,7 @@ class Lease(StoredRecord):
     process_id: str = ""
     time: float = 0.0
     timeout_factor: int = 1
+    is_link_slow: bool = False
     activities: Activities = Field(default_factory=dict)
 
 
@@ -164,6 +166,8 @@ class Election:
             self._unchanged_seconds += min(gap, _MAX_COUNTED_GAP_SECONDS)
         else:
             self._unchanged_seconds = 0.0
+            if lease.node and lease.is_link_slow:
+                self._node.membership.report_slow_nodes([lease.node])
             if gap <= _MAX_POLL_GAP_SECONDS and not is_holder:
                 self._node.clock.set_time(lease.time)
                 self._is_clock_synchronized = True
@@ -181,6 +185,7 @@ class Election:
                 process_id=self._process_id if final_activities is None else "",
                 time=self._node.clock.get_time(),
                 timeout_factor=self._load.compute_timeout_factor(),
+                is_link_slow=final_activities is not None and self._is_link_slow(),
                 activities=self._activities if final_activities is None else final_activities,
             )
             term = await self._write_lease(renewed, revision)
