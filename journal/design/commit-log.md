@@ -58,6 +58,15 @@ not measured separately.
   epoch lacked only one, so the next restore reported `is_complete` and revived a revoked token. Requiring two logs always would stop a
   survivor whose peers are gone for good. Instead a recovery marks each log that it has read, and a marked log needs all others. A node that
   the recovery could not reach has no mark, and nothing on its disk can show that history.
+- That gap cannot be closed by the later recovery, which sees the same disks as after the loss of one machine. Three options remained:
+
+  | Option | Assessment |
+  | --- | --- |
+  | A recovery is complete only with every voter's log | One dead machine would cancel the open round and suspend all tokens, in the common case. |
+  | The survivor needs two logs | A node that is added later is a second log, and the earlier nodes' logs still look complete. |
+  | **The survivor refuses commands until an unreached node has started or is declared lost** | Chosen. Its members are suspended meanwhile, and one node cannot accept uploads anyway. |
+
+  A false `is_complete` now needs the disk of a node that the operator has declared lost, or an outdated image of a disk.
 - Only successful answers waited for the logs. So a retry could get `round_not_current` for a cancellation that was in one log.
 - A forced quorum that did not ask the other nodes cannot prove the log's end. Instead of always requiring
   `member confirm`, the suspension also ends when those nodes start with their logs.

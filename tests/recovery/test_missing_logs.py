@@ -165,6 +165,29 @@ def test_late_log_does_not_replace_the_log_of_a_lone_survivor(start_cluster, tmp
     assert_refused(*federation.clients.values(), code="token_suspended")
 
 
+@pytest.mark.parametrize("other_node", ["started", "declared_lost"])
+def test_survivor_that_reached_no_node_confirms_no_command_that_their_logs_would_hide(
+    start_cluster, tmp_path, other_node
+):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    operator = federation.operator
+    wait_until_logged(cluster, federation.name)
+    cluster.kill(*cluster.nodes)
+    delete_etcd_data(cluster, "node-2", "node-3")
+    assert run_cluster_command(cluster, "force-quorum")["missing_logs"] == ["node-2", "node-3"]
+    cluster.start("node-1")
+    with pytest.raises(ConflictError, match="nodes_unreached"):
+        operator.rotate_token("member-00", tmp_path / "new")
+
+    if other_node == "started":
+        cluster.restart("node-1", "node-2")
+    else:
+        run_json_command("cluster", "declare-lost", "node-2", "--config", cluster.operator_config_path)
+    operator.rotate_token("member-00", tmp_path / "new")
+    assert_refused(federation.clients["member-00"])
+
+
 @pytest.mark.parametrize("has_lost_merge", [False, True])
 def test_late_logs_decide_whether_an_upload_must_be_blinded(start_cluster, tmp_path, has_lost_merge):
     cluster = start_cluster(metadata="etcd")

@@ -5,7 +5,8 @@ missing, one of the others has it, and so has the latest of them. That log also 
 confirmed anything, because the addition of a node is a confirmed commit too.
 
 After a recovery, one node can confirm commits alone. The other logs do not show that, so the recovery marks
-them as superseded. A later recovery that has no log of the marked epoch then needs every log.
+them as superseded. A later recovery that has no log of the marked epoch then needs every log. If no other
+log can be marked, ``commit_log.unreached_nodes`` defers the commands.
 """
 
 import asyncio
@@ -50,6 +51,12 @@ class RecoveryPlan:
     @property
     def has_archive(self) -> bool:
         return ARCHIVE_KEY.path in self.snapshot.entries
+
+    def list_unreached_names(self) -> tuple[str, ...]:
+        """Return the other nodes that have run, if the recovery has reached only one node."""
+        names = [node.name for node in self.list_nodes() if node.may_have_replicas]
+        unreached_names = tuple(name for name in names if name not in self.reports)
+        return unreached_names if len(names) - len(unreached_names) < 2 else ()
 
     def list_nodes(self) -> list[NodeRecord]:
         """Return the records to restore. Even ``ignores_logs`` keeps the added nodes and certificates."""

@@ -20,6 +20,7 @@ from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Delete, MetadataStore, Put
 from fedmerge.metadata.transactions import Actor
+from fedmerge.node.commit_log.unreached_nodes import UNREACHED_NODES_KEY, UnreachedNodes
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.operators.administration import change_policy
 from fedmerge.node.operators.recovery import suspend_operators
@@ -97,9 +98,11 @@ async def recover_metadata(
             {item.id: UsedNumber(item.get_epoch(), time.time()) for item in federations}
         )
     await supersede_logs(config, plan, epoch.number)
+    unreached_nodes = UnreachedNodes(names=plan.list_unreached_names())
     await loader.finish_loading(
         [
             Put(EPOCH_KEY.path, EPOCH_KEY.encode_record(epoch)),
+            Put(UNREACHED_NODES_KEY.path, UNREACHED_NODES_KEY.encode_record(unreached_nodes)),
             Delete(HISTORY_KEY),  # Running nodes then drop their caches.
             Delete(ORPHAN_DELETION_KEY),  # A later backup can name the new orphans.
         ]
