@@ -34,4 +34,12 @@ admin's `operator add` wrote the new file, which gave that admin two tokens.
 | An admin and those that it added count as one | After a renewal, two admins count as one, and can approve nothing. |
 | **No exemption in the API; both admins approve the new admin's token hash** | Chosen. With too few admins, `reset-second-admin` needs a node's key, which can write the store anyway. |
 
+`round cancel`, `round reject` and `rollback` stay with one admin. They stop a bad update before its publication, which cannot wait for a colleague, and
+they destroy nothing that cannot be replaced: the member gets the reason and sends its file again.
+
+**Commands of several requests.** `federation change` sent up to four requests, so a refused quorum or a missing second admin left the earlier ones in effect.
+`federation create` set its retention in a second request. Checking everything first would still race with other commands, so both are now one
+transaction, and three routes went. Of the other commands, only `add-node`, `remove-node` and `declare-lost` send two writing requests. The second registers
+certificate serials, and refuses no argument.
+
 **Failed logins** stay in the node's log. In the audit log, anyone who reaches the port could fill etcd.

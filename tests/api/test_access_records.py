@@ -3,14 +3,16 @@
 import json
 
 from tests.api.federation import Federation
+from tests.api.test_operators import add_operator
 from tests.support.waiting import wait_until
 
 
-def test_each_reader_of_an_update_is_audited_once_for_all_its_ranges(create_federation, tmp_path):
-    federation = create_federation()
+def test_each_reader_of_an_update_is_audited_once_for_all_its_ranges(start_cluster, tmp_path):
+    federation = Federation(start_cluster(), tmp_path)
     receipts = federation.upload("abc")
     federation.members["a"].wait_for_version(receipts["a"], timeout=300)
-    federation.operator.export_version(1, tmp_path / "export")
+    auditor = add_operator(federation.operator, "ana", "auditor", tmp_path, federation.name)
+    auditor.export_version(1, tmp_path / "export")
     for offset in range(5):
         options = {"upload_id": receipts["a"].upload_id, "headers": {"Range": f"bytes={offset}-"}}
         assert federation.send("download_update", "a", node=offset % 3, **options).status == 206
@@ -22,7 +24,7 @@ def test_each_reader_of_an_update_is_audited_once_for_all_its_ranges(create_fede
         if (entry.federation, entry.action) == (federation.name, "update_read")
     ]
     assert len(reads) == len(set(reads))
-    assert {read[:3] for read in reads} == {("member", "a", 1), *(("operator", name, 1) for name in "abc")}
+    assert {read[:3] for read in reads} == {("member:a", "a", 1), *(("ana", name, 1) for name in "abc")}
 
 
 def test_failed_logins_are_logged_at_a_bounded_rate_without_the_token(start_cluster, tmp_path):

@@ -156,7 +156,7 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
         "add_operator": ("operator_added", lambda admin: add_operator(admin, "bo", "auditor", tmp_path)),
         "disable_archive": ("archive_disabled", lambda admin: ArchiveClient(admin).disable_archive()),
         "prune_inputs": ("inputs_pruned", lambda admin: admin.prune_inputs(1)),
-        "change_retention": ("retention_changed", lambda admin: admin.change_retention(keep_inputs=5)),
+        "change_federation": ("retention_changed", lambda admin: admin.change_retention(keep_inputs=5)),
         "erase_member": ("member_erased", lambda admin: admin.erase_member("c", confirm="c", wait_seconds=0)),
         "delete_federation": (
             "federation_deleted",
@@ -167,7 +167,9 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
             lambda admin: AccessClient(admin).change_policy(requires_second_admin=False),
         ),
     }
-    assert actions.keys() == {route.name for route in ROUTES.values() if route.approval_action}
+    assert {*actions, "create_federation"} == {
+        route.name for route in ROUTES.values() if route.approval_action
+    }
     assert first.erase_member("c", dry_run=True).unreplayable_versions == (1, 2)
 
     for audit_action, run_action in actions.values():
@@ -186,6 +188,40 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
         ]
         assert entries[:2] == [("action_requested", "ana")] * 2
         assert sorted(entries[2:]) == sorted([("action_approved", "operator"), (audit_action, "operator")])
+
+
+def test_command_with_a_retention_policy_changes_nothing_before_the_second_admin(start_cluster, tmp_path):
+    federation = Federation(start_cluster(node_count=2), tmp_path)
+    second = federation.operator
+    first = add_operator(second, "ana", "admin", tmp_path, federation.name)
+    AccessClient(second).change_policy(requires_second_admin=True)
+
+    change = {"deadline_seconds": 60, "training_config": {"rate": 1}, "keep_inputs": 1}
+    info = second.get_federation()
+    assert_awaits_second_admin(first.change_federation, **change)
+    assert second.get_federation() == info
+    info = second.change_federation(**change)
+    assert (info.deadline_seconds, info.training_config_revision) == (60, 1)
+
+    creation = ("other", SPEC, list("abc"), 3, 3600, tmp_path / "other")
+    assert_awaits_second_admin(first.create_federation, *creation, keep_versions=2)
+    assert list(second.list_federations()) == [federation.name]
+    second.create_federation(*creation, keep_versions=2)
+    assert second.get_retention().keep_versions == 2
+
+
+def test_one_admin_keeps_an_upload_out_of_a_round_and_its_member_sends_it_again(start_cluster, tmp_path):
+    federation = Federation(start_cluster(node_count=2), tmp_path)
+    admin = add_operator(federation.operator, "ana", "admin", tmp_path, federation.name)
+    AccessClient(admin).change_policy(requires_second_admin=True)
+    receipts = federation.upload("ab")
+
+    admin.reject_input("a", round_number=1)
+    admin.cancel_round(round_number=1)
+
+    codes = [federation.members[name].get_upload(receipt).reason.code for name, receipt in receipts.items()]
+    assert codes == ["rejected_by_operator", "round_cancelled"]
+    assert [receipt.round for receipt in federation.upload("ab").values()] == [2, 2]
 
 
 def test_request_approves_no_other_action_and_lapses_with_its_admin(start_cluster, tmp_path):

@@ -244,7 +244,7 @@ SCENARIOS = {
     ),
     "change_topology": (None, lambda f: change_replicas(f, 3), lambda f: change_replicas(f, 2)),
     "forget_absent_volumes": (None, confirm_erasure, confirm_erasure),
-    "change_retention": (
+    "change_federation/retention": (
         None,
         lambda f: f.operator.change_retention(keep_inputs=1),
         lambda f: f.operator.change_retention(keep_inputs="all"),
@@ -255,12 +255,12 @@ SCENARIOS = {
         create_successor,
         lambda f: (replace_federation(f), delete_federation(f)),
     ),
-    "set_reference_inputs": (
+    "change_federation/reference_inputs": (
         None,
         lambda f: set_reference_inputs(f, 1),
         lambda f: set_reference_inputs(f, 2),
     ),
-    "change_training_config": (
+    "change_federation/training": (
         None,
         lambda f: f.operator.change_training_config({"rate": 1}),
         lambda f: f.operator.change_training_config({"rate": 2}),
@@ -374,12 +374,13 @@ def test_every_writing_route_takes_a_request_id_or_names_an_upload():
         name for name, route in ROUTES.items() if route.method != "GET" and "{upload_id}" not in route.path
     }
     assert names == {name for name, route in ROUTES.items() if route.subjects}
-    assert names == {*SCENARIOS, *FILE_ROUTES}
+    assert names == {*(scenario.partition("/")[0] for scenario in SCENARIOS), *FILE_ROUTES}
 
 
 @pytest.mark.parametrize("is_delivered", [True, False], ids=["completed_elsewhere", "caller_gave_up"])
-@pytest.mark.parametrize("route_name", SCENARIOS)
-def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path, route_name, is_delivered):
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path, scenario, is_delivered):
+    route_name, _, field = scenario.partition("/")
     needs_own_cluster = any(
         word in route_name for word in ("node", "webhook", "topology", "archive", "operator", "policy")
     )
@@ -389,12 +390,12 @@ def test_delayed_attempt_changes_nothing_after_a_later_request(request, tmp_path
         else request.getfixturevalue("shared_cluster")
     )
     options = {"spec": NAMED_SPEC} if route_name in ("add_classes", "retire_classes") else {}
-    options |= {"spec": parse_spec()} if route_name == "set_reference_inputs" else {}
+    options |= {"spec": parse_spec()} if field == "reference_inputs" else {}
     federation, recorder = (
         Federation(cluster, tmp_path, **options),
         AttemptRecorder(is_delivered, is_delivered),
     )
-    set_up, send_first, send_later = SCENARIOS[route_name]
+    set_up, send_first, send_later = SCENARIOS[scenario]
     if route_name == "confirm_members":
         prepare = partial(suspend_members, name=federation.name, suspension=SUSPENSION, keeps_approvals=True)
         asyncio.run(run_transaction(cluster, prepare))

@@ -11,9 +11,10 @@ from torch import nn
 import fedmerge.torch
 from fedmerge import InvalidInputError, NotFoundError, Update, merge_updates
 from fedmerge.client import OperatorClient
-from fedmerge.client.upload import upload_reference_inputs
+from fedmerge.client.upload import stage_reference_inputs
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.reference import get_features_key
+from fedmerge.protocol.operator_messages import ChangeFederation
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
 from tests.merge.reference.support import CENTERS, WIDTH, score_model, train_member, train_round
 from tests.support.commands import assert_command_fails, run_json_command
@@ -79,8 +80,10 @@ def test_invalid_file_is_refused_by_the_client_and_by_the_cluster(
     with pytest.raises(InvalidInputError, match=message):
         create_federation(spec=spec, reference_inputs=path)
     federation = create_federation(spec=spec)
+    transport = federation.operator.transport
+    request = ChangeFederation(reference_inputs_id=stage_reference_inputs(transport, path, None))
     with pytest.raises(InvalidInputError, match=message):
-        upload_reference_inputs(federation.operator.transport, federation.name, path, None)
+        transport.send_request("change_federation", request, federation=federation.name)
     assert federation.operator.download_reference_inputs() is None
     with pytest.raises(NotFoundError):
         federation.operator.download_reference_inputs(compute_file_digest(path))

@@ -81,7 +81,11 @@ def test_commands_publish_revisions_and_keep_what_a_change_does_not_name(shared_
         ("--attach", "empty.txt", b"", "empty"),
         ("--attach", ".bashrc", b"x", "name"),
         ("--attach", "Model.safetensors", b"x", "reserved"),
-        ("--attach", "north.toml", b'token = "secret"', "credentials"),
+        ("--attach", "north.toml", b'token = "%s"' % (b"5e" * 32), "credentials"),
+        ("--attach", "node.toml", b'operator_token_hash = "%s"' % (b"5e" * 32), "credentials"),
+        pytest.param(
+            "--attach", "a.pem", b"\n" * 10**5 + b"-----BEGIN EC PRIVATE KEY-----", "key", id="late-key"
+        ),
     ],
 )
 def test_invalid_file_changes_nothing(create_federation, tmp_path, option, name, content, message):
@@ -100,6 +104,49 @@ def test_invalid_file_changes_nothing(create_federation, tmp_path, option, name,
     )
     info = federation.operator.get_federation()
     assert (info.training_config_revision, info.deadline_seconds) == (0, 3600)
+
+
+@pytest.mark.parametrize(
+    ("option", "code", "message"),
+    [
+        ("--quorum=2", "small_quorum", "quorum is 2"),
+        ("--quorum=99", "invalid_quorum", "99"),
+        ("--detach=absent.txt", "attachment_not_found", "absent.txt"),
+        ("--reference-inputs=training.json", "invalid_reference_inputs", "reference"),
+    ],
+)
+def test_refused_option_leaves_the_other_options_without_effect(
+    create_federation, tmp_path, monkeypatch, option, code, message
+):
+    federation = create_federation()
+    info = federation.operator.get_federation()
+    monkeypatch.chdir(tmp_path)
+    change = ("federation", "change", "--federation", info.name, "--config", federation.operator_config_path)
+    document = write_file(tmp_path / "training.json", b'{"rate": 1}')
+    assert_command_fails(
+        code, message, *change, "--deadline=2h", "--keep-inputs=1", "--training-config", document, option
+    )
+    assert federation.operator.get_federation() == info
+    assert federation.operator.get_retention().keep_inputs == "all"
+
+
+def test_attachments_that_resemble_secrets_are_published_and_replace_only_their_own_copies(
+    create_federation, tmp_path
+):
+    operator, directory = create_federation().operator, tmp_path / "downloads"
+    revisions = []
+    for digit in (b"1", b"2"):
+        contents = {"tokenizer.toml": b'token = "[CLS%s]"' % digit, "model.sha256": digit * 64 + b"\n"}
+        paths = [write_file(tmp_path / name, content) for name, content in contents.items()]
+        revisions.append((operator.change_training_config(attachments=paths), contents))
+    for revision, contents in (revisions[0], revisions[0], revisions[1], revisions[0]):
+        paths = operator.download_attachments(directory, revision)
+        assert {name: path.read_bytes() for name, path in paths.items()} == contents
+
+    token_path = write_file(directory / "model.sha256", b"5e" * 32)
+    with pytest.raises(FedmergeError, match="output_exists"):
+        operator.download_attachments(directory)
+    assert token_path.read_bytes() == b"5e" * 32
 
 
 def test_round_and_version_keep_their_revision(create_federation, tmp_path):

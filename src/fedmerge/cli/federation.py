@@ -127,10 +127,9 @@ def create_federation(
             reference_inputs=reference_inputs,
             training_config=training_config,
             attachments=attachments or (),
+            **policy,
         )
     delete_permits(config)
-    if policy:
-        create_operator_client(config, name).change_retention(**policy.model_dump())
     credentials = [{"member": member, "path": str(path)} for member, path in paths.items()]
     print_result({"federation": name, "importance": importance, "credentials": credentials}, as_json)
 
@@ -169,24 +168,24 @@ def change_federation(
     """Change the limits of later rounds, the training configuration, the reference inputs or retention."""
     policy = parse_retention(keep_inputs, keep_versions)
     changes_training = bool(training_config or attachments or detached_names)
-    changes_limits = not (policy or reference_inputs or changes_training) or (quorum, deadline) != (
-        None,
-        None,
-    )
-    deadline_seconds = _parse_new_deadline(quorum, deadline) if changes_limits else None
+    has_options = bool(policy or reference_inputs or changes_training)
+    deadline_seconds = None if has_options and deadline is None else _parse_new_deadline(quorum, deadline)
     client = create_operator_client(config, federation)
-    training = {}
+    info = client.change_federation(
+        quorum,
+        deadline_seconds,
+        allow_small_quorum=allow_small_quorum,
+        reference_inputs=reference_inputs,
+        training_config=training_config,
+        attachments=attachments or (),
+        detached_names=detached_names or (),
+        **policy,
+    )
+    result = info.model_dump(mode="json") | (client.get_retention().model_dump() if policy else {})
     if changes_training:
-        revision = client.change_training_config(training_config, attachments or (), detached_names or ())
-        training = {"training_config_first_round": revision.first_round}
-    if changes_limits or reference_inputs:
-        info = client.change_federation(
-            quorum, deadline_seconds, allow_small_quorum=allow_small_quorum, reference_inputs=reference_inputs
-        )
-    else:
-        info = client.get_federation()
-    retention = client.change_retention(**policy.model_dump()).model_dump() if policy else {}
-    print_result(info.model_dump(mode="json") | training | retention, as_json)
+        revision = client.get_training_config(revision=info.training_config_revision)
+        result["training_config_first_round"] = revision.first_round
+    print_result(result, as_json)
 
 
 federation_app.command("training-config")(show_training_config)

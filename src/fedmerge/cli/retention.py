@@ -1,11 +1,8 @@
 """The options of ``federation create`` and ``federation change`` that set the retention policy."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated, Any
 
 import typer
-
-if TYPE_CHECKING:
-    from fedmerge.protocol.retention_messages import RetentionPolicy
 
 KeepInputsOption = Annotated[
     str | None,
@@ -17,10 +14,10 @@ KeepVersionsOption = Annotated[
 ]
 
 
-def parse_retention(keep_inputs: str | None, keep_versions: str | None) -> "RetentionPolicy | None":
+def parse_retention(keep_inputs: str | None, keep_versions: str | None) -> dict[str, Any]:
+    """Return the SDK's arguments for the options that are set."""
     from fedmerge.protocol.retention_messages import RetentionPolicy
 
-    if keep_inputs is None and keep_versions is None:
-        return None
     document = {"keep_inputs": keep_inputs, "keep_versions": keep_versions}
-    return RetentionPolicy.parse_document(document, "invalid_arguments", "The retention policy")
+    policy = RetentionPolicy.parse_document(document, "invalid_arguments", "The retention policy")
+    return policy.model_dump(exclude_none=True)

@@ -12,7 +12,7 @@ from fedmerge.client.evidence import write_evidence
 from fedmerge.client.state import (
     find_operator_directory,
 )
-from fedmerge.client.training_configs import fetch_attachment
+from fedmerge.client.training_configs import fetch_attachment, prepare_attachment_path
 from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, transfer_parts
 from fedmerge.client.transport import (
     logger,
@@ -74,8 +74,9 @@ class BaseClient(VersionQueries):
         """Write each attachment to ``output_directory``, and return the paths by name."""
         selected = training_config or self.get_training_config()
         paths = {item.name: Path(output_directory, item.name) for item in selected.attachments}
+        numbers = range(self.get_federation().training_config_revision, 0, -1)
         for path in paths.values():
-            prepare_output_path(path)
+            prepare_attachment_path(path, (self.get_training_config(revision=number) for number in numbers))
         for name, path in paths.items():
             with replace_file(path, 0o666) as file:
                 file.write(self.get_attachment(name, selected))

@@ -43,6 +43,14 @@ def _create_request(request_type: type[Document], **fields: Any) -> Document:
     return request_type.parse_document(fields, "invalid_request", "The request")
 
 
+def _create_retention(
+    keep_inputs: KeptCount | None, keep_versions: KeptCount | None
+) -> RetentionPolicy | None:
+    if keep_inputs is None and keep_versions is None:
+        return None
+    return _create_request(RetentionPolicy, keep_inputs=keep_inputs, keep_versions=keep_versions)
+
+
 def _check_confirmation(name: str, confirm: str) -> None:
     if confirm != name:
         raise InvalidInputError(
@@ -96,6 +104,8 @@ class OperatorClient(BaseClient):
         reference_inputs: str | os.PathLike[str] | None = None,
         training_config: ConfigSource | None = None,
         attachments: AttachmentPaths = (),
+        keep_inputs: KeptCount | None = None,
+        keep_versions: KeptCount | None = None,
     ) -> dict[str, Path]:
         """Create a federation, open round 1, and return each member's credentials file by name.
 
@@ -123,6 +133,7 @@ class OperatorClient(BaseClient):
             max_rounds_per_week=max_rounds_per_week,
             settings=settings,
             training=training,
+            retention=_create_retention(keep_inputs, keep_versions),
             allow_small_quorum=allow_small_quorum,
         )
         messages.check_quorum_size(request)  # Fails before the transfer of the initial model.
@@ -192,23 +203,32 @@ class OperatorClient(BaseClient):
         *,
         allow_small_quorum: bool = False,
         reference_inputs: str | os.PathLike[str] | None = None,
+        training_config: ConfigSource | None = None,
+        attachments: AttachmentPaths = (),
+        detached_names: Sequence[str] = (),
+        keep_inputs: KeptCount | None = None,
+        keep_versions: KeptCount | None = None,
     ) -> FederationInfo:
-        """Change the limits of the rounds that open from now on, or the next seal's reference inputs."""
+        """Change the limits of the rounds that open from now on, or the next seal's reference inputs.
+
+        The other arguments are those of ``change_training_config`` and ``change_retention``. If the cluster
+        refuses one argument, none takes effect.
+        """
         request = _create_request(
-            messages.ChangeLimits,
+            messages.ChangeFederation,
             quorum=quorum,
             deadline_seconds=deadline_seconds,
             allow_small_quorum=allow_small_quorum,
+            training=create_change(training_config, attachments, detached_names),
+            retention=_create_retention(keep_inputs, keep_versions),
         )
-        if reference_inputs is None:
-            return self._fetch("change_federation", FederationInfo, request)
-        _check_reference_inputs(self.get_spec(), reference_inputs)
-        if quorum or deadline_seconds:
-            self._fetch("change_federation", FederationInfo, request)
-        from fedmerge.client.upload import upload_reference_inputs
+        if reference_inputs is not None:
+            from fedmerge.client.upload import stage_reference_inputs
 
-        upload_reference_inputs(self.transport, self.federation, Path(reference_inputs), None)
-        return self.get_federation()
+            _check_reference_inputs(self.get_spec(), reference_inputs)
+            file_id = stage_reference_inputs(self.transport, Path(reference_inputs), None)
+            request = request.model_copy(update={"reference_inputs_id": file_id})
+        return self._fetch("change_federation", FederationInfo, request)
 
     def change_training_config(
         self,
@@ -221,11 +241,12 @@ class OperatorClient(BaseClient):
         ``training_config`` is a dictionary or a JSON file. ``attachments`` are files, which replace those
         with the same base names. Whatever the call does not name stays.
         """
-        if (request := create_change(training_config, attachments, detached_names)) is None:
+        if (training := create_change(training_config, attachments, detached_names)) is None:
             raise InvalidInputError(
                 "invalid_argument", "Pass training_config, attachments or detached_names."
             )
-        return self._fetch("change_training_config", TrainingConfig, request)
+        info = self._fetch("change_federation", FederationInfo, messages.ChangeFederation(training=training))
+        return self.get_training_config(revision=info.training_config_revision)
 
     def get_retention(self) -> RetentionPolicy:
         return self._fetch("get_retention", RetentionPolicy)
@@ -237,8 +258,8 @@ class OperatorClient(BaseClient):
 
         ``"all"`` ends a limit. Versions that are deployed, or that a merge needs, stay too.
         """
-        request = _create_request(RetentionPolicy, keep_inputs=keep_inputs, keep_versions=keep_versions)
-        return self._fetch("change_retention", RetentionPolicy, request)
+        self.change_federation(keep_inputs=keep_inputs, keep_versions=keep_versions)
+        return self.get_retention()
 
     def add_classes(self, class_names: Sequence[str]) -> CatalogChange:
         """Append new classes, and restore retired ones. Updates may hold them at once."""

@@ -4,11 +4,20 @@ import base64
 import hashlib
 import os
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import Any
 
 from fedmerge.client.transport import Transport
-from fedmerge.errors import IntegrityError
-from fedmerge.formats.training_config import Attachment, load_attachments, load_config, normalize_config
+from fedmerge.errors import ConflictError, IntegrityError
+from fedmerge.formats.digest import compute_file_digest
+from fedmerge.formats.output_paths import prepare_output_path
+from fedmerge.formats.training_config import (
+    Attachment,
+    TrainingConfig,
+    load_attachments,
+    load_config,
+    normalize_config,
+)
 from fedmerge.protocol.training_messages import ChangeTrainingConfig
 
 ConfigSource = Mapping[str, Any] | str | os.PathLike[str]
@@ -21,6 +30,19 @@ def fetch_attachment(transport: Transport, federation: str, attachment: Attachme
         message = f"The download of {attachment.name} does not have the digest {attachment.digest}."
         raise IntegrityError("digest_mismatch", message)
     return content
+
+
+def prepare_attachment_path(path: Path, revisions: Iterable[TrainingConfig]) -> None:
+    """Like ``prepare_output_path``, but accept a file that is an attachment of one of ``revisions``.
+
+    A file with only a SHA-256 resembles a token. ``revisions`` is read only for a file that would be refused.
+    """
+    try:
+        prepare_output_path(path)
+    except ConflictError:
+        digest = compute_file_digest(path)  # It stays local, because it can be a token's hash.
+        if all(item.digest != digest for revision in revisions for item in revision.attachments):
+            raise
 
 
 def create_change(

@@ -205,14 +205,8 @@ def upload_initial_model(
     return parse_response(content, StagedModel).model_id
 
 
-def upload_reference_inputs(
-    transport: Transport, federation: str, path: Path, on_progress: ProgressCallback | None
-) -> None:
-    _send_file(transport, "set_reference_inputs", {"federation": federation}, [_map_file(path)], on_progress)
-
-
 def stage_reference_inputs(transport: Transport, path: Path, on_progress: ProgressCallback | None) -> str:
-    """Return the id under which a new federation can adopt the file."""
+    """Return the id under which a federation can adopt the file."""
     content, _ = _send_file(transport, "stage_model", {}, [_map_file(path)], on_progress)
     return parse_response(content, StagedModel).model_id
 

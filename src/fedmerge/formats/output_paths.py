@@ -20,11 +20,6 @@ _TOKEN_FILE = re.compile(rb"[0-9a-f]{64}\s*")
 _INSPECTED_BYTES = 2**16
 
 
-def has_secret(content: bytes) -> bool:
-    """Return whether ``content`` is a credentials file, a private key or a node's configuration."""
-    return _SECRET_LINE.search(content[:_INSPECTED_BYTES]) is not None
-
-
 def check_output_path(
     path: str | os.PathLike[str], *, replaces_token: bool = False, replaces_update: bool = False
 ) -> None:
@@ -35,7 +30,7 @@ def check_output_path(
     if os.path.isfile(path):
         with open(path, "rb") as file:
             content = file.read(_INSPECTED_BYTES)
-            if has_secret(content) or (_TOKEN_FILE.fullmatch(content) and not replaces_token):
+            if _SECRET_LINE.search(content) or (_TOKEN_FILE.fullmatch(content) and not replaces_token):
                 raise ConflictError(
                     "output_exists", f"{path} holds credentials or a private key; choose another output path."
                 )

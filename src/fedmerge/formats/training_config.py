@@ -12,7 +12,6 @@ from pydantic_core import from_json
 
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.files import read_text_file
-from fedmerge.formats.output_paths import has_secret
 from fedmerge.formats.schema import Digest, Identifier, StoredRecord
 
 MAX_CONFIG_BYTES = 64 * 1024
@@ -23,6 +22,10 @@ MAX_TOTAL_ATTACHMENT_BYTES = 16 * 2**20
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 # An exported model's directory holds the attachments beside files with these names.
 _RESERVED_NAME_PATTERN = re.compile(r"model\.safetensors|fedmerge.*", re.IGNORECASE)
+# A token of fedmerge has 64 hexadecimal digits, unlike the `token =` of a script or a tokenizer's settings.
+_SECRET_PATTERN = re.compile(
+    rb"""-----BEGIN[ A-Z]*PRIVATE KEY-----|\b(token|operator_token_hash)["']?[ \t]*=[ \t"']*[0-9a-f]{64}"""
+)
 
 Config = dict[str, JsonValue]
 
@@ -146,7 +149,7 @@ def load_attachments(paths: Iterable[str | os.PathLike[str]]) -> dict[str, bytes
             raise InvalidInputError("invalid_attachment", f"The attachment {path} is not a regular file.")
     check_attachments((path.name, path.stat().st_size) for path in files)
     contents = {path.name: path.read_bytes() for path in files}
-    for name in (name for name, content in contents.items() if has_secret(content)):
+    for name in (name for name, content in contents.items() if _SECRET_PATTERN.search(content)):
         message = f"The attachment {name!r} holds credentials or a private key, which all members would get."
         raise InvalidInputError("invalid_attachment", message)
     return contents

@@ -21,6 +21,7 @@ from fedmerge.protocol.messages import (
 )
 from fedmerge.protocol.node_messages import FaultTolerance
 from fedmerge.protocol.public_address import PublicAddress
+from fedmerge.protocol.retention_messages import RetentionPolicy
 from fedmerge.protocol.training_messages import ChangeTrainingConfig
 
 MAX_MEMBER_COUNT = 2000
@@ -56,7 +57,15 @@ class StagedModel(Schema):
     model_digest: Digest
 
 
-class CreateFederation(Schema):
+class FederationOptions(Schema):
+    """What a creation and a change can both set. ``reference_inputs_id`` is a ``StagedModel``'s id."""
+
+    reference_inputs_id: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
+    training: ChangeTrainingConfig | None = Field(default=None, exclude_if=lambda value: value is None)
+    retention: RetentionPolicy | None = Field(default=None, exclude_if=lambda value: value is None)
+
+
+class CreateFederation(FederationOptions):
     name: Identifier
     spec: ModelSpec
     members: tuple[NewMember, ...] = Field(min_length=1, max_length=MAX_MEMBER_COUNT)
@@ -65,8 +74,6 @@ class CreateFederation(Schema):
     max_rounds_per_week: int = Field(default=4, ge=1, le=10_000)
     settings: MergeSettings = MergeSettings()
     initial_model_id: Identifier | None = None
-    reference_inputs_id: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
-    training: ChangeTrainingConfig | None = Field(default=None, exclude_if=lambda value: value is None)
     allow_small_quorum: AllowSmallQuorum = False
 
 
@@ -83,8 +90,13 @@ class ChangeLimits(Schema):
 
     @property
     def subject_suffix(self) -> str:
-        """The limits that the request sets, as a segment of ``Route.subjects``."""
-        return "/" + ",".join(self.model_dump(exclude_none=True, exclude={"allow_small_quorum"}))
+        """The fields that the request sets, as a segment of ``Route.subjects``."""
+        names = (name for name, value in self if value is not None and name != "allow_small_quorum")
+        return "/" + ",".join(names)
+
+
+class ChangeFederation(FederationOptions, ChangeLimits):
+    """One transaction applies all fields, or none. Absent fields keep their value."""
 
 
 class ConfirmMembers(Schema):

@@ -40,7 +40,8 @@ class Route:
     the SDK continues with a new id after that refusal, and after an id has expired.
 
     ``approval_action`` marks a route for which a cluster can require a second admin. It is a template like a
-    subject, and must name everything on which the two admins have to agree.
+    subject, and must name everything on which the two admins have to agree. With ``approval_field``, it
+    applies only to a body that sets this field.
     """
 
     name: str
@@ -55,6 +56,7 @@ class Route:
     is_commutative: bool = False
     is_renewable: bool = False
     approval_action: str | None = None
+    approval_field: str | None = None
 
     @property
     def roles(self) -> tuple[Role, ...]:
@@ -255,18 +257,13 @@ _ROUTES = (
     Route("create_federation", "POST", "/v1/federations", "admin",
           "Create a federation and open round 1.",
           request=operator_messages.CreateFederation, response=messages.FederationInfo,
-          subjects=("/v1/federations/{body.name}",)),
+          subjects=("/v1/federations/{body.name}",), approval_field="retention",
+          approval_action="create federation {body.name} with the retention {body.retention}"),
     Route("change_federation", "PATCH", _FEDERATION, "admin",
-          "Change the quorum or the deadline of the rounds that open from now on.",
-          request=operator_messages.ChangeLimits, response=messages.FederationInfo,
-          subjects=(_FEDERATION + "/limits{body.subject_suffix}",)),
-    Route("set_reference_inputs", "PUT", _FEDERATION + "/reference-inputs", "admin",
-          "Store a safetensors file as the reference inputs of the rounds that are sealed from now on.",
-          request=bytes, response=messages.FederationInfo, subjects=(_FEDERATION + "/reference-inputs",)),
-    Route("change_training_config", "PATCH", _FEDERATION + "/training-config", "admin",
-          "Publish a revision of the training configuration, from the first round without an upload on.",
-          request=training_messages.ChangeTrainingConfig, response=TrainingConfig,
-          subjects=(_FEDERATION + "/training-config",)),
+          "Change the limits of later rounds, the training configuration, the reference inputs or retention.",
+          request=operator_messages.ChangeFederation, response=messages.FederationInfo,
+          subjects=(_FEDERATION + "/limits{body.subject_suffix}",), approval_field="retention",
+          approval_action="change the retention of {federation} to {body.retention}"),
     Route("delete_federation", "DELETE", _FEDERATION, "admin",
           "Delete a federation and all its data. A repeated request answers 404 federation_not_found.",
           response=deletion_messages.DeletionStatus, query=deletion_messages.DeleteFederationQuery,
@@ -332,11 +329,6 @@ _ROUTES = (
           subjects=(_FEDERATION + "/versions/{origin}",)),
     Route("get_retention", "GET", _FEDERATION + "/retention", "viewer",
           "Get the retention policy.", response=retention_messages.RetentionPolicy),
-    Route("change_retention", "PATCH", _FEDERATION + "/retention", "admin",
-          "Change how many merges keep their inputs, and how many versions their files.",
-          request=retention_messages.RetentionPolicy, response=retention_messages.RetentionPolicy,
-          subjects=(_FEDERATION + "/retention",),
-          approval_action="change the retention of {federation} to {body}"),
     Route("prune_inputs", "POST", _FEDERATION + "/prune", "admin",
           "Delete the inputs of published versions. Models, manifests and receipts stay.",
           request=operator_messages.Prune, response=operator_messages.PruneResult,

@@ -27,6 +27,7 @@ from fedmerge.metadata.request_log import JsonResult, LoggedRequest, RequestLog
 from fedmerge.metadata.transactions import Actor, Result, StoreReader
 from fedmerge.node.api.bodies import iterate_body
 from fedmerge.node.api.heartbeats import send_heartbeats
+from fedmerge.node.commit_log.unreached_nodes import check_earlier_logs_outdated
 from fedmerge.node.context import NodeContext
 from fedmerge.node.operators import approvals
 from fedmerge.node.operators.records import ActionRequest, check_operator_active, read_operator_table
@@ -44,6 +45,9 @@ Document = TypeVar("Document", bound=Schema)
 Arguments = TypeVarTuple("Arguments")
 
 MAX_DOCUMENT_BYTES = 16 * 1024
+_MAX_LOOP_DOCUMENT_BYTES = (
+    2**21
+)  # A larger one, such as a catalog, would block the event loop for over 0.05 s.
 
 
 def hash_request_token(request: web.Request) -> str:
@@ -164,7 +168,8 @@ class Call:
     async def read_document(self, schema: type[Document], max_bytes: int = MAX_DOCUMENT_BYTES) -> Document:
         body = b"".join([piece async for piece in iterate_body(self.request, max_bytes)])
         parse_body = partial(schema.parse_document, body, "invalid_request", "The request body")
-        document = self._body = await run_paced_computation(parse_body)
+        is_large = len(body) > _MAX_LOOP_DOCUMENT_BYTES
+        document = self._body = await (asyncio.to_thread if is_large else run_paced_computation)(parse_body)
         self.body_digest = hashlib.sha256(body).hexdigest()
         return document
 
@@ -215,6 +220,8 @@ class Call:
 
     async def run_command(self, prepare: Callable[[Transaction], Awaitable[JsonResult]]) -> JsonResult:
         """Run the transaction of a route with ``subjects``, or repeat the outcome of an earlier attempt."""
+        if not self._route.path.startswith("/v1/nodes/"):
+            await check_earlier_logs_outdated(self.node.repository, self.node.membership)
         command = self._create_command()
 
         async def prepare_once(transaction: Transaction) -> LoggedRequest:
@@ -252,7 +259,8 @@ class Call:
         return FederationKeys(self.federation.name).get_request_log_key(self.member)
 
     async def _review_action(self, transaction: Transaction) -> request_log.Refusal | None:
-        if self._route.approval_action is None:
+        field = self._route.approval_field
+        if self._route.approval_action is None or (field and getattr(self._body, field) is None):
             return None
         name = self.request.match_info.get("federation")
         request = ActionRequest(

@@ -3,7 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager
 from functools import partial
 from itertools import accumulate
 
@@ -13,8 +13,10 @@ from fedmerge.concurrency import run_for_each
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.model_file import ModelArrays, build_model_metadata
+from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.reference_file import load_reference_inputs
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.formats.training_config import MAX_TOTAL_ATTACHMENT_BYTES
 from fedmerge.formats.values import validate_model
 from fedmerge.node import queries
 from fedmerge.node.api import limits
@@ -26,6 +28,7 @@ from fedmerge.node.context import NodeContext
 from fedmerge.protocol.messages import FederationInfo, RoundStatus, SpecQuery, StatusQuery
 from fedmerge.protocol.operator_messages import (
     CancelRound,
+    ChangeFederation,
     ChangeLimits,
     ConfirmMembers,
     CreateFederation,
@@ -102,14 +105,12 @@ async def create_federation(call: Call) -> FederationInfo:
     request = await call.read_document(CreateFederation, limits.MAX_FEDERATION_REQUEST_BYTES)
     if request.spec.normalize_class_names() is not request.spec:
         raise InvalidInputError("invalid_class_names", "The spec's class_names are not in Unicode NFC.")
-    model_id, file_id, reference_inputs = request.initial_model_id, request.reference_inputs_id, None
+    model_id = request.initial_model_id
     # Without the record, the transaction either recognises a repeated request or reports the unknown id.
     if model_id is not None and await repository.read_record(get_staged_model_key(model_id)):
         async with _spool_staged_file(call.node, model_id) as path:
             await asyncio.to_thread(_validate_initial_model, request.spec, path)
-    if file_id is not None and await repository.read_record(get_staged_model_key(file_id)):
-        async with _spool_staged_file(call.node, file_id) as path:
-            reference_inputs, _ = await asyncio.to_thread(load_reference_inputs, request.spec, path)
+    reference_inputs = await _describe_reference_inputs(call.node, request.spec, request.reference_inputs_id)
 
     async def write_federation(transaction: Transaction) -> str:
         check_merge_fits(
@@ -120,16 +121,25 @@ async def create_federation(call: Call) -> FederationInfo:
         )
         return federation.name
 
-    async with (
-        store_attachments(call.node, request.training) if request.training else nullcontext() as training
-    ):
+    async with store_attachments(call.node, request.training) as training:
         name = await call.run_command(write_federation)
     return describe_federation(await repository.read_federation(name))
 
 
 async def change_federation(call: Call) -> FederationInfo:
-    request = await call.read_document(ChangeLimits)
-    return await _apply_change(call, partial(federations.change_federation, request=request))
+    request = await call.read_document(ChangeFederation, 2 * MAX_TOTAL_ATTACHMENT_BYTES)
+    reference_inputs = None
+    if request.reference_inputs_id is not None:
+        spec = await call.node.get_spec(call.federation.name, call.federation.spec_digest)
+        reference_inputs = await _describe_reference_inputs(call.node, spec, request.reference_inputs_id)
+    async with store_attachments(call.node, request.training) as training:
+        write_change = partial(
+            federations.change_federation,
+            request=request,
+            reference_inputs=reference_inputs,
+            training=training,
+        )
+        return await _apply_change(call, write_change)
 
 
 async def add_member(call: Call) -> FederationInfo:
@@ -219,6 +229,17 @@ async def _apply_change(
 async def _read_new_status(call: Call) -> RoundStatus:
     federation = await call.node.repository.read_federation(call.federation.name)
     return await queries.read_round_status(call.node, federation, None)
+
+
+async def _describe_reference_inputs(
+    node: NodeContext, spec: ModelSpec, file_id: str | None
+) -> ReferenceInputs | None:
+    """Validate a staged file. Return None for an unknown ``file_id``, which the transaction reports."""
+    if file_id is None or not await node.repository.read_record(get_staged_model_key(file_id)):
+        return None
+    async with _spool_staged_file(node, file_id) as path:
+        description, _ = await asyncio.to_thread(load_reference_inputs, spec, path)
+    return description
 
 
 def _validate_initial_model(spec: ModelSpec, path: str) -> None:

@@ -17,7 +17,6 @@ from fedmerge.node.api.call import Call
 from fedmerge.node.file_repair import repair_objects
 from fedmerge.protocol.node_messages import FileRepair, Topology
 from fedmerge.protocol.retention_messages import RetentionPolicy
-from fedmerge.rounds.administration.retention import change_policy
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.retention import read_retention
 from fedmerge.storage.volume_registry import get_volumes_key
@@ -87,8 +86,3 @@ def _require_members(names: Iterable[str], member_names: Collection[str]) -> Non
 async def get_retention(call: Call) -> RetentionPolicy:
     retention = await read_retention(call.node.repository, call.federation.name)
     return RetentionPolicy(keep_inputs=retention.keep_inputs, keep_versions=retention.keep_versions)
-
-
-async def change_retention(call: Call) -> RetentionPolicy:
-    await call.run_federation_command(change_policy, await call.read_document(RetentionPolicy))
-    return await get_retention(call)

@@ -8,7 +8,6 @@ from functools import partial
 from aiohttp import web
 
 from fedmerge.formats.training_config import (
-    MAX_TOTAL_ATTACHMENT_BYTES,
     Attachment,
     TrainingConfig,
     check_attachments,
@@ -27,9 +26,12 @@ from fedmerge.storage.records import StoredObject
 
 @asynccontextmanager
 async def store_attachments(
-    node: NodeContext, request: ChangeTrainingConfig
-) -> AsyncIterator[training_configs.StoredChange]:
+    node: NodeContext, request: ChangeTrainingConfig | None
+) -> AsyncIterator[training_configs.StoredChange | None]:
     """Store each attachment as an object, and delete those that the block does not commit."""
+    if request is None:
+        yield None
+        return
     require_upgraded(node.membership.list_nodes(), "a training configuration")
     check_attachments((name, len(content)) for name, content in request.attachments.items())
     attachments = []
@@ -44,14 +46,6 @@ async def store_attachments(
     finally:
         for item in objects.values():
             await delete_uncommitted_object(node.repository.store, UNCOMMITTED_PREFIX + item.object_id)
-
-
-async def change_training_config(call: Call) -> TrainingConfig:
-    request = await call.read_document(ChangeTrainingConfig, 2 * MAX_TOTAL_ATTACHMENT_BYTES)
-    async with store_attachments(call.node, request) as change:
-        revision = await call.run_federation_command(training_configs.change_training_config, change)
-    query = TrainingConfigQuery(revision=revision)
-    return await training_configs.read_training_config(call.node.repository, call.federation, query)
 
 
 async def get_training_config(call: Call) -> TrainingConfig:

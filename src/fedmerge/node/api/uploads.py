@@ -180,8 +180,7 @@ async def download_update(call: Call) -> web.StreamResponse:
         if status.version is not None:
             check_not_pruned(federation, status.version)
         raise
-    reader = "operator" if call.member is None else "member"
-    await call.run_transaction(update_reads.record_read, upload, reader)
+    await call.run_transaction(update_reads.record_read, upload, call.is_operator)
     return await send_file(call.request, update_file.size, upload.digest, update_file.iterate_range)
 
 

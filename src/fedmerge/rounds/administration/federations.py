@@ -1,19 +1,20 @@
-"""Creates a federation and changes its limits."""
+"""Creates a federation and changes its settings."""
 
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.manifest import compute_document_digest
 from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.protocol.operator_messages import (
-    ChangeLimits,
+    ChangeFederation,
     CreateFederation,
     check_quorum_size,
 )
 from fedmerge.rounds import lifecycle
-from fedmerge.rounds.administration.training_configs import StoredChange, add_revision
+from fedmerge.rounds.administration.reference_inputs import put_reference_file
+from fedmerge.rounds.administration.retention import change_policy
+from fedmerge.rounds.administration.training_configs import StoredChange, add_revision, change_training_config
 from fedmerge.rounds.keys import FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import (
     Federation,
-    ReferenceFile,
     Round,
     StagedModelRecord,
     TokenTable,
@@ -93,7 +94,7 @@ async def create_federation(
         )
     if (file_id := request.reference_inputs_id) is not None:
         staged = await _adopt_staged_file(transaction, "reference_inputs_id", file_id)
-        transaction.put_record(keys.get_reference_key(staged.model_digest), ReferenceFile(object_id=file_id))
+        await put_reference_file(transaction, name, staged.model_digest, file_id)
     if training is not None:
         federation = await add_revision(transaction, federation, training, first_round=1)
     federation = lifecycle.open_round_if_allowed(federation, transaction.now)
@@ -102,17 +103,36 @@ async def create_federation(
     transaction.add_audit_entry(
         "federation_created", request.name, member_count=len(members), quorum=request.quorum
     )
+    if request.retention is not None:
+        await change_policy(transaction, name, request.retention)
     transaction.put_federation(None, federation)
     return federation
 
 
-async def change_federation(transaction: Transaction, name: str, request: ChangeLimits) -> Federation:
+async def change_federation(
+    transaction: Transaction,
+    name: str,
+    request: ChangeFederation,
+    reference_inputs: ReferenceInputs | None = None,
+    training: StoredChange | None = None,
+) -> Federation:
+    """``reference_inputs`` describes the staged file ``request.reference_inputs_id``."""
     check_quorum_size(request)
     federation = await transaction.read_federation(name)
-    changes = request.model_dump(exclude_none=True, exclude={"allow_small_quorum"})
-    changed = federation.model_copy(update=changes)
+    limits = request.model_dump(include={"quorum", "deadline_seconds"}, exclude_none=True)
+    changed = federation.model_copy(update=limits)
     lifecycle.validate_membership(changed.members, changed.quorum)
     if changed != federation:
+        transaction.add_audit_entry("federation_changed", name, **limits)
+    if (file_id := request.reference_inputs_id) is not None:
+        staged = await _adopt_staged_file(transaction, "reference_inputs_id", file_id)
+        await put_reference_file(transaction, name, staged.model_digest, file_id)
+        changed = changed.model_copy(update={"reference_inputs": reference_inputs})
+        transaction.add_audit_entry("federation_changed", name, reference_inputs_digest=staged.model_digest)
+    if training is not None:
+        changed = await change_training_config(transaction, changed, training)
+    if request.retention is not None:
+        await change_policy(transaction, name, request.retention)
+    if changed != federation:
         transaction.put_federation(federation, changed)
-        transaction.add_audit_entry("federation_changed", name, **changes)
     return changed

@@ -66,16 +66,15 @@ async def add_revision(
     )
 
 
-async def change_training_config(transaction: Transaction, name: str, change: StoredChange) -> int:
-    """Return the latest revision. A round that has accepted an upload keeps its own."""
-    federation, keys = await transaction.read_federation(name), FederationKeys(name)
+async def change_training_config(
+    transaction: Transaction, federation: Federation, change: StoredChange
+) -> Federation:
+    """Like ``add_revision``. A round that has accepted an upload keeps its own revision."""
+    keys = FederationKeys(federation.name)
     acceptance = await transaction.read_record(keys.last_acceptance)
     upload = await transaction.read_record(keys.get_upload_key(acceptance.upload_id)) if acceptance else None
     has_upload = upload is not None and upload.round == federation.round.number
-    changed = await add_revision(transaction, federation, change, federation.round.number + has_upload)
-    if changed is not federation:
-        transaction.put_federation(federation, changed)
-    return changed.training_config_revision
+    return await add_revision(transaction, federation, change, federation.round.number + has_upload)
 
 
 async def read_training_config(
