@@ -19,9 +19,11 @@ from fedmerge.client import OperatorClient
 from fedmerge.errors import FedmergeError
 from fedmerge.node.config import NodeConfig
 from tests.history import trials
+from tests.history.access_trial import run_access_trial
 from tests.history.checker import check_history, list_manifests, list_receipts
 from tests.history.confirmed_changes import LARGE_CLASS_COUNT, ConfirmedChanges
 from tests.history.faults import DURATION_SECONDS, FAULTS, Injector
+from tests.history.holds import PHASES
 from tests.history.local_cluster import InstrumentedCluster
 from tests.history.member import run_concurrently
 from tests.history.operator_actions import assign_roles, drain_node, reopen_rounds
@@ -43,16 +45,23 @@ _RELEASE_DELAY_SECONDS = 2.5
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("mode", choices=("matrix", "random", "zones", "check"), help="check: only read the saved histories")
+    modes = ("matrix", "random", "zones", "changes", "check")
+    add("mode", choices=modes, help="check: only read the saved histories")
     add("--output-directory", type=Path, required=True, help="for the histories, and a local cluster")
     add("--seed", type=int, default=1)
     add(
         "--width",
         type=int,
         default=24,
-        help="of the model; from 600, it has several chunks and an early merge",
+        help="of the model; from 128, it has 8-bit changes, and from 600, several chunks and an early merge",
     )
-    add("--faults", type=lambda text: text.split(","), default=list(FAULTS), help="matrix: default all")
+    add("--result-files", action="store_true", help="local nodes keep results in files; not for zones")
+    add(
+        "--faults",
+        type=lambda text: text.split(","),
+        default=list(FAULTS),
+        help="matrix, changes: default all",
+    )
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
     add("--round-trip", type=float, default=30, help="zones: milliseconds between two zones")
@@ -105,8 +114,8 @@ def run_on_existing_cluster(arguments):
 
 
 def run_on_local_cluster(arguments):
-    with InstrumentedCluster(arguments.output_directory / "cluster", arguments.nodes) as cluster:
-        directory = arguments.output_directory
+    directory, options = arguments.output_directory, {"uses_result_files": arguments.result_files}
+    with InstrumentedCluster(directory / "cluster", arguments.nodes, **options) as cluster:
         campaign = trials.Campaign(cluster.operator_config_path, directory, arguments.seed, arguments.width)
         injector = Injector(cluster, random.Random(arguments.seed))
         if arguments.mode == "random":
@@ -147,6 +156,29 @@ def run_on_zoned_cluster(arguments):
         return campaign.check_histories(process_count=8)  # An audit mostly waits for round trips.
 
 
+def run_change_trials(arguments):
+    """Successive faults, and seeds, take turns in the phases. Every second trial has an archive."""
+    from tests.history.change_trial import run_pinned_base_trial  # It imports torch.
+
+    violations, options = [], {"uses_result_files": arguments.result_files}
+    for index, fault in enumerate(arguments.faults, arguments.seed):
+        directory, phase = arguments.output_directory.resolve() / fault, PHASES[1 + index % 3]
+        url = (directory / "archive").as_uri() if index % 2 else None
+        with InstrumentedCluster(directory / "cluster", arguments.nodes, **options) as cluster:
+            injector = Injector(cluster, random.Random(index))
+            violations += run_pinned_base_trial(injector, directory, phase, fault, url)
+            run_access_trial(injector, directory, [fault])
+        print(f"{fault} in the phase {phase}, {'with' if url else 'without'} an archive", flush=True)
+    return violations
+
+
+def report_violations(violations, summary):
+    for violation in violations:
+        print("VIOLATION", *violation)
+    print(json.dumps({**summary, "violations": len(violations)}))
+    sys.exit(1 if violations or not summary["federations"] else 0)
+
+
 def summarize_histories(histories):
     events = [event for history in histories for event in history.events]
     rounds = Counter()
@@ -163,6 +195,12 @@ def summarize_histories(histories):
             if event.operation == "sdk_upload"
         ),
         "reduced_updates": sum(event.arguments.get("is_reduced", False) for event in events),
+        "quantized_updates": sum(event.arguments.get("is_quantized", False) for event in events),
+        "model_changes": sum(
+            bool(manifest.get("model_change_digest"))
+            for history in histories
+            for manifest in list_manifests(history).values()
+        ),
         "probes": Counter(event.arguments["probe"] for event in events if "probe" in event.arguments),
         "errors": Counter(event.error for event in events if event.error),
     }
@@ -171,16 +209,15 @@ def summarize_histories(histories):
 def main():
     logging.getLogger("fedmerge").setLevel(logging.ERROR)  # The SDK warns of every missed round.
     arguments = parse_arguments()
+    if arguments.mode == "changes":
+        report_violations(run_change_trials(arguments), {"federations": len(arguments.faults)})
     if arguments.mode == "zones":
         run_on_zoned_cluster(arguments)
     elif arguments.mode != "check":
         (run_on_existing_cluster if arguments.config else run_on_local_cluster)(arguments)
     histories = [History.load(path) for path in sorted(arguments.output_directory.glob("*.json.gz"))]
     violations = [violation for history in histories for violation in check_history(history)]
-    for violation in violations:
-        print("VIOLATION", *violation)
-    print(json.dumps({**summarize_histories(histories), "violations": len(violations)}))
-    sys.exit(1 if violations or not histories else 0)
+    report_violations(violations, summarize_histories(histories))
 
 
 if __name__ == "__main__":

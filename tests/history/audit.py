@@ -83,6 +83,8 @@ def _merge_offline(history):
         if None in inputs:
             return  # The checker reports the unknown input.
         updates = [settings.create_update(item["seed"], item["base_version"], models.get) for item in inputs]
+        if [update.digest for update in updates] != [item["digest"] for item in manifest["inputs"]]:
+            return  # An earlier offline merge, and so a base, differs from its version.
         result = fedmerge.merge_updates(
             settings.spec,
             updates,

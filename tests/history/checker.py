@@ -130,7 +130,7 @@ def check_published_versions(history):
     offline = {event.arguments["version"]: event.result for event in history.list_answers("merge_offline")}
     downloads = {
         kind: {event.arguments["version"]: event.result for event in history.list_answers(f"download_{kind}")}
-        for kind in ("mean_step", "refitted_classifier")
+        for kind in ("mean_step", "refitted_classifier", "model_change")
     }
     for number, manifest in sorted(manifests.items()):
         parent = manifests.get(manifest.get("first_lost_version", number) - 1)

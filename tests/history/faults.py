@@ -212,6 +212,10 @@ def fill_disk(injector):
     return _write_controls(injector, {f"{injector.find_coordinator()}.disk-full": "1"})
 
 
+def flip_result_bits(injector, choose_node):
+    return _write_controls(injector, {f"{choose_node(injector)}.bad-results": "1"})
+
+
 @contextmanager
 def skew_clocks(injector):
     """Half of the nodes are an hour ahead, and the coordinator is killed so that another clock takes over."""
@@ -247,4 +251,9 @@ FAULTS = {
     "full_disk": fill_disk,
     "clock_skew": skew_clocks,
     "drain": lambda injector: drain_node(injector.operator, injector.choose_storage_node()),
+}
+# Only a cluster with ``uses_result_files`` notices these, so no seed draws them.
+ALL_FAULTS = FAULTS | {
+    "flipped_coordinator_results": partial(flip_result_bits, choose_node=Injector.find_coordinator),
+    "flipped_worker_results": partial(flip_result_bits, choose_node=Injector.choose_storage_node),
 }

@@ -1,9 +1,11 @@
 """A hold keeps one round of a federation in one phase, so that a fault is certain to occur in that phase.
 
 The federation's name carries the phase and the time of the release. A node therefore needs no connection to
-the test, and holds work on separate machines too. On one machine, a file releases all holds earlier.
+the test, and holds work on separate machines too. On one machine, a file releases all holds earlier,
+and ``install`` holds any round of any federation.
 """
 
+import math
 import re
 import time
 from dataclasses import dataclass
@@ -23,6 +25,7 @@ class Hold:
     phase: str
     release_time: float
     control_directory: Path
+    round_number: int = HOLD_ROUND
 
     @classmethod
     def create(cls, prefix, phase, release_time, control_directory):
@@ -32,6 +35,20 @@ class Hold:
     def parse_name(cls, federation, control_directory):
         match = _NAME_PATTERN.fullmatch(federation)
         return match and cls(federation, match[1], int(match[2]) / 1000, control_directory)
+
+    @classmethod
+    def install(cls, federation, phase, round_number, control_directory):
+        """Replace the federation's hold with one that lasts until ``release``."""
+        (path := control_directory / f"{federation}.new-hold").write_text(f"{phase} {round_number}")
+        path.replace(control_directory / f"{federation}.hold")
+        return cls.find(federation, control_directory)
+
+    @classmethod
+    def find(cls, federation, control_directory):
+        if not (path := control_directory / f"{federation}.hold").exists():
+            return cls.parse_name(federation, control_directory)
+        phase, round_number = path.read_text().split()
+        return cls(federation, phase, math.inf, control_directory, int(round_number))
 
     def enter(self):
         """Append the time to the hold's file, as evidence of the phase that a fault occurred in."""
@@ -49,4 +66,4 @@ class Hold:
         return time.monotonic() + _CLOCK_OFFSET >= self.release_time or self._get_path("released").exists()
 
     def _get_path(self, suffix):
-        return self.control_directory / f"{self.federation}.{suffix}"
+        return self.control_directory / f"{self.federation}.{self.round_number}.{suffix}"

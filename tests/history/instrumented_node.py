@@ -5,6 +5,8 @@ It also emulates what one machine cannot do to a process. These files in ``CONTR
 ``NODE.clock-offset``  seconds added to the wall clock of the node, but not of its etcd member
 ``all.clock-offset``   further seconds for every node, which simulate the days between rounds
 ``NODE.disk-full``     no free space, and every sync of a chunk fails with ENOSPC
+``NODE.bad-results``   one bit flips in each result file that the node writes
+``result-files``       from its start, a node keeps results of 32 KiB in files, as it does with little memory
 ``NODE.synced``        written here: the inodes and directory entries that a power loss would keep
 ``NODE.paths``         written here: one line for each use of an optional code path
 ``bug``                the names of the planted bugs that are active
@@ -21,9 +23,10 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tests.history.holds import HOLD_ROUND, Hold
+from tests.history.holds import Hold
 
 _HOLD_POLL_SECONDS = 0.02
+_MIN_RESULT_FILE_BYTES = 2**15
 _merge_hold = contextvars.ContextVar("merge_hold", default=None)
 
 
@@ -75,8 +78,8 @@ def install_holds(control_directory):
     from fedmerge.rounds.repository import Repository
 
     def find_hold(federation_name, phase, round_number):
-        hold = Hold.parse_name(federation_name, control_directory)
-        return hold if hold and (hold.phase, round_number) == (phase, HOLD_ROUND) else None
+        hold = Hold.find(federation_name, control_directory)
+        return hold if hold and (hold.phase, hold.round_number) == (phase, round_number) else None
 
     async def wait_for_release(hold):
         hold.enter()
@@ -111,9 +114,7 @@ def install_holds(control_directory):
         """A coordinator that wakes often cancels its work in time. No promise may depend on that."""
         name = getattr(prepare, "keywords", {}).get("federation_name", "")
         transaction = run_transaction(self, prepare, **options)
-        return await (
-            asyncio.shield(transaction) if Hold.parse_name(name, control_directory) else transaction
-        )
+        return await (asyncio.shield(transaction) if Hold.find(name, control_directory) else transaction)
 
     async def predict_without_hold(self, federation):
         """Even these small models are merged early, except where a hold needs the merge after the seal."""
@@ -131,9 +132,26 @@ def install_holds(control_directory):
     )
 
 
+def install_result_files(control_directory, node_name):
+    from fedmerge.node.executor import result_files, scheduler, worker_run
+
+    class FaultyResultFile(result_files._ResultFile):
+        def __new__(cls, descriptor, *arguments, **options):
+            if (control_directory / f"{node_name}.bad-results").exists():
+                (value,) = os.pread(descriptor, 1, 2)
+                os.pwrite(descriptor, bytes([value ^ 0x40]), 2)
+            return super().__new__(cls, descriptor, *arguments, **options)
+
+    worker_run.needs_result_files = lambda *_: True
+    result_files._ResultFile, result_files.MIN_RESULT_FILE_BYTES = FaultyResultFile, _MIN_RESULT_FILE_BYTES
+    # The product relies on this ratio: a result that passes through the coordinator never has a file.
+    scheduler.MAX_INLINE_BYTES = worker_run.MAX_INLINE_BYTES = _MIN_RESULT_FILE_BYTES // 2
+
+
 def install_path_log(log_path):
     """Record the optional paths, since a run that never takes one says nothing about it."""
     from fedmerge.node.coordinator.early_merge import _EarlyMerge
+    from fedmerge.node.executor.result_files import ResultSpiller
     from fedmerge.node.executor.scheduler import Scheduler
     from fedmerge.storage import shared_tensors
 
@@ -151,6 +169,7 @@ def install_path_log(log_path):
     log_calls("started_early_merge", _EarlyMerge, "_run_merge")
     log_calls("sealed_early_merge", _EarlyMerge, "finish_merge")
     log_calls("resumed_run", Scheduler, "resume_tasks", lambda _, assignments, now: assignments)
+    log_calls("result_file", ResultSpiller, "_write_array")
     log_calls("shared_tensors", shared_tensors, "build_layout")
 
 
@@ -165,6 +184,8 @@ def main():
 
     install_planted_bugs(lambda name: name in read_control(control_directory / "bug").split())
     install_holds(control_directory)
+    if (control_directory / "result-files").exists():
+        install_result_files(control_directory, node_name)
     install_path_log(control_directory / f"{node_name}.paths")
     cli.main(arguments)
 

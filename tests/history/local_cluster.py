@@ -16,15 +16,18 @@ from tests.support.etcd import find_leader
 
 
 class InstrumentedCluster(FaultCluster):
-    def __init__(self, data_directory, node_count=3, environment=None, **options):
+    def __init__(self, data_directory, node_count=3, environment=None, uses_result_files=False, **options):
         paths = [str(Path(__file__).parents[2]), *filter(None, [os.environ.get("PYTHONPATH")])]
         environment = {"PYTHONPATH": ":".join(paths), **(environment or {})}
         super().__init__(data_directory, node_count, "etcd", environment=environment, **options)
         self.control_directory = self.data_directory / "control"
+        self._uses_result_files = uses_result_files
 
     def prepare(self):
         super().prepare()
         self.control_directory.mkdir(exist_ok=True)
+        if self._uses_result_files:
+            (self.control_directory / "result-files").touch()
         for node in self.nodes.values():
             node.command[:3] = sys.executable, "-m", "tests.history.instrumented_node", self.control_directory
         self.connect_nodes()

@@ -87,6 +87,7 @@ class Member:
             seed=seed,
             base_version=base_version,
             is_reduced=bool(update.omitted_names),
+            is_quantized=bool(update.quantized_names),
         )
         return update
 

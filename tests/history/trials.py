@@ -11,7 +11,7 @@ from functools import partial
 
 from tests.history.audit import audit_federation
 from tests.history.checker import check_history
-from tests.history.faults import DURATION_SECONDS, FAULTS
+from tests.history.faults import ALL_FAULTS, DURATION_SECONDS, FAULTS
 from tests.history.holds import HOLD_ROUND, PHASES, Hold
 from tests.history.load import FederationLoad
 from tests.history.workload import LONG_DEADLINE_SECONDS, FederationSettings
@@ -108,7 +108,7 @@ def run_local_trial(campaign, injector, fault, inject_fault=None):
                 lambda: overdue_load.hold.is_entered() or overdue_load.round_number > HOLD_ROUND,
                 "the overdue burst to be held, or to end with uploads that missed the previous round",
             )
-            with (inject_fault or FAULTS[fault])(injector):
+            with (inject_fault or ALL_FAULTS[fault])(injector):
                 if fault == "pause_and_reopen":  # The stale transactions must find the rounds reopened.
                     time.sleep(DURATION_SECONDS)
                     _release_holds(loads)

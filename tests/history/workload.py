@@ -9,7 +9,12 @@ import numpy as np
 from fedmerge import Update, create_mlp_spec
 from fedmerge.formats.omission import find_omissible_names, omit_tensors
 from fedmerge.formats.tensor_file import compute_model_digest
-from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, STEP_COUNT_KEY, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import (
+    DRIFT_CORRECTED_KEY,
+    STEP_COUNT_KEY,
+    WEIGHT_PREFIX,
+    list_quantizable_names,
+)
 from tests.support.catalogs import create_class_names, create_named_update
 from tests.support.federations import create_random_update
 
@@ -63,7 +68,7 @@ class FederationSettings:
     @property
     def is_fine_tuned(self):
         """Whether updates stay near their base, so that speculation succeeds and versions share tensors."""
-        return self.seed % 7 >= 4
+        return self.seed % 7 >= (1 if list_quantizable_names(self.spec) else 4)
 
     def choose_behaviour(self, member, round_number):
         index = self.seed + round_number * self.member_count + self.members.index(member)
@@ -108,4 +113,6 @@ class FederationSettings:
         }
         arrays |= {WEIGHT_PREFIX + name: array for name, array in tensors.items()}
         arrays = omit_tensors(self.spec, arrays, find_omissible_names(self.spec, tensors, base))
-        return Update(arrays, sample_count, base_version, compute_model_digest(base))
+        update = Update(arrays, sample_count, base_version, compute_model_digest(base))
+        # From a width of 128, three updates of four hold 8-bit changes.
+        return update.encode_changes(self.spec, base, update.base_digest) if seed % 4 else update
