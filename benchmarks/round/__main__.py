@@ -146,7 +146,7 @@ def main() -> None:
             barrier.wait_for_all(f"ready{round_number}")
             if fault_timer is not None and round_number == 1:
                 fault_timer.start()
-            result = run_round(operator, members, node_pids, round_number)
+            result = run_round(operator, members, node_pids, round_number, options.machine_count)
             barrier.wait_for_all(f"done{round_number}")
             check_manifest(result, present_profiles)
             if options.timeline:

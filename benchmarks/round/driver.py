@@ -145,7 +145,9 @@ def run_round(
     members: dict[int, Connection],
     node_pids: Sequence[int],
     round_number: int,
+    machine_count: int,
 ) -> RoundResult:
+    """The machines together poll the status as often as one, so that they do not load the nodes."""
     results: dict[int, MemberResult] = {}
     times: dict[str, float] = {}
     loopback_bytes = [0]
@@ -178,7 +180,7 @@ def run_round(
                 raise RuntimeError(f"Uploads were rejected: {status.rejected_uploads}")
             # Raises a member's failure, which would otherwise leave the round open until its deadline.
             pending = {connection: pid for pid, connection in members.items() if pid not in results}
-            for connection in multiprocessing.connection.wait(pending, POLL_INTERVAL_SECONDS):
+            for connection in multiprocessing.connection.wait(pending, POLL_INTERVAL_SECONDS * machine_count):
                 results[pending[connection]] = receive_message(connection)
         results |= {pid: receive_message(members[pid]) for pid in members.keys() - results.keys()}
     return RoundResult(
