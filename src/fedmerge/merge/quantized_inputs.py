@@ -46,21 +46,24 @@ class _Changes:
 
     plan: MergePlan
     keys: Mapping[int, frozenset[str]]
+    _source_blocks: dict[ReadBlock, list[ReadBlock]] = field(default_factory=dict)
 
     def iterate_source_blocks(self, reads: Iterable[TensorReference]) -> Iterator[ReadBlock]:
         """Yield the sources of ``reads``. Neighbouring inputs with the same keys and base share a block."""
+        for block in list_blocks(reads):
+            if (sources := self._source_blocks.get(block)) is None:
+                sources = self._source_blocks[block] = list(self._translate_block(block))
+            yield from sources
 
+    def _translate_block(self, block: ReadBlock) -> Iterator[ReadBlock]:
         def get_encoding(index: int) -> object:
             return index in self.keys and (self.keys[index], self.plan.get_base_index(index))
 
-        for block in list_blocks(reads):
-            for _, group in groupby(block.input_indices, get_encoding):
-                indices = tuple(group)
-                sources = [
-                    s for key in block.keys for s in self.list_sources(TensorReference(indices[0], key))
-                ]
-                yield from (ReadBlock((index,), (key,)) for index, key in sources if index != indices[0])
-                yield ReadBlock(indices, tuple(key for index, key in sources if index == indices[0]))
+        for _, group in groupby(block.input_indices, get_encoding):
+            indices = tuple(group)
+            sources = [s for key in block.keys for s in self.list_sources(TensorReference(indices[0], key))]
+            yield from (ReadBlock((index,), (key,)) for index, key in sources if index != indices[0])
+            yield ReadBlock(indices, tuple(key for index, key in sources if index == indices[0]))
 
     def list_sources(self, reference: TensorReference) -> list[TensorReference]:
         """Return the base's tensor, the codes and the scales, or else only ``reference``."""

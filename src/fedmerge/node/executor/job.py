@@ -119,7 +119,8 @@ class InputCatalog:
     def __init__(self, job: JobDocument) -> None:
         request = job.request
         tables = [_locate_update_tensors(job.specs[table.spec_digest], table.entries) for table in job.tables]
-        keys = [frozenset(table) for table in tables]
+        shared_keys: dict[frozenset[str], frozenset[str]] = {}  # An identical set compares in constant time.
+        keys = [shared_keys.setdefault(item, item) for item in map(frozenset, tables)]
         summaries = [
             InputSummary(
                 requested.digest, item.sample_count, keys[item.table_index], order_digest=item.order_digest
