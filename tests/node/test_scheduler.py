@@ -3,7 +3,8 @@ import random
 
 import pytest
 
-from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
+from fedmerge.node.executor.chunk_locations import Chunk
+from fedmerge.node.executor.scheduler import Scheduler, TaskInfo
 
 
 def simulate_run(tasks, thread_counts, chunk_holders, generator, *, failure_rate=0.0, paused_name=None):

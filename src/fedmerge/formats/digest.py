@@ -2,11 +2,13 @@
 
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property, lru_cache
-from typing import Literal, Self
+from operator import itemgetter
+from typing import Literal, NamedTuple, Self
 
 from pydantic import Field, model_validator
+from pydantic_core import from_json
 
 from fedmerge.formats.entries import MAX_TENSOR_COUNT, DtypeName, TensorEntry
 from fedmerge.formats.schema import Digest, Schema, encode_canonical_json
@@ -75,6 +77,30 @@ class UpdateDescriptor(Schema):
         tensors = tuple(sorted(self.tensors, key=lambda tensor: tensor.key))
         hashed = self.model_copy(update={"tensors": tensors, "is_base_omitted": False})
         return hashlib.sha256(encode_canonical_json(hashed)).hexdigest()
+
+
+class DescriptorSummary(NamedTuple):
+    """What a merge needs of an ``UpdateDescriptor``. ``block_digests`` is keyed by tensor key."""
+
+    sample_count: int
+    entries: tuple[TensorEntry, ...]
+    block_digests: dict[str, Sequence[str]]
+
+    @classmethod
+    def from_descriptor(cls, descriptor: UpdateDescriptor) -> Self:
+        digests: dict[str, Sequence[str]] = {item.key: item.block_digests for item in descriptor.tensors}
+        return cls(descriptor.sample_count, descriptor.entries, digests)
+
+    @classmethod
+    def decode_stored(cls, content: bytes) -> Self:
+        """Read a descriptor that was validated before it was stored. A second validation is far slower."""
+        document = from_json(content)
+        tensors = sorted(document["tensors"], key=itemgetter("key"))
+        return cls(
+            document["sample_count"],
+            tuple([_get_shared_entry(item["key"], item["dtype"], tuple(item["shape"])) for item in tensors]),
+            {item["key"]: item["block_digests"] for item in tensors},
+        )
 
 
 def compute_file_digest(path: str | os.PathLike[str]) -> str:

@@ -8,7 +8,7 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import get_array_bytes
-from fedmerge.formats.update_schema import CLASSIFIER_PREFIX, KRONECKER_PREFIX
+from fedmerge.formats.update_schema import CLASSIFIER_PREFIX, CODES_PREFIX, KRONECKER_PREFIX, SCALES_PREFIX
 
 MAX_CHUNK_BYTES = BLOCK_BYTES
 _MIN_CHUNK_BYTES = 4 * 2**20  # A smaller chunk also takes the next layer, to save a request and an fsync.
@@ -49,6 +49,8 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
     Stored chunks are read through this layout, so a change to it needs a new ``STORAGE_FORMAT_VERSION``.
     """
     layer_indices = _get_layer_indices(spec, entries)
+    separate_keys = _list_separate_keys(spec, entries)
+    layer_indices |= dict.fromkeys(separate_keys, len(spec.layers))
     item_sizes = {entry.key: NUMPY_DTYPES[entry.dtype].itemsize for entry in entries}
     runs: list[list[Block]] = [[]]
     run_size = 0
@@ -57,7 +59,7 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
             size = min(BLOCK_BYTES, entry.byte_count - start)
             if run_size + size > MAX_CHUNK_BYTES or (
                 size
-                and run_size >= _MIN_CHUNK_BYTES
+                and (run_size >= _MIN_CHUNK_BYTES or (run_size and entry.key in separate_keys))
                 and layer_indices[runs[-1][-1].key] != layer_indices[entry.key]
             ):
                 runs.append([])
@@ -72,6 +74,19 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
             offset += block.size
         chunks.append(ChunkLayout(tuple(blocks), layer_indices[run[0].key]))
     return tuple(chunks)
+
+
+def _list_separate_keys(spec: ModelSpec, entries: Sequence[TensorEntry]) -> set[str]:
+    """Return the keys of a large classifier's quantised weight, which follow all layers in their own chunks.
+
+    The tasks that read them do not read the class statistics, so two nodes can share the classifier.
+    """
+    if spec.classifier is None:
+        return set()
+    name = spec.class_tensor_names[0]
+    codes_key = CODES_PREFIX + name
+    is_large = any(entry.key == codes_key and entry.byte_count > _MIN_CHUNK_BYTES for entry in entries)
+    return {codes_key, SCALES_PREFIX + name} if is_large else set()
 
 
 def _get_layer_indices(spec: ModelSpec, entries: Sequence[TensorEntry]) -> dict[str, int]:

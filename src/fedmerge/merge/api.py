@@ -8,6 +8,7 @@ from itertools import compress
 from typing import Any
 
 from fedmerge.errors import IntegrityError, InvalidInputError
+from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
@@ -405,7 +406,7 @@ def _summarize_update(
         (update.validate_stored if is_replay else update.validate)(spec, importance)
     except InvalidInputError as error:
         raise InvalidInputError(error.code, f"{item.name}: {error.message}") from None
-    order_digest = compute_order_digest(spec, update.describe())
+    order_digest = compute_order_digest(spec, DescriptorSummary.from_descriptor(update.describe()))
     return InputSummary(
         update.digest, update.sample_count, frozenset(update.arrays), order_digest=order_digest
     )

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.digest import UpdateDescriptor, compute_chunk_digest
+from fedmerge.formats.digest import DescriptorSummary, compute_chunk_digest
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
@@ -21,14 +21,14 @@ def get_models_by_index(request: MergeRequest) -> dict[int, ModelReference]:
     return old_bases if request.base is None else {BASE_INDEX: request.base, **old_bases}
 
 
-def compute_order_digest(spec: ModelSpec, descriptor: UpdateDescriptor) -> str:
+def compute_order_digest(spec: ModelSpec, summary: DescriptorSummary) -> str:
     """Return the digest of the tensors that no order of the hidden units changes.
 
     It sorts inputs of equal size, whose sequence decides how they are matched to each other.
     """
     keys = [WEIGHT_PREFIX + tensor.name for tensor in spec.tensors if not any(tensor.axes)]
-    tensors = filter(None, map(descriptor.tensors_by_key.get, [*keys, CLASS_STATISTIC_KEYS.counts]))
-    return compute_chunk_digest(digest for tensor in tensors for digest in tensor.block_digests)
+    keys.append(CLASS_STATISTIC_KEYS.counts)
+    return compute_chunk_digest(digest for key in keys for digest in summary.block_digests.get(key, ()))
 
 
 def create_plan(

@@ -29,7 +29,10 @@ class Key(Generic[Record]):
         return zlib.compress(value, 1) if self.is_compressed else value
 
     def decode_record(self, value: bytes) -> Record:
-        return self.record_type.decode_stored(zlib.decompress(value) if self.is_compressed else value)
+        return self.record_type.decode_stored(self.decode_json(value))
+
+    def decode_json(self, value: bytes) -> bytes:
+        return zlib.decompress(value) if self.is_compressed else value
 
 
 def get_audit_key(entry_id: str) -> Key[AuditEntry]:

@@ -11,7 +11,15 @@ from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import ChunkLayout, plan_chunks
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, CODES_PREFIX, FEATURE_MAP_KEYS, WEIGHT_PREFIX
+from fedmerge.formats.update_schema import (
+    CLASS_NAMES_KEY,
+    CLASS_STATISTIC_KEYS,
+    CODES_PREFIX,
+    FEATURE_MAP_KEYS,
+    SCALES_PREFIX,
+    WEIGHT_PREFIX,
+    get_kronecker_keys,
+)
 from fedmerge.formats.values import validate_values
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.placement import LayerSpan, compute_position, compute_spans
@@ -26,6 +34,7 @@ _STOCKED_CLASS_KEYS = (
     FEATURE_MAP_KEYS.residual_scales,
 )
 _NOMINAL_STOCKED_FRACTION = 0.5
+_MAX_NOMINAL_STOCKED_COUNT = 30_000
 _PLAN_BYTES_PER_BLOCK = 1600  # Measured, with one block per tensor.
 
 
@@ -92,31 +101,49 @@ def plan_upload(
 def _compute_chunk_spans(
     spec: ModelSpec, descriptor: UpdateDescriptor, layouts: tuple[ChunkLayout, ...], placement_seed: str
 ) -> tuple[LayerSpan, ...]:
-    """Tensors with a row per stocked class count with a nominal size, so that members get equal spans."""
     separate_key = _find_separate_weight(spec, descriptor)
+    factors = _compute_nominal_factors(spec, descriptor)
     sizes: defaultdict[tuple[int, bool], float] = defaultdict(float)
     chunk_groups = []
     for layout in layouts:
         groups = [(layout.layer_index, block.key == separate_key) for block in layout.blocks]
         for block, group in zip(layout.blocks, groups, strict=True):
-            if block.size and block.key in _STOCKED_CLASS_KEYS:
-                row_count = descriptor.tensors_by_key[block.key].shape[0]
-                sizes[group] += block.size / row_count * spec.class_count * _NOMINAL_STOCKED_FRACTION
-            else:
-                sizes[group] += max(block.size, 1)
+            sizes[group] += max(block.size * factors.get(block.key, 1), 1)
         chunk_groups.append(max(groups))
     order = sorted(sizes)
     spans = dict(zip(order, compute_spans([sizes[group] for group in order], placement_seed), strict=True))
     return tuple(spans[group] for group in chunk_groups)
 
 
-def _find_separate_weight(spec: ModelSpec, descriptor: UpdateDescriptor) -> str | None:
-    """Return the key of a classifier's weight of several blocks, which is placed like a layer of its own.
+def _compute_nominal_factors(spec: ModelSpec, descriptor: UpdateDescriptor) -> dict[str, float]:
+    """Return the nominal size over the real size of each tensor with a row per class.
 
-    With a feature map, no task reads both that weight and the class statistics.
+    Members stock different classes, and may send only those rows. Nominal sizes give them equal spans.
+    """
+    if spec.classifier is None:
+        return {}
+    tensors, names = descriptor.tensors_by_key, spec.class_tensor_names
+    stocked_count = min(_NOMINAL_STOCKED_FRACTION * spec.class_count, _MAX_NOMINAL_STOCKED_COUNT)
+    factors = {
+        key: stocked_count / max(tensors[key].shape[0], 1) for key in _STOCKED_CLASS_KEYS if key in tensors
+    }
+    if weight := tensors.get(CODES_PREFIX + names[0]) or tensors.get(WEIGHT_PREFIX + names[0]):
+        row_count = names.count_classes(names[0], weight.shape)
+        factor_keys = get_kronecker_keys(spec.classifier)
+        nominal_count = min(stocked_count, spec.class_count, key=lambda count: abs(count - row_count))
+        keys = [prefix + name for prefix in (WEIGHT_PREFIX, CODES_PREFIX, SCALES_PREFIX) for name in names]
+        keys += [CLASS_NAMES_KEY, factor_keys.output_basis, factor_keys.output_diagonal]
+        factors |= dict.fromkeys(keys, nominal_count / max(row_count, 1))
+    return factors
+
+
+def _find_separate_weight(spec: ModelSpec, descriptor: UpdateDescriptor) -> str | None:
+    """Return the key of a classifier's whole weight of several blocks, which is placed like a layer.
+
+    With a feature map, no task reads both that weight and the class statistics. The layout already
+    separates a quantised weight.
     """
     if spec.classifier is None or FEATURE_MAP_KEYS.slopes not in descriptor.tensors_by_key:
         return None
-    name, tensors = spec.class_tensor_names[0], descriptor.tensors_by_key
-    weight = tensors.get(CODES_PREFIX + name) or tensors[WEIGHT_PREFIX + name]
-    return weight.key if len(weight.block_digests) > 1 else None
+    weight = descriptor.tensors_by_key.get(WEIGHT_PREFIX + spec.class_tensor_names[0])
+    return weight.key if weight and len(weight.block_digests) > 1 else None

@@ -6,7 +6,7 @@ from functools import partial
 
 from fedmerge.concurrency import run_paced_computation
 from fedmerge.errors import FedmergeError
-from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.graph import REFERENCE_INDEX
@@ -40,10 +40,10 @@ async def read_object(
 
 
 def _create_input(
-    spec: ModelSpec, descriptor: UpdateDescriptor, stored_object: StoredObject, is_pending: bool = False
+    spec: ModelSpec, summary: DescriptorSummary, stored_object: StoredObject, is_pending: bool = False
 ) -> JobInput:
-    order_digest = compute_order_digest(spec, descriptor)
-    return JobInput(descriptor.sample_count, descriptor.entries, order_digest, stored_object, is_pending)
+    order_digest = compute_order_digest(spec, summary)
+    return JobInput(summary.sample_count, summary.entries, order_digest, stored_object, is_pending)
 
 
 async def load_job(
@@ -55,16 +55,21 @@ async def load_job(
         spec, upload_id = specs[item.spec_digest], str(item.upload_id)
         if item.upload_id in pending_ids:
             plan = await node.get_upload_plan(federation_name, upload_id)
-            return _create_input(spec, plan.descriptor, node.storage.predict_object(plan), is_pending=True)
+            summary = DescriptorSummary.from_descriptor(plan.descriptor)
+            return _create_input(spec, summary, node.storage.predict_object(plan), is_pending=True)
         key = FederationKeys(federation_name).get_descriptor_key(upload_id)
         entry, stored_object = await asyncio.gather(
             node.repository.read_entry(key.path), read_object(node, federation_name, item)
         )
         if entry is None:  # The input was offloaded or deleted.
             descriptor = await node.read_descriptor(federation_name, upload_id)
-            return await run_paced_computation(lambda: _create_input(spec, descriptor, stored_object))
+            return await run_paced_computation(
+                lambda: _create_input(spec, DescriptorSummary.from_descriptor(descriptor), stored_object)
+            )
         return await run_paced_computation(
-            lambda: _create_input(spec, key.decode_record(entry.value), stored_object)
+            lambda: _create_input(
+                spec, DescriptorSummary.decode_stored(key.decode_json(entry.value)), stored_object
+            )
         )
 
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}

@@ -22,11 +22,12 @@ from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
 from fedmerge.node.executor import channel, messages, outputs
 from fedmerge.node.executor.arrivals import ChunkArrivals
+from fedmerge.node.executor.chunk_locations import Chunk
 from fedmerge.node.executor.collector import ResultCollector
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import InputCatalog
 from fedmerge.node.executor.result_files import ResultSpiller
-from fedmerge.node.executor.scheduler import Chunk, Scheduler, TaskInfo
+from fedmerge.node.executor.scheduler import Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
@@ -253,7 +254,9 @@ class CoordinatedRun:
         }
         self._arrivals = ChunkArrivals(absent_chunks, self._connections.keys())
         thread_counts = {name: report.thread_count for name, report in self._ready_reports.items()}
-        self._scheduler = Scheduler(tasks, _FINAL_KEY, thread_counts, chunk_holders, absent_chunks)
+        self._scheduler = await asyncio.to_thread(
+            Scheduler, tasks, _FINAL_KEY, thread_counts, chunk_holders, absent_chunks
+        )
         started = [(name, key) for name, report in self._ready_reports.items() for key in report.task_keys]
         if started:
             logger.info("The merge resumes with %d finished or running tasks", len(started))

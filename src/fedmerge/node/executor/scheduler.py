@@ -11,13 +11,13 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any
+
+from fedmerge.node.executor.chunk_locations import Chunk, ChunkLocations
 
 MAX_INLINE_BYTES = 512 * 2**10
 
 _NETWORK_BYTES_PER_SECOND = 150e6
-_REQUEST_OVERHEAD_BYTES = 300e3  # A fetch occupies two event loops for about as long as this many bytes.
-_VERIFICATION_FRACTION = 0.01  # The time to verify a local chunk, relative to fetching it.
 # Tasks beyond a worker's thread count keep its cores busy during round trips and fetches.
 _EXTRA_SLOT_COUNT = 1
 _QUEUE_SECONDS_PER_THREAD = 0.01
@@ -29,11 +29,6 @@ _HEDGE_AFTER_COST_MULTIPLE = 4
 _HEDGE_TRANSFER_MULTIPLE = (
     3  # A hedge that fetches its input also loads the node that it is meant to relieve.
 )
-
-
-class Chunk(NamedTuple):
-    identity: Hashable
-    size: int
 
 
 @dataclass(frozen=True)
@@ -98,9 +93,8 @@ class Scheduler:
         self._tasks = tasks
         self._final_key = final_key
         self._workers = {name: _Worker(count) for name, count in thread_counts.items()}
-        self._chunk_holders = {identity: set(holders) for identity, holders in chunk_holders.items()}
+        self._locations = ChunkLocations(chunk_holders)
         self._blocked_keys: dict[Hashable, set[str]] = {identity: set() for identity in absent_chunks}
-        self._chunk_openers: defaultdict[Hashable, set[str]] = defaultdict(set)
         self._dependents: defaultdict[str, list[str]] = defaultdict(list)
         for key, task in tasks.items():
             for dependency in task.dependencies:
@@ -136,7 +130,7 @@ class Scheduler:
 
     def add_chunks(self, chunk_holders: Mapping[Any, Iterable[str]]) -> None:
         """Record the holders of chunks that were absent."""
-        self._chunk_holders |= {identity: set(holders) for identity, holders in chunk_holders.items()}
+        self._locations.replace_holders(chunk_holders)
         keys = {key for identity in chunk_holders for key in self._blocked_keys.pop(identity, ())}
         for key in sorted(keys & self._missing_counts.keys()):
             self._enqueue_if_ready(key)
@@ -393,15 +387,8 @@ class Scheduler:
 
     def _estimate_transfer_seconds(self, key: str) -> dict[str, float]:
         task = self._tasks[key]
-        total_bytes = 0.0
-        local_bytes: defaultdict[str, float] = defaultdict(float)
-        for chunk in task.chunks:
-            total_bytes += chunk.size + _REQUEST_OVERHEAD_BYTES
-            for name in self._chunk_holders[chunk.identity]:
-                is_open = name in self._chunk_openers[chunk.identity]
-                local_bytes[name] += (
-                    chunk.size * (1 if is_open else 1 - _VERIFICATION_FRACTION) + _REQUEST_OVERHEAD_BYTES
-                )
+        group = self._locations.get_group(key, task.chunks)
+        total_bytes, local_bytes = float(group.total_bytes), defaultdict[str, float](float, group.local_bytes)
         for dependency in task.dependencies:
             if dependency in self._holders:
                 # One fetch serves all of a worker's tasks that read the result.
@@ -416,9 +403,8 @@ class Scheduler:
         worker.running.add(key)
         worker.running_seconds += max(_MIN_TASK_SECONDS, task.cost_seconds)
         self._start_times[key][name] = now
-        for chunk in () if task.has_sparse_reads else task.chunks:
-            self._chunk_holders[chunk.identity].add(name)  # The worker caches what it fetches.
-            self._chunk_openers[chunk.identity].add(name)
+        if not task.has_sparse_reads:
+            self._locations.open_group(self._locations.get_group(key, task.chunks), name)
         for dependency in task.dependencies:
             if dependency in self._holders:
                 self._copies[dependency].add(name)
