@@ -1,5 +1,6 @@
 import heapq
 import random
+from collections import Counter
 
 import pytest
 
@@ -173,3 +174,38 @@ def test_task_waits_for_its_absent_chunks_and_runs_where_they_arrived():
     assert scheduler.assign_tasks(0) + scheduler.hedge_tasks(100) == [("b", "x")]
     scheduler.add_chunks({"y": "b"})
     assert scheduler.assign_tasks(0) == [("b", "xy")]
+
+
+def test_short_tasks_stay_with_their_large_input_behind_a_long_queue():
+    tasks = {str(index): TaskInfo((), (Chunk(index, 2**28),), 0.3, 0) for index in range(100)}
+    chunk_holders = {int(key): ["a"] for key in tasks}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("ab", 2), chunk_holders)
+    assert {name for name, _ in scheduler.assign_tasks(0)} == {"a"}
+
+
+def test_hedge_fetches_a_large_input_only_once_its_holder_completes_nothing():
+    tasks = {key: TaskInfo((), (Chunk(key, 2**28),), 0.01, 0) for key in "xy"}
+    tasks["y"] = TaskInfo((), (Chunk("y", 2**28),), 10, 0)
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("ab", 4), dict.fromkeys("xy", "a"))
+    assert sorted(scheduler.assign_tasks(0)) == [("a", "x"), ("a", "y")]
+    scheduler.complete_task("a", "y", 8, 10)
+    assert scheduler.hedge_tasks(11) == []
+    assert scheduler.hedge_tasks(16) == [("b", "x")]
+
+
+def test_decisions_list_the_chunks_of_a_task_once():
+    """Listing them for each decision blocked the coordinator of 1,000 inputs until it lost its lease."""
+    iteration_counts = Counter()
+
+    class CountedChunks:
+        def __iter__(self):
+            iteration_counts[id(self)] += 1
+            return (Chunk(index, 2**20) for index in range(50))
+
+    tasks = {str(index): TaskInfo((), CountedChunks(), 0.3, 0) for index in range(40)}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    holders = {index: ["abc"[index % 3]] for index in range(50)}
+    simulate_run(tasks, dict.fromkeys("abc", 2), holders, random.Random(0), paused_name="b")
+    assert list(iteration_counts.values()) == [1] * 40

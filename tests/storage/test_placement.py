@@ -116,9 +116,7 @@ def create_descriptor(spec, stocked_class_count):
     }
     tensors = []
     for key, item in (required | list_class_statistics(spec, stocked_class_count, 32)).items():
-        entry = TensorEntry(key=key, dtype=item.dtypes[0], shape=item.resolve_shape(32))
-        digests = ("0" * 64,) * len(get_block_offsets(entry.byte_count))
-        tensors.append(TensorDescriptor(**entry.model_dump(), block_digests=digests))
+        tensors.append(create_tensor(key, item.dtypes[0], item.resolve_shape(32)))
     return UpdateDescriptor(sample_count=1, base_version=0, tensors=tensors)
 
 
@@ -138,3 +136,35 @@ def test_large_classifier_is_balanced_and_each_weight_has_one_node_for_any_stock
                     common_holders[block.key] = common_holders.get(block.key, names) & names
     assert all(common_holders.values())
     assert max(stored_bytes.values()) <= 1.15 * stored_bytes.total() / len(ring)
+
+
+@pytest.mark.parametrize("has_own_rows", [False, True])
+def test_each_quantised_tensor_and_the_statistics_have_one_node_for_any_stocked_classes(has_own_rows):
+    spec = create_mlp_spec([1536] * 38 + [768, 20_000])
+    ring, common_holders = build_ring(create_records([None] * 16), Redundancy(2)), {}
+    for member_index in range(20):
+        stocked_count = 6000 + 400 * member_index
+        own_spec = spec.resize_classifier(stocked_count) if has_own_rows else spec
+        descriptor = quantize_descriptor(create_descriptor(own_spec, stocked_count))
+        plan = plan_upload("id", spec, descriptor, placement_seed="a", member_index=member_index)
+        for layout, position, span in zip(plan.layouts, plan.positions, plan.spans, strict=True):
+            names = set(list_candidates(ring, position, span)[:2])
+            for block in layout.blocks:
+                common_holders[block.key] = common_holders.get(block.key, names) & names
+    assert all(common_holders.values())
+
+
+def quantize_descriptor(descriptor):
+    tensors = [
+        create_tensor(item.key.replace("weight/", "change_codes/"), "I8", item.shape)
+        if item.key.startswith("weight/") and len(item.shape) == 2
+        else item
+        for item in descriptor.tensors
+    ]
+    return UpdateDescriptor(sample_count=1, base_version=0, tensors=tensors)
+
+
+def create_tensor(key, dtype, shape):
+    entry = TensorEntry(key=key, dtype=dtype, shape=shape)
+    digests = ("0" * 64,) * len(get_block_offsets(entry.byte_count))
+    return TensorDescriptor(**entry.model_dump(), block_digests=digests)

@@ -51,16 +51,17 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
     layer_indices = _get_layer_indices(spec, entries)
     separate_keys = _list_separate_keys(spec, entries)
     layer_indices |= dict.fromkeys(separate_keys, len(spec.layers))
+    separate_indices = (len(spec.layers) - 1, len(spec.layers)) if separate_keys else ()
     item_sizes = {entry.key: NUMPY_DTYPES[entry.dtype].itemsize for entry in entries}
     runs: list[list[Block]] = [[]]
     run_size = 0
     for entry in sorted(entries, key=lambda entry: (layer_indices[entry.key], -entry.byte_count, entry.key)):
         for block_index, start in enumerate(get_block_offsets(entry.byte_count)):
             size = min(BLOCK_BYTES, entry.byte_count - start)
+            layer_index = layer_indices[entry.key]
+            starts_layer = size and run_size and layer_indices[runs[-1][-1].key] != layer_index
             if run_size + size > MAX_CHUNK_BYTES or (
-                size
-                and (run_size >= _MIN_CHUNK_BYTES or (run_size and entry.key in separate_keys))
-                and layer_indices[runs[-1][-1].key] != layer_indices[entry.key]
+                starts_layer and (run_size >= _MIN_CHUNK_BYTES or layer_index in separate_indices)
             ):
                 runs.append([])
                 run_size = 0
@@ -79,7 +80,7 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
 def _list_separate_keys(spec: ModelSpec, entries: Sequence[TensorEntry]) -> set[str]:
     """Return the keys of a large classifier's quantised weight, which follow all layers in their own chunks.
 
-    The tasks that read them do not read the class statistics, so two nodes can share the classifier.
+    The tasks that read them do not read the class statistics, which then start a chunk too.
     """
     if spec.classifier is None:
         return set()

@@ -6,6 +6,7 @@ here can change a result, because tasks are pure.
 """
 
 import heapq
+import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -56,7 +57,8 @@ class _Worker:
     running: set[str] = field(default_factory=set)
     running_seconds: float = 0.0
     backlog_seconds: float = 0.0
-    transfer_seconds: dict[str, float] = field(default_factory=dict)  # Per running long task.
+    transfer_seconds: dict[str, float] = field(default_factory=dict)  # Per running long or hedged task.
+    last_completion_time: float = -math.inf
 
     @property
     def load_seconds(self) -> float:
@@ -183,15 +185,22 @@ class Scheduler:
         assignments = []
         for key, runner, start_time in self._list_overdue_tasks(now):
             transfer_seconds = self._estimate_transfer_seconds(key)
+            # A worker that still completes tasks is only busy, and serving a fetch would slow it further.
+            stall_seconds = now - max(start_time, self._workers[runner].last_completion_time)
+            wait_seconds = {
+                name: transfer_seconds[name] + sum(worker.transfer_seconds.values())
+                for name, worker in self._workers.items()
+                if worker.is_idle and name != runner
+            }
             idle_names = [
                 name
-                for name, worker in self._workers.items()
-                if worker.is_idle
-                and name != runner
-                and _HEDGE_TRANSFER_MULTIPLE * transfer_seconds[name] < now - start_time
+                for name, seconds in wait_seconds.items()
+                if transfer_seconds[name] < _MAX_OPTIONAL_TRANSFER_SECONDS
+                or _HEDGE_TRANSFER_MULTIPLE * seconds < stall_seconds
             ]
             if idle_names:
                 name = min(idle_names, key=transfer_seconds.__getitem__)
+                self._workers[name].transfer_seconds[key] = transfer_seconds[name]
                 self._remove_ready(key)
                 self._start_task(name, key, now)
                 assignments.append((name, key))
@@ -235,6 +244,8 @@ class Scheduler:
 
         ``size`` is the result's size in bytes, or None if it has no arrays.
         """
+        worker, end_time = self._workers[name], self._start_times[key][name] + duration_seconds
+        worker.last_completion_time = max(worker.last_completion_time, end_time)
         self._stop_task(name, key)
         is_inline = size is None or size <= MAX_INLINE_BYTES
         if key not in self._missing_counts:  # A hedged copy finished first.
@@ -365,7 +376,10 @@ class Scheduler:
             added_seconds = (cost_seconds - queued_seconds) / worker.thread_count
             return worker.load_seconds + added_seconds + transfer_seconds[candidate]
 
-        names = (item for item, worker in self._workers.items() if worker.has_capacity)
+        limit = transfer_seconds[name] + self._get_transfer_limit(key)
+        names = (
+            n for n, worker in self._workers.items() if worker.has_capacity and transfer_seconds[n] <= limit
+        )
         runner = min(names, key=estimate_end_seconds)
         self._workers[runner].transfer_seconds[key] = transfer_seconds[runner]
         return runner
@@ -381,9 +395,16 @@ class Scheduler:
         key = self._peek_queue(busiest)
         if key is None or busiest.has_capacity:
             return None
+        transfer_seconds = self._estimate_transfer_seconds(key)
+        if transfer_seconds[name] > min(transfer_seconds.values()) + self._get_transfer_limit(key):
+            return None
         # A worker's tasks share one link, so each transfer that it already runs slows the next.
-        transfer_seconds = self._estimate_transfer_seconds(key)[name] * (2 + len(self._workers[name].running))
-        return key if transfer_seconds < busiest.backlog_seconds / busiest.thread_count else None
+        wait_seconds = transfer_seconds[name] * (2 + len(self._workers[name].running))
+        return key if wait_seconds < busiest.backlog_seconds / busiest.thread_count else None
+
+    def _get_transfer_limit(self, key: str) -> float:
+        """Serving a transfer occupies a core of the holder, so a longer one would not relieve it."""
+        return max(self._tasks[key].cost_seconds, _MAX_OPTIONAL_TRANSFER_SECONDS)
 
     def _estimate_transfer_seconds(self, key: str) -> dict[str, float]:
         task = self._tasks[key]
