@@ -184,7 +184,7 @@ class Scheduler:
             return []
         assignments = []
         for key, runner, start_time in self._list_overdue_tasks(now):
-            transfer_seconds = self._estimate_transfer_seconds(key)
+            transfer_seconds = self._estimate_transfer_seconds(key, is_alone=True)
             # A worker that still completes tasks is only busy, and serving a fetch would slow it further.
             stall_seconds = now - max(start_time, self._workers[runner].last_completion_time)
             wait_seconds = {
@@ -395,7 +395,7 @@ class Scheduler:
         key = self._peek_queue(busiest)
         if key is None or busiest.has_capacity:
             return None
-        transfer_seconds = self._estimate_transfer_seconds(key)
+        transfer_seconds = self._estimate_transfer_seconds(key, is_alone=True)
         if transfer_seconds[name] > min(transfer_seconds.values()) + self._get_transfer_limit(key):
             return None
         # A worker's tasks share one link, so each transfer that it already runs slows the next.
@@ -406,14 +406,16 @@ class Scheduler:
         """Serving a transfer occupies a core of the holder, so a longer one would not relieve it."""
         return max(self._tasks[key].cost_seconds, _MAX_OPTIONAL_TRANSFER_SECONDS)
 
-    def _estimate_transfer_seconds(self, key: str) -> dict[str, float]:
+    def _estimate_transfer_seconds(self, key: str, is_alone: bool = False) -> dict[str, float]:
+        """With ``is_alone``, the other readers of the task's dependencies stay on their workers."""
         task = self._tasks[key]
         group = self._locations.get_group(key, task.chunks)
         total_bytes, local_bytes = float(group.total_bytes), defaultdict[str, float](float, group.local_bytes)
         for dependency in task.dependencies:
             if dependency in self._holders:
                 # One fetch serves all of a worker's tasks that read the result.
-                size = self._result_sizes[dependency] / max(1, self._consumer_counts[dependency])
+                reader_count = 1 if is_alone else max(1, self._consumer_counts[dependency])
+                size = self._result_sizes[dependency] / reader_count
                 total_bytes += size
                 for name in self._copies[dependency]:
                     local_bytes[name] += size
