@@ -268,8 +268,10 @@ def _correct_prior(
     errors[~is_measured] = prior_error * math.sqrt(min(coverage / _FULL_BIAS_COVERAGE, 1))
     # A regression shortens the means. The resulting rise of their biases would identify an absent
     # member's classes, so they regain the part of the variance that the priors of measured classes lack.
-    prior_variance = compute_variance(means)
-    scales = np.sqrt(1 + ~is_measured * max(1 - prior_variance / variance, 0))
+    # A mean that is as long as the measured ones has regained it in an earlier round.
+    deficits = variance / (compute_squared_norms(means) + _EPSILON) - 1
+    deficits = np.minimum(deficits, 1 - compute_variance(means) / variance)
+    scales = np.sqrt(1 + ~is_measured * np.maximum(deficits, 0))
     if not is_trained and prior_error >= variance:  # A random row would put its class beside a measured one.
         scales[~is_measured] = 0
 

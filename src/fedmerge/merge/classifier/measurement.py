@@ -70,11 +70,12 @@ def measure_move(
 ) -> FeatureMove:
     """Return the mean of the inputs' regressions on the base's features.
 
-    A class also moves by the regressions on its holders' residuals.
+    A class also moves by the regressions on its holders' residuals and, in a small catalog, toward theirs.
     """
     size, shares = len(base.center), normalize_weights([member.share for member, _ in measured])
     residuals = [_map_residuals(inputs, member, regression.matrix[size:]) for member, regression in measured]
-    shifts = average_means(residuals, base.groups[0].means.shape)
+    shape = base.groups[0].means.shape
+    shifts = average_means(residuals, shape)
 
     def fit_move() -> tuple[Array, ...]:
         matrix, covariance = np.zeros((2, size, size), np.float32)
@@ -90,7 +91,28 @@ def measure_move(
         return root, center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
 
     root, center, *roots = shared.get_arrays(fit_move)
+    if inputs.plan.spec.class_count <= parameters.small_sample_size:
+        holders = [_compare_regression(item, base, root, center) for item in measured]
+        shifts.means[:] += (
+            np.float32(parameters.holder_regression_weight) * average_means(holders, shape).means
+        )
     return FeatureMove(root, center, Whitening(*roots), shifts, is_measured=True)
+
+
+def _compare_regression(
+    measured: MeasuredInput, base: WhitenedMeans, root: Array, center: Array
+) -> InputStatistics:
+    """Return, as class statistics, an input's own regression of its classes minus the mean regression.
+
+    Its feature map was fitted on those classes. With many classes, this difference mostly encodes the
+    member's cameras, and is harmful.
+    """
+    member, (matrix, offset, _) = measured
+    matrix = matrix[: len(center)]
+    root_change = multiply_matrices(base.whitening.root, matrix) - root
+    center_change = multiply_matrices(base.center[None], matrix)[0] + offset - center
+    changes = multiply_matrices(base.groups[0].means[member.statistics.classes], root_change) + center_change
+    return member._replace(statistics=member.statistics._replace(read_means=changes.__getitem__))
 
 
 def _map_residuals(inputs: AlignedInputs, member: InputStatistics, matrix: Array) -> InputStatistics:

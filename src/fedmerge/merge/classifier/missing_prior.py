@@ -17,9 +17,6 @@ from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector
 from fedmerge.merge.parallel import map_row_blocks
 
-_MIN_REGRESSION_CLASS_COUNT = 8
-"""Fewer measured classes determine neither the regression from the base's rows to the means nor its error."""
-
 
 class _SimulatedSamples:
     """``sample_count`` Gaussian samples, whose labels are spread evenly over the anchors in ``labels``."""
@@ -56,9 +53,9 @@ def lower_missing_biases(
 ) -> None:
     """Subtract one constant from the biases of all classes without samples, in place.
 
-    It is the least with which simulated samples of the measured classes are at most ``missing_class_cost``
-    less accurate than with the head ``read_mean()``, or than without those classes if that is lower.
-    ``is_encoded`` (C,) marks the classes that the base has learned.
+    It is the least with which those classes cost simulated samples of the measured ones at most
+    ``missing_class_cost``, plus ``simulated_lead_fraction`` of the accuracy by which the measured classes
+    alone exceed the head ``read_mean()``. ``is_encoded`` (C,) marks the classes that the base has learned.
     """
     missing = np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)
     discriminant[1][missing] -= classes.subset.shared.get_float(
@@ -75,7 +72,9 @@ def _compute_shift(
     parameters: ClassifierParameters,
 ) -> float:
     all_classes, measured = np.arange(len(classes.means)), classes.measured_classes
-    if not classes.subset.select_anchors(missing).size:
+    # A round of mostly new classes would displace all that the base has learned.
+    is_new_round = 2 * np.count_nonzero(is_encoded[measured]) <= measured.size
+    if is_new_round or not classes.subset.select_anchors(missing).size:
         return 0.0
     samples = _SimulatedSamples(classes, measured, parameters.simulated_sample_count)
     margins = samples.compute_margins(discriminant, missing)
@@ -86,32 +85,8 @@ def _compute_shift(
     shifts = np.sort(-margins[is_correct & (margins < 0)])
     if shifts.size <= max_loss_count:  # The plain mean's errors could only raise this limit.
         return 0.0
-    error_count = int(np.count_nonzero(~is_correct))
-    mean_error_count = int(np.count_nonzero(samples.compute_margins(read_mean(), all_classes) <= 0))
-    extra_count = max(mean_error_count - error_count, 0)
-    # A round of only a few new classes is exempt, or it would displace all that the base has learned.
-    encoded_count = int(np.count_nonzero(is_encoded[measured]))
-    if is_undetermined := measured.size < min(_MIN_REGRESSION_CLASS_COUNT, 2 * encoded_count):
-        # As many errors as the measured classes cause each other, but at most twice as many per competitor.
-        extra_count = min(extra_count, int(error_count * min(2 * missing.size / (measured.size - 1), 1)))
-    shifts = shifts[: max(shifts.size - max_loss_count - extra_count, 0)]
-    if shifts.size and not is_undetermined:  # Samples of undetermined means would not show the cost.
-        shifts = _select_shifts(discriminant, classes, missing, shifts, parameters)
-    return float(shifts.max(initial=0))
-
-
-def _select_shifts(
-    head: Head, classes: GaussianClasses, missing: Array, shifts: Array, parameters: ClassifierParameters
-) -> Array:
-    """Return the ``shifts`` that cost the balanced accuracy at most ``missing_class_cost``.
-
-    Each of the ascending ``shifts`` corrects one more sample of the measured classes.
-    """
-    measured, sample_count = classes.measured_classes, parameters.simulated_sample_count
-    samples = _SimulatedSamples(classes, missing, sample_count)
-    margins = samples.compute_margins(head, measured)
-    margins = np.sort(margins[(margins > 0) & (samples.compute_margins(head, missing) > 0)])
-    missing_count, measured_count = map(classes.subset.count_classes, (missing, measured))
-    costs = margins.searchsorted(shifts) * missing_count - np.arange(shifts.size) * measured_count
-    max_cost = parameters.missing_class_cost * sample_count * (missing_count + measured_count)
-    return np.asarray(shifts[costs <= max_cost])
+    lead = np.count_nonzero(is_correct) - np.count_nonzero(
+        samples.compute_margins(read_mean(), all_classes) > 0
+    )
+    max_loss_count += int(parameters.simulated_lead_fraction * max(int(lead), 0))
+    return float(shifts[: max(shifts.size - max_loss_count, 0)].max(initial=0))

@@ -13,15 +13,19 @@ class ClassifierParameters:
     independent_damping: float = 0.005
     """Replaces ``covariance_damping`` for independent starts whose merged backbone was measured."""
 
-    transport_ridge: float = 0.25
+    transport_ridges: tuple[float, ...] = (0.25, 2.0, 16.0)
+    """Up to ``small_sample_size`` classes use the one with the least leave-one-out error; more, the first."""
     neighbor_count: int = 4
     uncertainty_bias: float = 0.2
     absence_error_weight: float = 2.0
     """The error that a class without samples gains, per variance that the feature maps leave unexplained."""
     max_absence_count: float = 3.0
     """The errors of at most so many rounds without samples add up."""
-    missing_class_cost: float = 0.02
-    """The accuracy that classes without samples may cost the measured ones, relative to the plain mean."""
+    missing_class_cost: float = 0.05
+    """The accuracy that classes without samples may always cost the measured ones."""
+    simulated_lead_fraction: float = 0.25
+    """They may also cost this part of the simulated lead over the plain mean. The simulation overstates the
+    lead, because it samples the Gaussians to which the discriminant was fitted."""
 
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
@@ -32,6 +36,8 @@ class ClassifierParameters:
 
     residual_weight: float = 0.5
     residual_variance_weight: float = 2.0
+    holder_regression_weight: float = 0.5
+    """The weight of its holders' own regressions in a class's move, up to ``small_sample_size`` classes."""
 
     scarce_confidence_factor: float = 0.6
     initial_scale: float = 0.6

@@ -1,5 +1,7 @@
 """Predicts class means from other vectors per class: a classifier's rows, or the means in older features."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
@@ -14,6 +16,13 @@ from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_ma
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
 
 _TINY = np.finfo(np.float32).tiny
+
+
+class _RidgeFit(NamedTuple):
+    """A regression's float32 ``matrix`` (D, D), and 1 minus the leverage of each fitted class."""
+
+    matrix: Array
+    complements: Array
 
 
 def transport_vectors(
@@ -63,15 +72,25 @@ def _fit_map(
     scale = np.float32(max(dot_all(design, targets), 0) / variance)
     targets -= scale * design
 
-    root = invert_damped_factor(
-        multiply_by_transpose(design), parameters.transport_ridge * variance / classes.size
+    moment, ridges = multiply_by_transpose(design), parameters.transport_ridges
+
+    def fit_ridge(ridge: float) -> _RidgeFit:
+        root = invert_damped_factor(moment, ridge * variance / classes.size)
+        whitened = multiply_matrices(design, root.T)
+        complements = np.maximum(1 - weights - dot_rows(whitened, whitened), np.finfo(np.float16).eps)
+        matrix = multiply_matrices(root.T, multiply_matrices(whitened.T, targets))
+        return _RidgeFit(matrix, complements.astype(np.float32))
+
+    def compute_error(fit: _RidgeFit) -> float:
+        residuals = (targets - multiply_matrices(design, fit.matrix)) / fit.complements[:, None]
+        return dot_all(residuals, residuals)
+
+    has_few_classes = classes.size <= parameters.small_sample_size
+    matrix, complements = (
+        min(map(fit_ridge, ridges), key=compute_error) if has_few_classes else fit_ridge(ridges[0])
     )
-    design = multiply_matrices(design, root.T)
-    moments = multiply_matrices(design.T, targets)
-    matrix = multiply_matrices(root.T, moments)
     matrix[np.diag_indices(len(matrix))] += scale
-    complements = np.maximum(1 - weights - dot_rows(design, design), np.finfo(np.float16).eps)
-    return source_center, matrix, mean_center, subset.classes[classes], complements.astype(np.float32)
+    return source_center, matrix, mean_center, subset.classes[classes], complements
 
 
 def infer_inherited_errors(
