@@ -114,7 +114,8 @@ class ClassStatistics:
         if member_means.size:
             feature_map = self._fit_feature_map(rank)
             residuals = member_means - feature_map.predict_features(means)
-            residuals[rare] += draws[2] * np.sqrt(feature_map.residual_diagonal)
+            # In the base's unit order, the noise does not depend on how the member stores its units.
+            residuals[rare] += draws[2][:, feature_map.base_units] * np.sqrt(feature_map.residual_diagonal)
             arrays = feature_map.compute_arrays(residuals)
         # The symmetric root makes a class's noise a continuous function of the covariance.
         directions = basis / np.maximum(np.linalg.norm(basis, axis=1, keepdims=True), 1e-30)

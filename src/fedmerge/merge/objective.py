@@ -42,7 +42,7 @@ class ComponentObjective:
             if (rows := self._unscored_classes).size:
                 tensors[name] = tensors[name].copy()
                 tensors[name][rows] = self.solution[name][rows]
-        return self._term.evaluate(tensors)
+        return self._term.evaluate(tensors) + self._inputs.withheld_mismatch
 
     @cached_property
     def _unscored_classes(self) -> Array:

@@ -17,7 +17,7 @@ from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.outliers.exclusive_classes import hide_unusable_rows
 from fedmerge.merge.outliers.tasks import SINGLE_CLASSES_KEY, TRAINED_BACKBONE_KEY
 from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
-from fedmerge.merge.rare_changes import hide_rare_changes
+from fedmerge.merge.rare_changes import hide_rare_changes, measure_withheld_mismatch
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 from fedmerge.merge.step import scale_changes
 from fedmerge.merge.subset import SubsetContext, select_inputs
@@ -93,7 +93,8 @@ class InputPreparer:
             return inputs
         common = find_common_permutations(inputs.permutations) if self.plan.has_base else {}
         inputs = replace(inputs, context=stored.context, permutations=[common] * len(indices))
-        return self._hide_changes(self._resolve_bases(inputs, factors))
+        inputs = self._hide_changes(self._resolve_bases(inputs, factors))
+        return replace(inputs, withheld_mismatch=measure_withheld_mismatch(inputs, stored))
 
     def _resolve_bases(self, inputs: AlignedInputs, weight_factors: Sequence[float]) -> AlignedInputs:
         """Add the views that combine an input with a base's values, and so depend on its permutations."""

@@ -52,6 +52,21 @@ def hide_rare_changes(
     return replace(inputs, context=OverridingContext(context, buffers), withheld_rows=withheld)
 
 
+def measure_withheld_mismatch(unaligned: AlignedInputs, stored: AlignedInputs) -> float:
+    """Return Σ n_k ‖w_k - w'_k‖² over the withheld rows of ``unaligned``, between the two unit orders.
+
+    ``stored`` has the aligned order and no view that hides rows. A frozen layer that one input reordered is
+    withheld like a change, so without this constant the unaligned order would score as if it matched.
+    """
+    reordered, squares = replace(stored, permutations=unaligned.permutations), []
+    for name, mask in unaligned.withheld_rows.items():
+        for index in stored.indices if mask.any() else ():
+            first, second = (item.read_aligned(index, name)[mask] for item in (stored, reordered))
+            differences = first.astype(np.float64) - second
+            squares.append(unaligned.shares[index] * dot_all(differences, differences))
+    return math.fsum(squares)
+
+
 def _read_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
     """Return stored ``rows`` as a matrix. Each element of a vector is a row."""
     if len(inputs.get_tensor_spec(name).shape) < 2:

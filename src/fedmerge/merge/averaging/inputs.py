@@ -66,7 +66,7 @@ class AlignedInputs:
     the fraction of every input's change that the merge applies. ``withheld_rows`` marks the rows that keep
     the base's value, by tensor name. With ``has_stable_features``, late inputs' class statistics are current.
     With ``has_trained_backbone``, an input has changed a hidden layer of its base. With
-    ``has_single_classes``, most inputs hold one class each.
+    ``has_single_classes``, most inputs hold one class each. ``withheld_mismatch`` is a constant of the term.
     """
 
     context: TaskContext
@@ -79,6 +79,7 @@ class AlignedInputs:
     has_frozen_weight: bool = False
     step: float = 1.0
     withheld_rows: Mapping[str, Array] = field(default_factory=dict)
+    withheld_mismatch: float = 0.0
     has_stable_features: bool = False
     has_trained_backbone: bool = False
     has_single_classes: bool = False
