@@ -151,7 +151,7 @@ def install_result_files(control_directory, node_name):
 def install_path_log(log_path):
     """Record the optional paths, since a run that never takes one says nothing about it."""
     from fedmerge.node.coordinator.early_merge import _EarlyMerge
-    from fedmerge.node.executor.result_files import ResultSpiller
+    from fedmerge.node.executor import result_files
     from fedmerge.node.executor.scheduler import Scheduler
     from fedmerge.storage import shared_tensors
 
@@ -169,7 +169,7 @@ def install_path_log(log_path):
     log_calls("started_early_merge", _EarlyMerge, "_run_merge")
     log_calls("sealed_early_merge", _EarlyMerge, "finish_merge")
     log_calls("resumed_run", Scheduler, "resume_tasks", lambda _, assignments, now: assignments)
-    log_calls("result_file", ResultSpiller, "_write_array")
+    log_calls("result_file", result_files, "_start_release_thread")
     log_calls("shared_tensors", shared_tensors, "build_layout")
 
 
