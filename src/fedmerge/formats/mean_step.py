@@ -2,8 +2,9 @@
 
 It is a safetensors file with the metadata of the model file. For each parameter that changed it holds
 ``values/<name>``, int8 in the parameter's shape, and ``scales/<name>``, float32 with one entry per index of
-the first axis. A row with the scale 0 has no step. The float32 scalar ``momentum``, if present, is the
-multiple of the step that members add to the model at the start of the next round.
+the first axis. A row with the scale 0 has no step; if all have it, the values may be missing. The float32
+scalar ``momentum``, if present, is the multiple of the step that members add to the model at the start of the
+next round.
 """
 
 from functools import cached_property

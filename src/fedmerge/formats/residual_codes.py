@@ -6,7 +6,6 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 
 _MAX_CODE = 15
 _ZERO_CODE = np.float32(_MAX_CODE / 2)
-_DECODED_BYTES = np.array([(byte & _MAX_CODE, byte >> 4) for byte in range(256)], np.float32) - _ZERO_CODE
 
 
 def encode_residuals(residuals: Array) -> tuple[Array, Array]:
@@ -23,6 +22,9 @@ def encode_residuals(residuals: Array) -> tuple[Array, Array]:
 
 def decode_residuals(codes: Array, scales: Array, column_count: int) -> Array:
     """Return the float32 residuals (K, ``column_count``)."""
-    values: Array = _DECODED_BYTES.take(codes, axis=0).reshape(len(codes), 2 * codes.shape[1])
+    pairs = codes.astype("<u2", "C")
+    pairs |= pairs << 4
+    pairs &= _MAX_CODE << 8 | _MAX_CODE  # Each byte now holds one code.
+    values: Array = pairs.view(np.uint8) - _ZERO_CODE
     values *= scales.astype(np.float32)[:, None]
     return values[:, :column_count]

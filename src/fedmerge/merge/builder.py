@@ -26,7 +26,7 @@ from fedmerge.merge.averaging.components import (
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.blocks import list_class_blocks
-from fedmerge.merge.classifier.component import REFIT_PREFIX, list_classifier_parts
+from fedmerge.merge.classifier.component import POOLED_PART, REFIT_PREFIX, list_classifier_parts
 from fedmerge.merge.classifier.coverage import build_coverage_tasks
 from fedmerge.merge.classifier.late_statistics import build_late_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
@@ -172,11 +172,12 @@ def _build_candidate_tasks(
     reads, parts = list_component_reads(plan, component), []
     if supports_discriminant(plan, component):
         reads = tuple(dict.fromkeys([*reads, *list_discriminant_reads(plan, component.layers[0])]))
-        parts = list_classifier_parts(plan, component, reads)
+        parts = list_classifier_parts(plan, component, reads, regression_keys, rules.classifier_parameters)
     part_keys = {part.name: f"{key}/{part.name}" for part in parts} | {key: key for key in regression_keys}
     guard = ComponentGuard(preparer, rules.classifier_parameters, is_aligned, part_keys)
     dependencies = (*preparer.alignment_keys, preparer.outlier_key)
     size = len(plan.inputs) * sum(plan.spec.tensors_by_name[n].element_count for n in component.tensor_names)
+    memory_bytes = estimate_component_bytes(plan.spec, plan.settings.importance, len(plan.inputs), component)
     part_bytes = (
         estimate_shard_bytes(plan.spec, len(plan.inputs))["part"] if is_sharded(plan, component) else 0
     )
@@ -186,8 +187,8 @@ def _build_candidate_tasks(
             partial(_run_part, guard, part.compute),
             part.reads,
             (*dependencies, *map(part_keys.__getitem__, part.dependencies)),
-            DIAGONAL_COST * size / len(parts),
-            memory_bytes=part_bytes,
+            KRONECKER_COST * size if part.name == POOLED_PART else DIAGONAL_COST * size / len(parts),
+            memory_bytes=memory_bytes // 2 if part.name == POOLED_PART else part_bytes,
             unlikely_reads=_list_unlikely_reads(part),
         )
         for part in parts
@@ -205,9 +206,7 @@ def _build_candidate_tasks(
         join_reads(reads, _list_model_reads(plan.scored_indices, component)),
         (*dependencies, *part_keys.values(), *([unaligned_key] if is_aligned else [])),
         (KRONECKER_COST if is_kronecker else DIAGONAL_COST) * size,
-        memory_bytes=estimate_component_bytes(
-            plan.spec, plan.settings.importance, len(plan.inputs), component
-        ),
+        memory_bytes=memory_bytes,
     )
     return guard, [*part_tasks, candidate]
 

@@ -13,7 +13,6 @@ from fedmerge.formats.mean_step import (
     LOGIT_SCALE_KEY,
     SCALES_PREFIX,
     VALUES_PREFIX,
-    encode_missing_step,
     quantize_change,
 )
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY, WEIGHT_PREFIX
@@ -55,7 +54,7 @@ def list_mean_step_tensors(plan: MergePlan, component: Component) -> list[str]:
 def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
     """Return the tensors of the mean step's file for ``component``.
 
-    A fitted classifier holds no member's rows, so each of them has the scale 0.
+    A fitted classifier holds no member's rows, so each of them has the scale 0, and no values.
     """
     plan, arrays = inputs.plan, Arrays()
     if sum(find_hiding_inputs(inputs.shares)) < MIN_AVERAGED_COUNT:
@@ -64,7 +63,7 @@ def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
     for name in list_mean_step_tensors(plan, component):
         shape = inputs.get_tensor_spec(name).shape
         if is_fitted and name in plan.spec.class_tensor_names:
-            arrays |= encode_missing_step(name, shape)
+            arrays[SCALES_PREFIX + name] = np.zeros(shape[:1], np.float32)
         else:
             arrays |= quantize_change(name, sum_changes(inputs, inputs.indices, name).reshape(shape))
     return arrays

@@ -31,17 +31,17 @@ _thread_state = threading.local()
 class TaskPool:
     """Runs tasks for ``core_count`` cores. ``extra_task_count`` more may run, for tasks that wait for I/O.
 
-    If other processes use the same cores, ``count_running_tasks`` counts the tasks of all of them.
+    If other processes use the same cores, ``get_core_fraction`` returns the part of them for this one.
     """
 
     def __init__(
-        self, core_count: int, extra_task_count: int = 0, count_running_tasks: Callable[[], int] | None = None
+        self, core_count: int, extra_task_count: int = 0, get_core_fraction: Callable[[], float] | None = None
     ) -> None:
         self._core_count = core_count
         self._task_threads = ThreadPoolExecutor(core_count + extra_task_count, "merge")
         self._helper_threads = ThreadPoolExecutor(core_count, "merge-helper")
         self._running_threads: set[int] = set()
-        self._count_running_tasks = count_running_tasks or self._running_threads.__len__
+        self._get_core_fraction = get_core_fraction or (lambda: 1 / len(self._running_threads))
 
     def submit(self, function: Callable[..., _Result], *arguments: Any) -> Future[_Result]:
         return self._task_threads.submit(self.run_task, function, *arguments)
@@ -61,7 +61,7 @@ class TaskPool:
             self._running_threads.remove(threading.get_ident())
 
     def _get_core_share(self) -> int:
-        return max(1, round(self._core_count / self._count_running_tasks()))
+        return max(1, round(self._core_count * self._get_core_fraction()))
 
     def _map_items(self, function: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
         pending = deque(enumerate(items))

@@ -1,9 +1,17 @@
 """The classifier as a component of the merge: its parts, and its term of the objective."""
 
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.component_term import AveragedComponent
 from fedmerge.merge.averaging.components import Component, ComponentPart
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier.blocks import has_large_catalog
 from fedmerge.merge.classifier.layer import (
+    PooledStatistics,
     correct_classifier,
     fit_first_classifier,
     group_statistics,
@@ -14,7 +22,13 @@ from fedmerge.merge.classifier.layer import (
 from fedmerge.merge.classifier.measurement import read_measured_inputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.plain_mean import assemble_mean, list_mean_parts
-from fedmerge.merge.classifier.subset import ClassSubset
+from fedmerge.merge.classifier.pooled_arrays import (
+    UNFITTED_KEY,
+    decode_statistics,
+    encode_coordinates,
+    encode_matrices,
+)
+from fedmerge.merge.classifier.subset import ClassSubset, SharedValues
 from fedmerge.merge.classifier.term import FittedClassifier
 from fedmerge.merge.classifier.trained_rows import list_row_parts
 from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
@@ -22,16 +36,51 @@ from fedmerge.merge.rare_changes import hide_rare_changes
 from fedmerge.merge.term import Term
 
 REFIT_PREFIX = "refit/"
+POOLED_PART = "pooled"
 
 
 def list_classifier_parts(
-    plan: MergePlan, component: Component, reads: tuple[TensorReference, ...]
+    plan: MergePlan,
+    component: Component,
+    reads: tuple[TensorReference, ...],
+    regression_keys: Sequence[str],
+    parameters: ClassifierParameters,
 ) -> list[ComponentPart]:
-    """``reads`` are those of the component's own task."""
-    return [
+    """``reads`` are those of the component's own task.
+
+    Pooling the statistics is most of the work, and need not wait for the parts that read the weights.
+    """
+    parts = [
         *(list_row_parts(plan, component) if plan.has_base else ()),
         *list_mean_parts(plan, component, reads),
     ]
+    if (
+        plan.has_base
+        and plan.spec.class_count > parameters.large_sample_size
+        and not has_large_catalog(plan.spec)
+    ):
+        function = partial(_pool_catalog, component.layers[0], parameters)
+        parts.append(ComponentPart(POOLED_PART, reads, function, tuple(regression_keys)))
+    return parts
+
+
+def _pool_catalog(layer: LayerSpec, parameters: ClassifierParameters, inputs: AlignedInputs) -> Arrays:
+    if not (groups := group_statistics(inputs, layer, parameters)):
+        return {UNFITTED_KEY: np.array(True)}
+    classes = np.arange(inputs.plan.spec.class_count)
+    pooled = pool_statistics(inputs, layer, groups, classes.size, SharedValues(), parameters)
+    return encode_coordinates(pooled) | encode_matrices(pooled, classes, "F32")
+
+
+def _read_pooled_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
+) -> PooledStatistics | None:
+    """Return None if the inputs determine no discriminant."""
+    class_count = inputs.plan.spec.class_count
+    for part in inputs.read_parts(POOLED_PART):
+        return None if UNFITTED_KEY in part else decode_statistics(part, part, class_count)
+    groups = group_statistics(inputs, layer, parameters)
+    return pool_statistics(inputs, layer, groups, class_count, SharedValues(), parameters) if groups else None
 
 
 def create_classifier_term(
@@ -39,15 +88,14 @@ def create_classifier_term(
 ) -> tuple[Term, Arrays]:
     """Return the term, and the tensors of the side outputs. Those for the base have ``REFIT_PREFIX``."""
     layer = component.layers[0]
-    if not (groups := group_statistics(inputs, layer, parameters)):
-        return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
-    if inputs.plan.has_base:
+    if inputs.plan.has_base and (pooled := _read_pooled_statistics(inputs, layer, parameters)):
         subset, rows = (
             ClassSubset.from_catalog(inputs.plan.spec.class_count),
             read_catalog_rows(inputs, layer),
         )
-        pooled = pool_statistics(inputs, layer, groups, subset.output_count, subset.shared, parameters)
         tensors, refitted, classes = merge_classifier(inputs, layer, pooled, rows, subset, parameters)
+    elif inputs.plan.has_base or not (groups := group_statistics(inputs, layer, parameters)):
+        return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
     elif len(measured := read_measured_inputs(inputs, groups[0])) == len(groups[0]):
         weight, refitted = assemble_mean(inputs, layer)[str(layer.weight)], {}
         tensors, classes = fit_first_classifier(inputs, layer, measured, weight, parameters)

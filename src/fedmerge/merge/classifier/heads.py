@@ -12,7 +12,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head import HeadSpec
 from fedmerge.formats.head_rows import decode_rows, encode_rows
-from fedmerge.formats.mean_step import VALUES_PREFIX, encode_missing_step
+from fedmerge.formats.mean_step import SCALES_PREFIX, VALUES_PREFIX
 from fedmerge.formats.model_file import build_model_metadata
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import (
@@ -151,8 +151,9 @@ def _store_rows(
     """Convert ``rows`` of the head, from the parts ``source_keys``. Unchanged ones keep the base's values."""
     head, specs = plan.spec.classifier_head, plan.spec.tensors_by_name
     tensors = dict(join_parts(list(map(context.get_result, source_keys))))
-    if VALUES_PREFIX + head.weight in tensors:
-        tensors |= encode_missing_step(head.weight, specs[head.weight].shape)
+    if SCALES_PREFIX + head.weight in tensors:  # A step of the rows is none of the stored tensors.
+        tensors[SCALES_PREFIX + head.weight] = np.zeros(specs[head.weight].shape[:1], np.float32)
+        tensors.pop(VALUES_PREFIX + head.weight, None)
     if head.weight not in tensors:
         return tensors
     if plan.has_base and head.magnitude:

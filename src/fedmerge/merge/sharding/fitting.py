@@ -13,12 +13,12 @@ from fedmerge.merge.classifier.component import REFIT_PREFIX
 from fedmerge.merge.classifier.gaussians import GaussianClasses
 from fedmerge.merge.classifier.layer import ClassifierRows, merge_classifier
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY, decode_statistics, select_coordinates
 from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.classifier.subset import ClassSubset, SharedValues
 from fedmerge.merge.classifier.term import ErrorModel
 from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.averaging import add_scaled_rows
-from fedmerge.merge.sharding.pooling import UNFITTED_KEY, decode_statistics, select_coordinates
 from fedmerge.merge.sharding.subsets import Selection, create_subset, select_block
 
 ERROR_MODEL_PREFIX = "error_model/"

@@ -13,12 +13,12 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX
+from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY
 from fedmerge.merge.classifier.term import ErrorModel, compute_distance, read_head_rows, sum_squares
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.guard import ComponentGuard
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.sharding.fitting import ERROR_MODEL_PREFIX
-from fedmerge.merge.sharding.pooling import UNFITTED_KEY
 
 _DISCRIMINANT_INDEX, _MEAN_INDEX = 0, 1
 _SCORE_KEYS = ("squares", "pair_indices", "pair_rows")

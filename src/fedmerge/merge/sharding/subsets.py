@@ -14,12 +14,12 @@ from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.classifier.layer import compute_effective_rows
 from fedmerge.merge.classifier.neighbors import find_neighbors, select_minima
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.classifier.pooled_arrays import decode_whitening
 from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks
 from fedmerge.merge.classifier.subset import ClassSubset, sample_evenly
 from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
-from fedmerge.merge.sharding.pooling import decode_whitening
 
 _SKETCH_DAMPING = 0.001
 _MIN_RELATIVE_SQUARED_NORM = 0.001

@@ -18,9 +18,11 @@ import numpy as np
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier import pooled_arrays
 from fedmerge.merge.classifier.blocks import has_large_catalog, list_class_blocks
 from fedmerge.merge.classifier.layer import supports_discriminant
 from fedmerge.merge.classifier.plain_mean import BIAS_PART, MEAN_PART_PREFIX
+from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY
 from fedmerge.merge.classifier.trained_rows import CHANGE_PART_PREFIX
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.guard import ComponentGuard
@@ -129,7 +131,7 @@ class ShardBuilder:
 
         def gather_means(inputs: AlignedInputs, source: Arrays, blocks: Sequence[Arrays]) -> Arrays:
             indices = subsets.index_classes(list_classes(source).classes, self._plan.spec.class_count)
-            return pooling.gather_means(indices, blocks)
+            return pooled_arrays.gather_means(indices, blocks)
 
         def read_base(inputs: AlignedInputs, source: Arrays) -> Arrays:
             own_count = subset.stop - subset.start if isinstance(subset, slice) else 0
@@ -230,10 +232,6 @@ def _skip_unfitted(function: Callable[..., Arrays]) -> Callable[..., Arrays]:
     """The first result tells whether the inputs determine a discriminant."""
 
     def run_if_fitted(inputs: AlignedInputs, first: Arrays, *others: object) -> Arrays:
-        return (
-            {pooling.UNFITTED_KEY: np.array(True)}
-            if pooling.UNFITTED_KEY in first
-            else function(inputs, first, *others)
-        )
+        return {UNFITTED_KEY: np.array(True)} if UNFITTED_KEY in first else function(inputs, first, *others)
 
     return run_if_fitted

@@ -16,8 +16,8 @@ import sys
 import threading
 import traceback
 from collections import OrderedDict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -39,13 +39,37 @@ from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
 from fedmerge.storage.checksums import SegmentChecksums
 
 _MAX_CACHED_BYTES = 2**28
+_MIN_COST_SECONDS = 0.1
+
+
+class _CoreShares:
+    """Divides a node's cores among its task processes by their tasks' costs, so that those end together.
+
+    Create it before the processes are forked. Each of them sets its own ``index``.
+    """
+
+    def __init__(self, process_count: int) -> None:
+        self.index = 0
+        self._costs = memoryview(mmap.mmap(-1, 8 * process_count)).cast("d")
+
+    @contextmanager
+    def set_cost(self, seconds: float) -> Iterator[None]:
+        previous_seconds, self._costs[self.index] = self._costs[self.index], seconds
+        try:
+            yield
+        finally:
+            self._costs[self.index] = previous_seconds
+
+    def get_fraction(self) -> float:
+        costs = self._costs.tolist()
+        return costs[self.index] / (sum(costs) or 1)
 
 
 class _NodeClient:
     """Requests chunks and results for all threads of a task. Copied chunks stay cached for later tasks."""
 
-    def __init__(self, connection: socket.socket) -> None:
-        self._connection = connection
+    def __init__(self, connection: socket.socket, shares: _CoreShares) -> None:
+        self._connection, self._shares = connection, shares
         self._lock = threading.Lock()
         self._copies: OrderedDict[ChunkReference, OpenChunk] = OrderedDict()
         self._copied_bytes = 0
@@ -81,7 +105,8 @@ class _NodeClient:
 
     def _send_request(self, request: ChunkRequest | ResultRequest) -> tuple[Any, list[int]]:
         send_object(self._connection, request)
-        return receive_object(self._connection)
+        with self._shares.set_cost(_MIN_COST_SECONDS):  # The node may have to fetch the reply.
+            return receive_object(self._connection)
 
 
 def _serve_forks(
@@ -112,28 +137,26 @@ def _serve_job(connection: socket.socket, core_count: int) -> None:
     gc.disable()  # Building a graph creates many objects, and no garbage.
     catalog = InputCatalog(JobDocument.decode_stored(receive_object(connection)[0]))
     graph = add_speculative_tasks(build_task_graph(catalog.plan))
-    running_flags = mmap.mmap(-1, core_count + 1)  # One byte per task process.
-    _serve_forks(connection, partial(_serve_tasks, catalog, graph, core_count, running_flags))
+    _serve_forks(connection, partial(_serve_tasks, catalog, graph, core_count, _CoreShares(core_count + 1)))
 
 
 def _serve_tasks(
     catalog: InputCatalog,
     graph: TaskGraph,
     core_count: int,
-    running_flags: mmap.mmap,
+    shares: _CoreShares,
     connection: socket.socket,
     process_index: int,
 ) -> None:
     gc.enable()
     threading.Thread(target=_exit_on_disconnection, args=(connection,), daemon=True).start()
-    pool = TaskPool(core_count, count_running_tasks=lambda: running_flags[:].count(1))
-    node = _NodeClient(connection)
+    shares.index = process_index
+    pool, node = TaskPool(core_count, get_core_fraction=shares.get_fraction), _NodeClient(connection, shares)
     send_object(connection, None)
     while True:
         task = graph.tasks[receive_object(connection)[0]]
-        running_flags[process_index] = 1
-        outcome = _run_task(pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result))
-        running_flags[process_index] = 0
+        with shares.set_cost(max(task.cost_seconds, _MIN_COST_SECONDS)):
+            outcome = _run_task(pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result))
         send_object(connection, outcome)
         node.close_maps()
         del outcome
