@@ -19,7 +19,10 @@ def compute_changes(update, base=BASE):
 def assert_mean_step(mean_step, changes, weights=None):
     for name in changes[0]:
         expected = np.average([change[name] for change in changes], axis=0, weights=weights)
-        np.testing.assert_allclose(mean_step.read_change(name), expected, atol=np.abs(expected).max() / 250)
+        step = mean_step.read_change(name)
+        assert (step is not None) == expected.any()
+        if step is not None:
+            np.testing.assert_allclose(step, expected, atol=np.abs(expected).max() / 250)
 
 
 @pytest.mark.parametrize("shape", [(), (7,), (5, 9), (4, 3, 2, 2)])

@@ -80,7 +80,9 @@ def create_plan(
         reference_inputs=request.reference_inputs,
         base_version=request.base.version if request.base else 0,
         base_class_counts={
-            index: item.class_count if isinstance(item, ModelSpec) else len(item[name])
+            index: item.class_count
+            if isinstance(item, ModelSpec)
+            else item[name].shape[spec.class_tensor_names.get_axis(name)]
             for index, item in base_catalogs.items()
             for name in spec.class_tensor_names[:1]
         },

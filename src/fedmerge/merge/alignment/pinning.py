@@ -25,6 +25,7 @@ from fedmerge.merge.kernels.matching import flatten_tensor, sum_squared_differen
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 
+HELD_ROWS_KEY = "held_rows"
 _PREFIX_LENGTH = 1024  # Trained tensors differ within their first elements, so the rest is never compared.
 
 
@@ -46,11 +47,23 @@ def get_own_base_index(plan: MergePlan, input_index: int) -> int:
     return BASE_INDEX if base_index is None else base_index
 
 
+def get_partial_tensor(plan: MergePlan) -> str | None:
+    """Return the name of the classifier's weight, if an input may lack some of the rows that the base has.
+
+    Alignment reads those rows as 0. They add the same cost to every assignment, so tests ignore them.
+    """
+    if not plan.has_base or plan.spec.class_names is None:
+        return None
+    weight = plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]]
+    return None if any(weight.axes[:1]) else weight.name
+
+
 def inspect_tensors(plan: MergePlan, tensors: Iterable[TensorSpec], context: TaskContext) -> Arrays:
     """Return ``classes/<group>``, ``trained/<group>``, and ``distances/<group>`` (inputs, units).
 
     Units of different classes must not be exchanged. A group is trained if a parameter of it is not frozen.
     The distances are the part that ``tensors`` contribute to each unit's squared distance from the anchor.
+    Of ``get_partial_tensor``, they cover only the rows that ``HELD_ROWS_KEY`` (inputs, rows) marks.
     """
     result: Arrays = {}
     for tensor in tensors:
@@ -115,16 +128,20 @@ def _add_distances(plan: MergePlan, tensor: TensorSpec, context: TaskContext, re
             f"distances/{segment.group}", np.zeros((len(plan.inputs), size), np.float32)
         )
         targets.append((min(axis, 1), units, distances))
-    anchor_blocks = [
-        (rows, flatten_tensor(context.read_tensor(get_anchor_index(plan), key, rows)))
-        for rows in list_streaming_blocks(row_count, column_count)
-    ]
+    blocks = list_streaming_blocks(row_count, column_count)
+    anchors = [context.read_tensor(get_anchor_index(plan), key, rows) for rows in blocks]
+    if is_partial := tensor.name == get_partial_tensor(plan):
+        result[HELD_ROWS_KEY] = np.ones((len(plan.inputs), row_count), np.bool_)
 
     def add_input_distances(index: int) -> None:
         sums = np.zeros(row_count, np.float32), np.zeros(column_count, np.float32)
-        for rows, anchor in anchor_blocks:
-            weights = flatten_tensor(context.read_tensor(index, key, rows))
-            sum_squared_differences(weights, anchor, sums[0][rows], sums[1])
+        for rows, anchor in zip(blocks, anchors, strict=True):
+            weights = context.read_tensor(index, key, rows)
+            if is_partial and not (is_held := weights.reshape(len(weights), -1).any(axis=1)).all():
+                result[HELD_ROWS_KEY][index, rows] = is_held
+                weights, anchor = weights[is_held], anchor[is_held]
+            row_sums = sums[0][rows][: len(weights)]
+            sum_squared_differences(flatten_tensor(weights), flatten_tensor(anchor), row_sums, sums[1])
         for side, units, distances in targets:
             distances[index] += np.bincount(units, sums[side])[: distances.shape[1]]  # Adds in index order.
 

@@ -22,11 +22,13 @@ from fedmerge.merge.alignment import tasks as functions
 from fedmerge.merge.alignment.attachments import Step, list_steps
 from fedmerge.merge.alignment.class_sample import ClassSample
 from fedmerge.merge.alignment.parameters import AlignmentParameters
-from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index, inspect_tensors
+from fedmerge.merge.alignment.pinning import get_anchor_index, get_own_base_index
 from fedmerge.merge.alignment.separation import (
     find_movable_inputs,
     find_uncertain_units,
     gather_uncertain_units,
+    inspect_layer,
+    list_separation_steps,
     measure_separations,
 )
 from fedmerge.merge.alignment.tasks import (
@@ -165,7 +167,7 @@ class _Schedule:
             key, groups = f"align/inspect-{index}", get_tensor_groups(tensors)
             task = Task(
                 key,
-                partial(inspect_tensors, plan, tensors),
+                partial(inspect_layer, plan, tensors, steps),
                 _list_weight_reads(inputs, tensors),
                 cost_seconds=len(inputs) * _estimate_streaming_seconds(tensors),
             )
@@ -187,10 +189,20 @@ class _Schedule:
             memory_bytes=estimate_matching_bytes(step.size),
         )
         if step.cost_seconds > _TASK_SECONDS:  # The anchor's part need not wait for the inspections.
-            key, function = f"align/separations/{step.group}", partial(measure_separations, plan, step)
-            self.tasks.append(replace(uncertain, key=key, function=function, dependencies=()))
-            function = partial(find_uncertain_units, plan, step, inspection_keys, key)
-            self.tasks.append(Task(uncertain.key, function, dependencies=(*inspection_keys, key)))
+            parts = [
+                replace(
+                    uncertain,
+                    key=f"align/separations/{step.group}/{index}",
+                    function=partial(measure_separations, plan, part),
+                    reads=_list_weight_reads(inputs[:1], (item.tensor for item in part.attachments)),
+                    dependencies=(),
+                    cost_seconds=part.cost_seconds,
+                )
+                for index, part in enumerate(list_separation_steps(plan, step, may_split=True))
+            ]
+            keys = [part.key for part in parts]
+            function = partial(find_uncertain_units, plan, step, inspection_keys, keys)
+            self.tasks += [*parts, Task(uncertain.key, function, dependencies=(*inspection_keys, *keys))]
         else:
             self.tasks.append(uncertain)
         indices_by_layer: dict[str, list[int]] = {}

@@ -9,24 +9,31 @@ pass.
 
     inspect/<layer>  ->  uncertain/<group>  ->  gather/<group>/<layer>  ->  movable/<group>
 
-A group's layers lie on different nodes, so the uncertain units are gathered where their layer is stored.
+A group's layers lie on different nodes, so the uncertain units are gathered where their layer is stored. The
+squared separations in disjoint parts of the features add up to a lower bound of s_u², which also serves. So a
+group of many layers measures them by layer, and a classifier on the rows that each input holds.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.alignment.attachments import Step
+from fedmerge.merge.alignment.attachments import Attachment, Step
 from fedmerge.merge.alignment.matching import InputReader, compute_margins
 from fedmerge.merge.alignment.pinning import (
+    HELD_ROWS_KEY,
     are_units_distinct,
     find_reordered_inputs,
     find_restrictions,
     get_anchor_index,
     get_classes_key,
     get_movable_key,
+    get_partial_tensor,
+    inspect_tensors,
 )
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.kernels.matching import flatten_tensor, gather_units
@@ -41,20 +48,72 @@ MAX_GATHERED_BYTES = 256 * 2**20
 """Per group. ``find_movable_inputs`` reads the uncertain units of the remaining inputs itself."""
 
 
+MAX_JOINT_LAYER_COUNT = 8
+"""One task measures the separations of so many layers, which it may have to fetch."""
+
+
+def list_separation_steps(plan: MergePlan, step: Step, may_split: bool) -> list[Step]:
+    """Return the parts of ``step`` for ``measure_separations``. ``inspect_layer`` has the classifier."""
+    attachments = [item for item in step.attachments if item.tensor.name != get_partial_tensor(plan)]
+    layers: dict[str, list[Attachment]] = {}
+    for attachment in attachments:
+        layers.setdefault(attachment.layer.name, []).append(attachment)
+    parts = [replace(step, attachments=tuple(items)) for items in layers.values()]
+    parts = [part for part in parts if part.feature_count >= MIN_FEATURE_COUNT]  # Others separate hardly any.
+    if may_split and len(parts) > MAX_JOINT_LAYER_COUNT:
+        return parts
+    return [replace(step, attachments=tuple(attachments))] if attachments else []
+
+
+def _get_separations_key(step: Step) -> str:
+    return f"separations/{step.group}"
+
+
 def measure_separations(plan: MergePlan, step: Step, context: TaskContext) -> Arrays:
     anchor = InputReader(context, plan, get_anchor_index(plan))
-    return {"squared_separations": compute_margins(step, anchor, np.arange(step.size), None)}
+    return {_get_separations_key(step): compute_margins(step, anchor, np.arange(step.size), None)}
+
+
+def inspect_layer(
+    plan: MergePlan, tensors: Sequence[TensorSpec], steps: Sequence[Step], context: TaskContext
+) -> Arrays:
+    """Return the result of ``inspect_tensors``, with the classifier's separations (inputs, units).
+
+    ``partial/<group>`` (inputs,) marks the inputs that lack some of its rows.
+    """
+    result = inspect_tensors(plan, tensors, context)
+    if (held_rows := result.pop(HELD_ROWS_KEY, None)) is None:
+        return result
+    anchor, name = InputReader(context, plan, get_anchor_index(plan)), get_partial_tensor(plan)
+    masks = {mask.tobytes(): mask for mask in held_rows}
+
+    def measure_rows(step: Step, mask: Array) -> Array:
+        if not (rows := np.flatnonzero(mask)).size:
+            return np.zeros(step.size, np.float32)
+        attachments = tuple(replace(item, indices=(rows, *item.indices[1:])) for item in step.attachments)
+        return compute_margins(replace(step, attachments=attachments), anchor, np.arange(step.size), None)
+
+    for step in steps:
+        if attachments := tuple(item for item in step.attachments if item.tensor.name == name):
+            part = replace(step, attachments=attachments)
+            separations = {key: measure_rows(part, mask) for key, mask in masks.items()}
+            result[_get_separations_key(step)] = np.array([separations[mask.tobytes()] for mask in held_rows])
+            result[f"partial/{step.group}"] = np.asarray(~held_rows.all(axis=1))
+    return result
 
 
 def find_uncertain_units(
     plan: MergePlan,
     step: Step,
     inspection_keys: Sequence[str],
-    separation_key: str | None,
+    separation_keys: Sequence[str] | None,
     context: TaskContext,
 ) -> Arrays:
     """Return bool ``is_movable`` (inputs,), ``units/<input>`` for the other inputs with uncertain units, and
-    the group's restrictions. Return nothing if no input can need matching."""
+    the group's restrictions. Return nothing if no input can need matching.
+
+    Without ``separation_keys``, it measures the separations itself.
+    """
     inspections = [context.get_result(key) for key in inspection_keys]
     restrictions = find_restrictions(step, inspections)
     if restrictions is None:
@@ -65,13 +124,18 @@ def find_uncertain_units(
         return {"is_movable": is_reordered, **restrictions}
     if step.feature_count < MIN_FEATURE_COUNT:
         return {"is_movable": np.ones(len(plan.inputs), np.bool_), **restrictions}
-    distances = np.asarray(sum(inspection.get(f"distances/{step.group}", 0) for inspection in inspections))
-    separations = (
-        context.get_result(separation_key) if separation_key else measure_separations(plan, step, context)
+    if separation_keys is None:
+        parts = list_separation_steps(plan, step, may_split=False)
+        inspections += [measure_separations(plan, part, context) for part in parts]
+    inspections += map(context.get_result, separation_keys or ())
+    distances, separations, is_partial = (
+        np.asarray(sum(inspection.get(f"{name}/{step.group}", 0) for inspection in inspections))
+        for name in ("distances", "separations", "partial")
     )
-    is_uncertain = 4 * distances >= separations["squared_separations"]
+    is_uncertain = 4 * distances >= separations
     counts = is_uncertain.sum(axis=1)
-    is_movable = (counts > MAX_UNCERTAIN_FRACTION * step.size) | is_reordered
+    # The comparison of uncertain units would count the rows that an input lacks.
+    is_movable = (counts > np.where(is_partial, 0, MAX_UNCERTAIN_FRACTION * step.size)) | is_reordered
     units = {
         f"units/{index}": np.flatnonzero(is_uncertain[index]).astype(np.int32)
         for index in np.flatnonzero((counts > 0) & ~is_movable)
