@@ -95,6 +95,7 @@ for round_number in (1, 2, 3):
         )
         print(
             f"round {round_number} {name}: accuracy {100 * is_correct.mean():.2f}, of the absent quarter "
-            f"{100 * is_correct[is_absent[labels]].mean():.2f}, confidence {100 * confidence:.2f}, {seconds:.1f} core-seconds",
+            f"{100 * is_correct[is_absent[labels]].mean():.2f}, confidence {100 * confidence:.2f}, "
+            f"{seconds:.1f} core-seconds",
             flush=True,
         )
