@@ -43,26 +43,31 @@ class Workload:
     def create_update(
         self, profile: MemberProfile, round_number: int, client: BaseClient | None = None
     ) -> Update:
-        """Every round has new data, with the statistics of the first round. ``client`` downloads its base."""
-        with threadpool_limits(1):
-            arrays = self._create_arrays(profile.index, round_number)
-        update = Update(arrays, profile.sample_count, round_number - 1)
-        if client and self.quantizes_changes and (self.start == "shared" or round_number > 1):
+        """Every round has new data. ``client`` downloads the base, which is else the initial model."""
+        base = base_arrays = None
+        if client and (self.start == "shared" or round_number > 1):
             base = client.get_version(round_number - 1)
             base_arrays = ModelArrays.load(client.download_model(base))
+        with threadpool_limits(1):
+            arrays = self._create_arrays(profile.index, round_number, base_arrays)
+        update = Update(arrays, profile.sample_count, round_number - 1)
+        if base and base_arrays and self.quantizes_changes:
             return update.encode_changes(self.spec, base_arrays, base.model_digest)
         return update
 
-    def _create_arrays(self, member_index: int, round_number: int) -> dict[str, Array]:
+    def _create_arrays(
+        self, member_index: int, round_number: int, base_arrays: ModelArrays | None
+    ) -> dict[str, Array]:
         stream_index = (round_number - 1) * MAX_MEMBER_COUNT + member_index
+        base_model = dict(base_arrays or create_base_model(self.spec, self.seed))
         if self.catalog is None:
             return create_member_update(
-                self.spec, stream_index, self.importance, self.start, self.seed
+                self.spec, stream_index, self.importance, self.start, self.seed, base_model=base_model
             ).arrays
         stocked_rows = self.catalog.select_stocked_rows(member_index, round_number, self.seed)
         class_count = self.catalog.get_active_rows(round_number).stop
         rows = stocked_rows if self.catalog.has_own_rows else np.arange(class_count)
-        spec, base_model = self.spec.resize_classifier(len(rows)), create_base_model(self.spec, self.seed)
+        spec = self.spec.resize_classifier(len(rows))
         for name in spec.class_tensor_names:
             base_model[name] = base_model[name].take(
                 rows, spec.class_tensor_names.get_axis(name), mode="wrap"

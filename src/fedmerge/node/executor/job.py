@@ -17,6 +17,8 @@ from fedmerge.merge.request import create_plan, get_models_by_index
 from fedmerge.node.capacity import compute_rank_factor
 from fedmerge.storage.records import StoredObject
 
+_MIN_SHARING_ALGORITHM_VERSION = 4  # A node without this algorithm ignores ``shared_indices``.
+
 
 @dataclass(frozen=True)
 class JobInput:
@@ -51,8 +53,11 @@ class InputDocument(Schema):
 
 
 class EntryTable(Schema):
+    """The table has ``entries``, and those of the job's first table at ``shared_indices``."""
+
     spec_digest: str
     entries: tuple[TensorEntry, ...]
+    shared_indices: tuple[int, ...] = ()
 
 
 class JobDocument(Schema):
@@ -81,16 +86,27 @@ class JobDocument(Schema):
             )
             for requested, item in zip(job.request.inputs, job.inputs, strict=True)
         )
+        tables = [EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices]
+        if job.request.algorithm_version >= _MIN_SHARING_ALGORITHM_VERSION:
+            tables[1:] = [_share_entries(table, tables[0]) for table in tables[1:]]
         return cls(
             request=job.request,
             specs=job.specs,
-            tables=tuple(
-                EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices
-            ),
+            tables=tuple(tables),
             inputs=inputs,
             models=job.models,
             model_offsets=model_offsets,
         )
+
+
+def _share_entries(table: EntryTable, first_table: EntryTable) -> EntryTable:
+    """Members stock different classes, so their tables differ in a few of several hundred entries."""
+    indices = {id(entry): index for index, entry in enumerate(first_table.entries)}
+    return EntryTable(
+        spec_digest=table.spec_digest,
+        entries=tuple(entry for entry in table.entries if id(entry) not in indices),
+        shared_indices=tuple(indices[id(entry)] for entry in table.entries if id(entry) in indices),
+    )
 
 
 class ChunkReference(NamedTuple):
@@ -118,7 +134,14 @@ class InputCatalog:
 
     def __init__(self, job: JobDocument) -> None:
         request = job.request
-        tables = [_locate_update_tensors(job.specs[table.spec_digest], table.entries) for table in job.tables]
+        entry_lists = [
+            (*table.entries, *(job.tables[0].entries[index] for index in table.shared_indices))
+            for table in job.tables
+        ]
+        tables = [
+            _locate_update_tensors(job.specs[table.spec_digest], entries)
+            for table, entries in zip(job.tables, entry_lists, strict=True)
+        ]
         shared_keys: dict[frozenset[str], frozenset[str]] = {}  # An identical set compares in constant time.
         keys = [shared_keys.setdefault(item, item) for item in map(frozenset, tables)]
         summaries = [
@@ -130,7 +153,7 @@ class InputCatalog:
         base_specs = {index: job.specs[m.spec_digest] for index, m in get_models_by_index(request).items()}
         self.plan, order = create_plan(request, job.specs[request.spec_digest], summaries, base_specs)
         inputs = [job.inputs[position] for position in order]
-        rank_factors = [compute_rank_factor(table.entries) for table in job.tables]
+        rank_factors = list(map(compute_rank_factor, entry_lists))
         self.rank_factor = fmean([rank_factors[item.table_index] for item in inputs] or [1.0])
         self.objects = {index: item.stored_object for index, item in enumerate(inputs)}
         self.pending_indices = frozenset(index for index, item in enumerate(inputs) if item.is_pending)

@@ -1,6 +1,7 @@
 """One job on one worker: its graph, its task processes and its results."""
 
 import asyncio
+import gc
 import logging
 import threading
 import time
@@ -62,8 +63,12 @@ class WorkerResources:
 
 
 def _build_graph(document: str) -> tuple[InputCatalog, TaskGraph]:
-    catalog = InputCatalog(JobDocument.decode_stored(document))
-    return catalog, add_speculative_tasks(build_task_graph(catalog.plan))
+    gc.disable()  # Building a graph creates many objects, and no garbage.
+    try:
+        catalog = InputCatalog(JobDocument.decode_stored(document))
+        return catalog, add_speculative_tasks(build_task_graph(catalog.plan))
+    finally:
+        gc.enable()
 
 
 class WorkerRun:
