@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import urllib3
 
-from fedmerge import AuthenticationError, Client, FedmergeError, ModelSpec, create_mlp_spec
+from fedmerge import AuthenticationError, Client, FedmergeError, create_mlp_spec
 from fedmerge.client import verify_evidence
 from fedmerge.client.connection import create_tls_context
 from fedmerge.formats.credentials import Credentials
@@ -24,13 +24,7 @@ from tests.support.operators import add_operator
 from tests.support.reverse_proxy import ProxiedCluster
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
-_MLP_SPEC = create_mlp_spec([1024, 64] * 24)
-# Many chunks, and no permutation groups: aligning random updates would take 85% of the merge.
-LARGE_SPEC = ModelSpec(
-    tensors=tuple(tensor.model_copy(update={"axes": ()}) for tensor in _MLP_SPEC.tensors),
-    layers=_MLP_SPEC.layers,
-    classifier=_MLP_SPEC.classifier,
-)
+LARGE_SPEC = create_mlp_spec([1024, 64] * 24)  # Many chunks, and a cheap alignment.
 each_program = pytest.mark.parametrize("program", ["haproxy", "nginx"])
 each_mode = pytest.mark.parametrize("terminates_tls", [False, True], ids=["passthrough", "termination"])
 
