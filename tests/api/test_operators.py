@@ -96,7 +96,7 @@ def test_expired_operator_is_refused_and_logged_until_an_admin_adds_it_again(sta
     wait_until(lambda: list_logged_events() == ["authentication_failed", "authorization_failed"], "the log")
 
 
-def test_no_operator_is_added_while_a_node_has_an_earlier_release(start_cluster, tmp_path):
+def test_no_operator_and_no_archive_is_added_while_a_node_has_an_earlier_release(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.kill("node-3")
 
@@ -108,6 +108,8 @@ def test_no_operator_is_added_while_a_node_has_an_earlier_release(start_cluster,
     asyncio.run(downgrade_record())
     command = ("operator", "add", "ana", "--role", "viewer", "--output-dir", tmp_path, "--config")
     assert_command_fails("upgrade_incomplete", "node-3", *command, cluster.operator_config_path)
+    archive_command = ("cluster", "archive", "configure", (tmp_path / "archive").as_uri(), "--config")
+    assert_command_fails("upgrade_incomplete", "node-3", *archive_command, cluster.operator_config_path)
     cluster.restart("node-3")
     assert run_json_command(*command, cluster.operator_config_path)["operator"] == "ana"
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import sys
 
 import pytest
 
@@ -13,6 +14,34 @@ from tests.stored_data.test_stored_data import resume_archive, update_stored_url
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY
 from tests.support.restores import delete_metadata, restore_backup, run_cluster_command
 from tests.support.training import TrainedFederation
+from tests.support.waiting import wait_until
+
+EARLIER_PROGRAM = """
+import sys
+from functools import partialmethod
+from fedmerge import cli
+from fedmerge.membership.view import Heartbeat
+from fedmerge.node import context
+context.NEWEST_ALGORITHM_VERSION = 2
+Heartbeat.model_dump_json = partialmethod(Heartbeat.model_dump_json, exclude={"wall_time"})
+cli.main(sys.argv[1:])
+"""
+
+
+def test_node_serves_only_once_no_node_of_commit_e9feae8_runs(start_cluster):
+    cluster = start_cluster(node_count=2)
+    earlier, upgraded = cluster.nodes.values()
+    command = earlier.command
+    earlier.command = [sys.executable, "-c", EARLIER_PROGRAM, *command[command.index("node") :]]
+    cluster.restart("node-1")
+    cluster.kill("node-2")
+    upgraded.start()
+    wait_until(lambda: "before 0314fa8 runs on node-1" in upgraded.log_path.read_text(), "the log line")
+    earlier.command = command
+    cluster.restart("node-1")
+    assert {
+        node.state for node in OperatorClient(cluster.operator_config_path).get_cluster_status().nodes
+    } == {"active"}
 
 
 def test_restored_backup_of_release_0_1_0_approves_no_version(tmp_path):

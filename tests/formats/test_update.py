@@ -13,7 +13,6 @@ from fedmerge.formats.digest import BLOCK_BYTES, compute_chunk_digest
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
 from fedmerge.formats.tensor_file import MAX_UPDATE_HEADER_BYTES, read_tensor_file, write_model_file
-from fedmerge.formats.values import validate_values
 
 SPEC = create_mlp_spec([3, 5, 2])
 METADATA = {"format_version": "1", "sample_count": "10", "base_version": "0"}
@@ -167,11 +166,6 @@ def test_corrupted_header_raises_only_documented_errors(tmp_path):
         except FedmergeError:
             refused_count += 1
     assert refused_count > 400
-
-
-def test_square_sum_of_exploded_weights_is_finite():
-    square_sum = validate_values(SPEC, "weight/layers.0.bias", np.full(5, 1e30, np.float32))
-    assert square_sum == pytest.approx(5e60, rel=1e-5)
 
 
 @pytest.mark.parametrize("widths", [[3, 5, 2], [7, 1101, 1101, 3], [2100, 2100, 11]])

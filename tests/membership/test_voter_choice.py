@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from fedmerge.membership.features import is_upgraded
+from fedmerge.membership.features import get_feature_version, is_upgraded
 from fedmerge.membership.records import NodeRecord, NodeState
 from fedmerge.membership.voters import plan_voter_change
 
@@ -72,6 +72,12 @@ def test_spare_replaces_a_draining_voter():
 def test_working_voters_stay(node_count, voter_count):
     nodes = create_nodes([None] * node_count, voter_count)
     assert apply_changes(nodes) == nodes
+
+
+def test_node_that_returned_to_commit_0314fa8_lowers_the_feature_version():
+    nodes = [node.model_copy(update={"feature_version": 1}) for node in create_nodes("ab", 1)]
+    assert get_feature_version(nodes) == 1
+    assert get_feature_version([nodes[0], nodes[1].model_copy(update={"algorithm_version": 3})]) == 0
 
 
 def test_only_a_started_member_holds_back_the_feature_version():

@@ -5,6 +5,7 @@ import asyncio
 from fedmerge import create_mlp_spec
 from fedmerge.client import OperatorClient
 from fedmerge.metadata.store import Delete, Put
+from fedmerge.node.migrations import PROGRESS_KEY
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.specs import get_spec_record_key
 from tests.end_to_end.test_catalog import assert_replays, get_options, run_round
@@ -86,6 +87,7 @@ def test_whole_specs_of_an_earlier_release_are_reduced(start_cluster, tmp_path):
 
     async def store_whole_specs():
         async with cluster.nodes["node-1"].config.create_store() as store:
+            await store.commit([], [Delete(PROGRESS_KEY.path)])
             for spec in specs:
                 key, record_key = (
                     keys.get_spec_key(spec.digest),

@@ -15,7 +15,7 @@ from fedmerge.storage.replica_file import Replica, describe_chunk
 def create_replica(size, index=0):
     payload = memoryview(random.Random(size).randbytes(size))
     chunk = describe_chunk(payload, (size // 3, size - size // 3))
-    return Replica(ChunkHeader(object_id="upload", index=index, chunk=chunk, sums_of_squares=(1, 2)), payload)
+    return Replica(ChunkHeader(object_id="upload", index=index, chunk=chunk), payload)
 
 
 @pytest.mark.parametrize("size", [0, 1, 5000, 3 * 2**20 + 1])

@@ -1,6 +1,5 @@
 """Validation of tensor values. It is element-wise, so it applies to a whole tensor or to one block."""
 
-import sys
 from collections.abc import Mapping
 
 import numpy as np
@@ -11,7 +10,6 @@ from fedmerge.formats.entries import FLOAT_DTYPES
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import describe_array
 from fedmerge.formats.update_schema import (
-    CLASS_MEANS_KEY,
     CLASS_STATISTIC_KEYS,
     FEATURE_MAP_KEYS,
     MAX_SCALE,
@@ -27,13 +25,10 @@ _BFLOAT16_INFINITY_BITS = 0x7F80
 _MAX_SCALE_BITS = int(np.float32(MAX_SCALE).view(np.uint32)) >> 16
 
 
-def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
+def validate_values(spec: ModelSpec, key: str, array: Array) -> None:
     """Raise ``InvalidInputError`` for a non-finite value, or a negative variance, count or Fisher.
 
     A buffer other than a running statistic may hold infinity, as an attention mask does.
-
-    Return the sum of squares of a floating-point parameter, running statistic or the class means, and 0 for
-    any other tensor. It goes into the chunk header, and its rounding depends on the CPU.
     """
     dtype = DTYPE_NAMES[array.dtype]
     if key == CLASS_STATISTIC_KEYS.classes:
@@ -49,7 +44,7 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
             "invalid_file", f"Tensor {key!r} must hold each index from 0 to {array.size - 1} once."
         )
     if dtype not in FLOAT_DTYPES:
-        return 0.0
+        return
     if key.startswith(SCALES_PREFIX) and array.view(np.uint16).max(initial=0) > _MAX_SCALE_BITS:
         raise InvalidInputError("invalid_file", f"Tensor {key!r} must hold scales from 0 to {MAX_SCALE:g}.")
     is_weight = key.startswith(WEIGHT_PREFIX)
@@ -57,8 +52,7 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
     is_nonnegative = role == "running_var" if is_weight else is_nonnegative_statistic(key)
     flat = array.reshape(-1)
     if dtype == "BF16" and not is_weight and flat.view(np.uint16).max(initial=0) < _BFLOAT16_INFINITY_BITS:
-        return 0.0  # Every bit pattern below that of infinity is finite and not negative.
-    square_sum = 0.0
+        return  # Every bit pattern below that of infinity is finite and not negative.
     for start in range(0, flat.size, _SLICE_LENGTH):
         values: Array = flat[start : start + _SLICE_LENGTH].astype(
             np.float64 if dtype == "F64" else np.float32, copy=False
@@ -70,11 +64,6 @@ def validate_values(spec: ModelSpec, key: str, array: Array) -> float:
             raise InvalidInputError("non_finite_value", f"Tensor {key!r} holds NaN or infinity.")
         if is_nonnegative and minimum < 0:
             raise InvalidInputError("negative_value", f"Tensor {key!r} holds the negative value {minimum:g}.")
-        if is_weight or key == CLASS_MEANS_KEY:
-            if max(maximum, -minimum) > 1e15:  # The sum of a slice's squares could overflow float32.
-                values = values.astype(np.float64)
-            square_sum += float(np.einsum("i,i", values, values))
-    return min(square_sum, sys.float_info.max)
 
 
 def validate_model(spec: ModelSpec, tensors: Mapping[str, Array]) -> None:

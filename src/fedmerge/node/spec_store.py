@@ -42,7 +42,6 @@ class SpecStore:
         self._cache = SizeBoundedCache[tuple[str, str], ModelSpec](
             _CACHE_BYTES, _CACHE_LIFETIME_SECONDS, _estimate_cache_bytes
         )
-        self._converted_names: set[str] = set()
 
     async def get_spec(self, name: str, digest: str) -> ModelSpec:
         async def load_spec() -> tuple[ModelSpec, bool]:
@@ -75,17 +74,13 @@ class SpecStore:
             await _reduce_spec(transaction, name, previous, spec)
 
     async def reduce_earlier_specs(self) -> None:
-        """Convert the specs that earlier releases stored whole, once per federation and process."""
-        if not is_upgraded(self._membership.list_nodes()):
-            self._converted_names.clear()
-            return
-        for name in set(await self._repository.list_federation_names()) - self._converted_names:
+        """Convert the specs that earlier releases stored whole."""
+        for name in await self._repository.list_federation_names():
             prefix = FederationKeys(name).get_spec_key("").path
             for first_digit in "0123456789abcdef":  # All of them together can take gigabytes.
                 for entry in (await self._repository.store.list_prefix(prefix + first_digit)).entries:
                     convert = partial(self._convert_spec, name=name, digest=entry.key.removeprefix(prefix))
                     await self._repository.run_transaction(convert)
-            self._converted_names.add(name)
 
     async def _convert_spec(self, transaction: Transaction, name: str, digest: str) -> None:
         federation = await transaction.find_federation(name)

@@ -4,7 +4,7 @@ import operator
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
-from pydantic import Field, NonNegativeInt, StringConstraints
+from pydantic import ConfigDict, Field, NonNegativeInt, StringConstraints
 
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.schema import Digest, Schema, StoredRecord
@@ -83,15 +83,13 @@ class StoredObject(StoredRecord):
 
 
 class ChunkHeader(Schema):
-    """What a replica stores beside its bytes. ``sums_of_squares`` has one entry per block of an update.
+    """What a replica stores beside its bytes."""
 
-    During a rolling upgrade, a node that implements only algorithm 2 needs those sums to commit an upload.
-    """
+    model_config = ConfigDict(extra="ignore")  # The replicas of earlier releases have ``sums_of_squares``.
 
     object_id: ObjectId
     index: NonNegativeInt
     chunk: ChunkDescriptor
-    sums_of_squares: tuple[Annotated[float, Field(ge=0)], ...] = ()
 
 
 class StoredFile(NamedTuple):

@@ -69,16 +69,10 @@ class UploadPlan:
                     f"Block {block.block_index} of tensor {block.key!r} in chunk {index} has the SHA-256 "
                     f"{digest}, expected {expected_digest}.",
                 )
-        sums_of_squares = []
         for block, data in blocks:
             values = np.frombuffer(data, NUMPY_DTYPES[self.descriptor.tensors_by_key[block.key].dtype])
-            sums_of_squares.append(validate_values(self.spec, block.key, values))
-        header = ChunkHeader(
-            object_id=self.object_id,
-            index=index,
-            chunk=self.chunks[index],
-            sums_of_squares=tuple(sums_of_squares),
-        )
+            validate_values(self.spec, block.key, values)
+        header = ChunkHeader(object_id=self.object_id, index=index, chunk=self.chunks[index])
         return Replica(header, payload, checksums)
 
 

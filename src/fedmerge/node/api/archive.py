@@ -7,6 +7,7 @@ from fedmerge.archive import records, segments
 from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, ChunkListing, Identity
 from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveRecord
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.membership.features import require_upgraded
 from fedmerge.metadata.snapshots import EPOCH_KEY
 from fedmerge.metadata.store import Guard
 from fedmerge.node.api.call import Call
@@ -28,6 +29,7 @@ _NO_CHUNKS = ChunkListing(frozenset())
 
 async def configure_archive(call: Call) -> None:
     settings, node = await call.read_document(ArchiveSettings), call.node
+    require_upgraded(node.membership.list_nodes(), "an archive")
     new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
     with closing(Archive(settings)) as archive:
         try:

@@ -16,6 +16,7 @@ from fedmerge.node.coordinator.election import Activities, ResignLease, is_parti
 from fedmerge.node.coordinator.merging import describe_error, merge_on_cluster
 from fedmerge.node.coordinator.rounds import RoundDriver
 from fedmerge.node.coordinator.stalls import resign_on_stall
+from fedmerge.node.migrations import run_migrations
 from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.node.voters import maintain_voters
 from fedmerge.rounds import replays
@@ -27,7 +28,7 @@ from fedmerge.storage.shared_tensors import read_model_offsets
 _DISCOVERY_INTERVAL_SECONDS = 0.2
 _CLEANUP_INTERVAL_SECONDS = 1.0
 _CLEANUP_CONCURRENCY = 16
-_SPEC_CONVERSION_INTERVAL_SECONDS = 5.0
+_MIGRATION_INTERVAL_SECONDS = 5.0
 _HISTORY_INTERVAL_SECONDS = 5.0
 _REPLAY_ATTEMPT_COUNT = 5
 _REPLAY_RETRY_SECONDS = 2.0
@@ -54,6 +55,9 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         await run_for_each(partial(cleanup.clean_up_federation, repository), names, _CLEANUP_CONCURRENCY)
         await cleanup.delete_expired_models(repository)
 
+    async def migrate_data() -> None:
+        await run_migrations(node)
+
     async def write_history_pages() -> None:
         await run_for_each(
             node.history.write_pages, await repository.list_federation_names(), _CLEANUP_CONCURRENCY
@@ -65,7 +69,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
     async with TaskSet() as drivers, TaskSet() as replay_tasks, asyncio.TaskGroup() as group:
         group.create_task(node.activity.repeat_poll(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
-        group.create_task(repeat_step(node.specs.reduce_earlier_specs, _SPEC_CONVERSION_INTERVAL_SECONDS))
+        group.create_task(repeat_step(migrate_data, _MIGRATION_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(write_history_pages, _HISTORY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
