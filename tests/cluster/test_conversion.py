@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from fedmerge import Client, NotFoundError, OperatorClient
+from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION
 from fedmerge.metadata.store import Delete, Put
 from fedmerge.rounds.keys import FederationKeys
 from tests.end_to_end.test_deletion import list_stored_ids
@@ -26,22 +27,6 @@ context.NEWEST_ALGORITHM_VERSION = 2
 Heartbeat.model_dump_json = partialmethod(Heartbeat.model_dump_json, exclude={"wall_time"})
 cli.main(sys.argv[1:])
 """
-
-
-def test_node_serves_only_once_no_node_of_commit_e9feae8_runs(start_cluster):
-    cluster = start_cluster(node_count=2)
-    earlier, upgraded = cluster.nodes.values()
-    command = earlier.command
-    earlier.command = [sys.executable, "-c", EARLIER_PROGRAM, *command[command.index("node") :]]
-    cluster.restart("node-1")
-    cluster.kill("node-2")
-    upgraded.start()
-    wait_until(lambda: "before 0314fa8 runs on node-1" in upgraded.log_path.read_text(), "the log line")
-    earlier.command = command
-    cluster.restart("node-1")
-    assert {
-        node.state for node in OperatorClient(cluster.operator_config_path).get_cluster_status().nodes
-    } == {"active"}
 
 
 def test_restored_backup_of_release_0_1_0_approves_no_version(tmp_path):
@@ -102,3 +87,29 @@ def test_holders_of_a_name_that_release_0_1_0_reused_are_separated(start_cluster
     assert operator.erase_member("member-03", confirm="member-03").unreplayable_versions == (1,)
     later_id = trained.receipts[3].upload_id
     assert list_stored_ids(cluster) & {earlier_id, later_id} == {later_id}
+
+
+@pytest.mark.parametrize("marker", [b"1", b"2"], ids=["b3f9f77", "e9feae8"])
+def test_upgraded_node_waits_for_older_nodes_and_a_conversion_resumes_after_a_crash(start_cluster, marker):
+    cluster = start_cluster(node_count=2)
+    earlier, upgraded = cluster.nodes.values()
+
+    async def exchange_marker(marker=None):
+        async with upgraded.config.create_store() as store:
+            if marker:
+                await store.commit([], [Put(FORMAT_MARKER_NAME, marker)])
+            return (await store.get(FORMAT_MARKER_NAME)).value
+
+    command = earlier.command
+    earlier.command = [sys.executable, "-c", EARLIER_PROGRAM, *command[command.index("node") :]]
+    cluster.restart("node-1")
+    cluster.kill("node-2")
+    asyncio.run(exchange_marker(marker))
+    upgraded.start()
+    wait_until(lambda: "before 0314fa8 runs on node-1" in upgraded.log_path.read_text(), "the log line")
+    assert asyncio.run(exchange_marker()) == marker
+    cluster.kill(*cluster.nodes)
+    earlier.command = command
+    asyncio.run(exchange_marker(b"1-to-2" if marker == b"1" else None))
+    cluster.restart(*cluster.nodes)
+    assert int(asyncio.run(exchange_marker())) == STORAGE_FORMAT_VERSION

@@ -22,7 +22,7 @@ from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, NODE_COUNT, creat
 from tests.support.cluster import FaultCluster
 from tests.support.commands import run_json_command
 from tests.support.restores import delete_metadata, run_cluster_command
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("storage-*.tar.xz"))
 SEALED_ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("sealed-*.tar.xz"))
@@ -187,28 +187,6 @@ def test_export_of_release_0_1_0_replays_without_a_merge_request(tmp_path):
         operator.get_spec().save(export.spec_path)  # That release indented the spec.
     export.request_path.unlink()
     assert run_json_command("replay", "--from-export", export.path)["matches"]
-
-
-def test_conversion_waits_for_older_nodes_and_resumes_after_a_crash(start_cluster):
-    cluster = start_cluster(node_count=3)
-    node = cluster.nodes["node-1"]
-
-    async def exchange_marker(marker=None):
-        async with node.config.create_store() as store:
-            if marker:
-                await store.commit([], [Put(FORMAT_MARKER_NAME, marker)])
-            return (await store.get(FORMAT_MARKER_NAME)).value
-
-    asyncio.run(exchange_marker(b"1"))  # The nodes that keep running now count as release 0.1.0.
-    cluster.start("node-1")
-    wait_until(
-        lambda: "still runs on node-2, node-3" in node.log_path.read_text(), "the upgraded node to wait"
-    )
-    assert asyncio.run(exchange_marker()) == b"1"
-    cluster.kill(*cluster.nodes)
-    asyncio.run(exchange_marker(b"1-to-2"))
-    cluster.restart(*cluster.nodes)
-    assert int(asyncio.run(exchange_marker())) == STORAGE_FORMAT_VERSION
 
 
 @pytest.mark.parametrize("source", ["data directory", "metadata store"])

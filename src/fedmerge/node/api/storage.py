@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable
 
 from fedmerge.errors import NotFoundError
+from fedmerge.membership.features import require_upgraded
 from fedmerge.membership.records import NODE_PREFIX, decode_records
 from fedmerge.membership.topology import (
     check_replica_count,
@@ -29,6 +30,7 @@ async def change_topology(call: Call) -> Topology:
         listing = await call.node.repository.store.list_prefix(NODE_PREFIX)
         transaction.include_operations([PrefixUnchanged(NODE_PREFIX, listing.revision)], [])
         members = {record.name: record for record in decode_records(listing) if record.is_member}
+        require_upgraded(members.values(), "zones or a replica count")
         _require_members(request.zones, members)
         zones = {name: record.zone for name, record in members.items()} | request.zones
         if request.zones:
