@@ -7,6 +7,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.classifier.boundaries import fit_boundaries
+from fedmerge.merge.classifier.damping import estimate_damping
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head, Whitening
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import ClassMeans, round_counts, sample_classes
@@ -78,8 +79,7 @@ def compute_decoding_matrix(whitening: Whitening, parameters: ClassifierParamete
     That version's covariance was damped twice: in its base's features, and in its own. Ignoring the second
     damping would shrink the directions of low variance in every round in which a class has no samples.
     """
-    root = whitening.root
-    damping = np.float32(parameters.covariance_damping * dot_all(root, root) / len(root))
+    root, damping = whitening.root, np.float32(estimate_damping(whitening, parameters))
     return np.asarray(root + damping * whitening.inverse_root).T
 
 

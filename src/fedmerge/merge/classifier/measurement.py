@@ -12,6 +12,7 @@ from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
 from fedmerge.merge.averaging.class_statistics import read_class_statistics
 from fedmerge.merge.averaging.factors import Factor
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier.damping import whiten_covariance
 from fedmerge.merge.classifier.gaussians import Whitening
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import InputStatistics, average_means, compute_covariance
@@ -88,7 +89,7 @@ def measure_move(
         root = multiply_matrices(base.whitening.root, matrix)
         center = multiply_matrices(base.center[None], matrix)[0] + offset
         covariance = multiply_by_transpose(root, covariance)
-        return root, center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
+        return root, center, *whiten_covariance(covariance, parameters)
 
     root, center, *roots = shared.get_arrays(fit_move)
     if inputs.plan.spec.class_count <= parameters.small_sample_size:

@@ -9,7 +9,11 @@ class ClassifierParameters:
     """One input's mean of a class counts as at most so many samples."""
     offset_ridge: float = 4.0
     scatter_weight: float = 4.0
+    pivot_damping: float = 0.1
+    """The covariance's damping, relative to its median Cholesky pivot."""
+    min_covariance_damping: float = 0.002
     covariance_damping: float = 0.03
+    """The limits of that damping, relative to the mean variance."""
     independent_damping: float = 0.005
     """Replaces ``covariance_damping`` for independent starts whose merged backbone was measured."""
 

@@ -12,6 +12,7 @@ from fedmerge.formats.update_schema import FEATURE_MAP_KEYS
 from fedmerge.merge.averaging.factors import Factor, take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.calibration import compute_sample_fraction
+from fedmerge.merge.classifier.damping import whiten_covariance
 from fedmerge.merge.classifier.gaussians import GaussianClasses, Whitening
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -68,7 +69,7 @@ def predict_move(
         deviations = _compute_center_deviations(inputs, weight, members, base.center)
         multiply_by_transpose(deviations, add_to=covariance)
         center = multiply_matrices(base.center[None], matrix)[0] + offset
-        return root, center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
+        return root, center, *whiten_covariance(covariance, parameters)
 
     root, center, *roots = shared.get_arrays(fit_move)
     move = FeatureMove(root, center, Whitening(*roots), shifts, is_measured=False)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
+from fedmerge.merge.classifier.damping import whiten_covariance
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, Whitening
 from fedmerge.merge.classifier.offsets import remove_member_offsets
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -40,7 +41,7 @@ def pool_whitened_means(
         mean_square = dot_all(pooled.means, pooled.means) / (class_count * len(covariance))
         covariance[np.diag_indices(len(covariance))] += np.float32(MIN_RELATIVE_VARIANCE * mean_square)
         center = (sum_rows(pooled.means) / class_count).astype(np.float32)
-        return center, *Whitening.from_covariance(covariance, parameters.covariance_damping)
+        return center, *whiten_covariance(covariance, parameters)
 
     center, *roots = shared.get_arrays(fit_coordinates)
     whitening = Whitening(*roots)
