@@ -5,10 +5,10 @@ from before the classes had names, holds a prefix of it. Tasks read every such t
 of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
-from itertools import repeat
+from itertools import product, repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +27,7 @@ from fedmerge.formats.update_schema import (
     WEIGHT_PREFIX,
     get_kronecker_keys,
 )
+from fedmerge.merge.classifier.blocks import has_large_catalog
 from fedmerge.merge.graph import (
     BASE_INDEX,
     Arrays,
@@ -40,13 +41,14 @@ from fedmerge.merge.graph import (
 )
 from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.mean_rows import MeanRows
-from fedmerge.merge.reads import get_read_keys
+from fedmerge.merge.reads import ReadBlocks, get_read_keys, list_blocks
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
 ABSENT_ROW_WEIGHT = 2.0**-60
 """It vanishes in rounding beside any held row, and keeps the mean of a row that no input holds defined."""
 
 _ROWS_KEY = "catalog/rows"  # Not stored: for each class, the input's row, or -1.
+_DECODING_KEY = "catalog/decode"
 
 
 def is_class_tensor(plan: MergePlan, name: str | None) -> bool:
@@ -127,14 +129,36 @@ class _Catalog:
     def has_classes(self, key: str) -> bool:
         return key in self.axes or key == CLASS_STATISTIC_KEYS.classes
 
-    def list_sources(self, reference: TensorReference) -> list[TensorReference]:
+    def list_sources(self, reference: TensorReference, is_decoded: bool = False) -> list[TensorReference]:
         """Return the stored tensors from which ``_CatalogReader`` builds ``reference``."""
         index, key = reference
         if not self.has_classes(key):
             return [reference]
         base_index = self.get_fill_index(index) if index >= 0 and key.startswith(WEIGHT_PREFIX) else None
         base_sources = [] if base_index is None else self.list_sources(TensorReference(base_index, key))
-        return [reference, self.get_row_source(index), *base_sources]
+        row_source = self.get_row_source(index)
+        row_sources = [] if is_decoded and row_source.key == CLASS_NAMES_KEY else [row_source]
+        return [reference, *row_sources, *base_sources]
+
+    def decode_names(self, indices: Sequence[int], context: TaskContext) -> Arrays:
+        """Return the class of each stored row, or -1, by input. It is empty for an input in catalog order."""
+        result = {}
+        for index in indices:
+            rows, stored_count, is_in_catalog_order = self.read_rows(context, index)
+            classes = np.full(stored_count, -1, np.int32)
+            classes[rows[rows >= 0]] = np.flatnonzero(rows >= 0)
+            result[str(index)] = classes[:0] if is_in_catalog_order else classes
+        return result
+
+    def read_decoded_rows(self, context: TaskContext, index: int) -> _InputRows:
+        """Like ``read_rows``, in a task that depends on ``_DECODING_KEY``."""
+        if self.get_row_source(index).key != CLASS_NAMES_KEY:
+            return self.read_rows(context, index)
+        if not (classes := context.get_result(_DECODING_KEY)[str(index)]).size:
+            return _InputRows(self.classes, self.classes.size, True)
+        rows = np.full(self.classes.size, -1)
+        rows[classes[classes >= 0]] = np.flatnonzero(classes >= 0)
+        return _InputRows(rows, classes.size, False)
 
     def read_rows(self, context: TaskContext, index: int) -> _InputRows:
         """The cache key is the bytes of the names, because each task verifies only its own reads.
@@ -184,14 +208,16 @@ class _CatalogReader(ContextView):
     """
 
     catalog: _Catalog
-    is_alignment: bool = False
+    is_alignment: bool
+    is_decoded: bool
     _input_rows: dict[int, _InputRows] = field(default_factory=dict)
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if key != _ROWS_KEY and not self.catalog.has_classes(key):
             return self.context.read_tensor(input_index, key, rows)
         if input_index not in self._input_rows:
-            self._input_rows[input_index] = self.catalog.read_rows(self.context, input_index)
+            read_rows = self.catalog.read_decoded_rows if self.is_decoded else self.catalog.read_rows
+            self._input_rows[input_index] = read_rows(self.context, input_index)
         own_rows, stored_count, is_in_catalog_order = self._input_rows[input_index]
         if key == _ROWS_KEY:
             return select_rows(own_rows, rows)
@@ -250,6 +276,12 @@ def _fill_absent_rows(catalog: _Catalog, task_keys: Mapping[str, str], context: 
     return tensors
 
 
+def _reads_several_inputs(task: Task) -> bool:
+    return (
+        len({index for block in list_blocks(task.reads) for index in block.input_indices if index >= 0}) > 1
+    )
+
+
 def apply_catalog(plan: MergePlan, graph: TaskGraph, fill_absent_rows: bool) -> TaskGraph:
     """Return ``graph`` for inputs in their own class orders. A spec without class names changes nothing."""
     spec = plan.spec
@@ -259,10 +291,25 @@ def apply_catalog(plan: MergePlan, graph: TaskGraph, fill_absent_rows: bool) -> 
     tasks = [
         task for task in graph.tasks.values() if any(map(catalog.has_classes, get_read_keys(task.reads)))
     ]
-    for is_alignment in (False, True):
-        selected_tasks = (task for task in tasks if is_alignment_task(task) == is_alignment)
-        create_view = partial(_CatalogReader, catalog=catalog, is_alignment=is_alignment)
-        graph = apply_view(graph, selected_tasks, create_view, catalog.list_sources)
+    decoded_keys = set[str]()
+    if has_large_catalog(spec):  # Each task process would spend seconds on the names.
+        indices = [index for index, item in enumerate(plan.inputs) if CLASS_NAMES_KEY in item.keys]
+        names = ReadBlocks.from_product(indices, [CLASS_NAMES_KEY])
+        decoding = Task(_DECODING_KEY, partial(catalog.decode_names, indices), names)
+        graph = replace(graph, tasks={decoding.key: decoding, **graph.tasks})
+        decoded_keys = {task.key for task in tasks if indices and _reads_several_inputs(task)}
+    for is_alignment, is_decoded in product((False, True), repeat=2):
+        selected_tasks = (
+            replace(task, dependencies=(*task.dependencies, _DECODING_KEY)) if is_decoded else task
+            for task in tasks
+            if (is_alignment_task(task), task.key in decoded_keys) == (is_alignment, is_decoded)
+        )
+        create_view = partial(
+            _CatalogReader, catalog=catalog, is_alignment=is_alignment, is_decoded=is_decoded
+        )
+        graph = apply_view(
+            graph, selected_tasks, create_view, partial(catalog.list_sources, is_decoded=is_decoded)
+        )
     graph = replace(graph, metadata=build_model_metadata(spec))
     if not fill_absent_rows:
         return graph

@@ -31,6 +31,11 @@ class VersionState(StoredRecord):
     # The version whose refitted classifier won the initial model its approval, which depends on that one's.
     initial_refit_version: int | None = None
 
+    @property
+    def has_model(self) -> bool:
+        """Whether the next merge has a base, unless every version is withdrawn."""
+        return self.has_initial_model or self.latest_version is not None
+
     def get_origin(self, number: int) -> int:
         """Return the version that first published the model of version ``number``."""
         return self.rollback_origins.get(number, number)

@@ -74,7 +74,7 @@ def _compute_shift(
     all_classes, measured = np.arange(len(classes.means)), classes.measured_classes
     # A round of mostly new classes would displace all that the base has learned.
     is_new_round = 2 * np.count_nonzero(is_encoded[measured]) <= measured.size
-    if is_new_round or not classes.subset.select_anchors(missing).size:
+    if is_new_round or not missing.size:
         return 0.0
     samples = _SimulatedSamples(classes, measured, parameters.simulated_sample_count)
     margins = samples.compute_margins(discriminant, missing)

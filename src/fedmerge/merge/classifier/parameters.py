@@ -57,6 +57,6 @@ class ClassifierParameters:
     simulated_sample_count: int = 2048
 
     anchor_count: int = 256
-    """The sample of a sharded catalog includes the neighbours of so many classes with and without samples."""
+    """The sample of a sharded catalog includes the neighbours of so many measured classes."""
     sketch_size: int = 256
     """The number of dimensions in which a sharded catalog is searched for neighbours."""

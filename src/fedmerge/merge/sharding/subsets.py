@@ -40,8 +40,7 @@ def search_catalog(
     """Find neighbours by the means that the base's rows encode. -1 stands for none.
 
     ``neighbors`` has the nearest classes of the first group of inputs, for each of the ascending ``queries``,
-    which that group lacks. ``anchors`` are those of ``summary`` and a few classes without samples, and
-    ``competitors`` their nearest classes with and without samples.
+    which that group lacks. ``competitors`` are the nearest classes of each anchor, with and without samples.
     """
     sketch = _sketch_base(inputs, str(layer.weight), decode_whitening(summary), parameters)
     squared_norms, count = compute_squared_norms(sketch), parameters.neighbor_count
@@ -53,13 +52,10 @@ def search_catalog(
         return np.pad(found, ((0, 0), (0, count - found.shape[1])), constant_values=-1).astype(np.int32)
 
     queries = np.flatnonzero(~is_current & is_encoded)
-    anchors = np.append(
-        summary["anchors"], sample_evenly(np.flatnonzero(is_missing), parameters.anchor_count)
-    )
+    anchors = summary["anchors"]
     return {
         "queries": queries.astype(np.int32),
         "neighbors": search_classes(queries, is_current),
-        "anchors": anchors,
         "competitors": np.hstack([search_classes(anchors, mask) for mask in (~is_missing, is_missing)]),
     }
 
@@ -100,7 +96,7 @@ def select_sample(
         np.hstack([block[name] for block in blocks]) for name in ("nearest_classes", "nearest_distances")
     )
     nearest = np.take_along_axis(candidates, select_minima(distances, parameters.neighbor_count)[0], 1)
-    complete = np.setdiff1d(np.concatenate([search["anchors"], search["competitors"], nearest], None), -1)
+    complete = np.setdiff1d(np.concatenate([summary["anchors"], search["competitors"], nearest], None), -1)
 
     holdings, size = summary["holdings"], parameters.large_sample_size
     measured, missing = np.flatnonzero(holdings.any(axis=0)), np.flatnonzero(~holdings.any(axis=0))
@@ -118,7 +114,7 @@ def select_sample(
     classes = np.unique(
         np.concatenate([np.flatnonzero(weights), complete, _list_neighbors(search, complete)])
     )
-    return Selection(classes, weights[classes], np.isin(classes, search["anchors"]))
+    return Selection(classes, weights[classes], np.isin(classes, summary["anchors"]))
 
 
 def select_block(rows: slice, search: Arrays) -> Selection:

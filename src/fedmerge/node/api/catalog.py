@@ -27,7 +27,11 @@ async def add_classes(call: Call) -> CatalogChange:
         changed = catalog.append_classes(spec, names)
         if changed is not spec:
             check_merge_fits(
-                call.node.membership, changed, federation.settings.importance, len(federation.members)
+                call.node.membership,
+                changed,
+                federation.settings.importance,
+                len(federation.members),
+                has_base=federation.has_model,
             )
         return changed
 

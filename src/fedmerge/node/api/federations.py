@@ -114,7 +114,11 @@ async def create_federation(call: Call) -> FederationInfo:
 
     async def write_federation(transaction: Transaction) -> str:
         check_merge_fits(
-            call.node.membership, request.spec, request.settings.importance, len(request.members)
+            call.node.membership,
+            request.spec,
+            request.settings.importance,
+            len(request.members),
+            has_base=model_id is not None,
         )
         federation = await federations.create_federation(
             transaction, request, call.node.specs, reference_inputs, training
@@ -149,7 +153,11 @@ async def add_member(call: Call) -> FederationInfo:
         if member.name not in federation.members:  # A repeated request must still succeed.
             spec = await node.get_spec(name, federation.spec_digest)
             check_merge_fits(
-                node.membership, spec, federation.settings.importance, len(federation.members) + 1
+                node.membership,
+                spec,
+                federation.settings.importance,
+                len(federation.members) + 1,
+                has_base=federation.has_model,
             )
         return await members.add_member(transaction, name, member)
 
