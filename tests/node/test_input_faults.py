@@ -10,6 +10,7 @@ import pytest
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import describe_array
+from fedmerge.node.executor import inputs
 from fedmerge.node.executor.inputs import OpenChunks
 from fedmerge.node.executor.job import ChunkReference, Extent, TensorLocation
 from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
@@ -46,6 +47,25 @@ async def test_fetched_chunk_stays_in_memory_if_it_cannot_be_spilled(
             assert await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, 0))) == content
     finally:
         is_released.set()
+
+
+@pytest.mark.anyio
+async def test_spilled_chunks_beyond_the_memory_limit_are_fetched_once(tmp_path, monkeypatch):
+    fetched_indices = []
+
+    async def open_uncached_chunk(stored_object, index, must_verify):
+        fetched_indices.append(index)
+        return memoryview(bytes(2**20))
+
+    monkeypatch.setattr(inputs, "_MAX_COPIED_BYTES", 2 * 2**20)
+    monkeypatch.setattr(inputs, "_SPILL_TIMEOUT_SECONDS", DEFAULT_TIMEOUT_SECONDS)
+    storage = SimpleNamespace(
+        open_uncached_chunk=open_uncached_chunk, spill_pool=SimpleNamespace(run_function=asyncio.to_thread)
+    )
+    open_chunks = OpenChunks(SimpleNamespace(objects={0: None}), storage, tmp_path)
+    for index in [*range(5)] * 2:
+        await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, index)))
+    assert fetched_indices == [*range(5)]
 
 
 @pytest.mark.parametrize("rows", [None, slice(700, 702), np.array([701, 3])], ids=["all", "range", "indices"])

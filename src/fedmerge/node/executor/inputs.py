@@ -7,6 +7,7 @@ import threading
 from collections import OrderedDict
 from collections.abc import Iterable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from itertools import accumulate, filterfalse
 from pathlib import Path
@@ -20,7 +21,7 @@ from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
 
-_MAX_COPIED_BYTES = 2 * 2**30
+_MAX_COPIED_BYTES = 2 * 2**30  # Of fetched chunks in memory. Those in files do not count.
 MIN_FREE_DISK_BYTES = 2**30
 _SPILL_TIMEOUT_SECONDS = 2.0
 _MAX_OPEN_CHUNK_COUNT = 8192  # Each large chunk holds a file descriptor.
@@ -64,6 +65,7 @@ class OpenChunks:
         self._futures: OrderedDict[ChunkReference, Future[ChunkFile | memoryview]] = OrderedDict()
         self._copied_sizes: dict[ChunkReference, int] = {}
         self._copied_byte_count = 0
+        self._spilled_byte_count = 0
         self._is_closed = False
         self._must_verify = False
 
@@ -108,21 +110,26 @@ class OpenChunks:
         source = await self._storage.open_uncached_chunk(stored_object, chunk.chunk_index, self._must_verify)
         if isinstance(source, ChunkFile):
             return source
+        if len(source) >= MIN_MAPPED_BYTES:
+            self._count_copy(chunk, len(source))
+            with suppress(OSError):  # The disk has failed or stalled.
+                async with asyncio.timeout(_SPILL_TIMEOUT_SECONDS):
+                    source = await self._storage.spill_pool.run_function(partial(self._spill_chunk, source))
+        self._count_copy(chunk, 0 if isinstance(source, ChunkFile) else len(source))
+        return source
+
+    def _count_copy(self, chunk: ChunkReference, size: int) -> None:
         with self._lock:
-            if chunk in self._futures and chunk not in self._copied_sizes:
-                self._copied_sizes[chunk] = len(source)
-                self._copied_byte_count += len(source)
-        if len(source) < MIN_MAPPED_BYTES:
-            return source
-        try:
-            async with asyncio.timeout(_SPILL_TIMEOUT_SECONDS):
-                return await self._storage.spill_pool.run_function(partial(self._spill_chunk, source))
-        except OSError:  # The disk has failed or stalled.
-            return source
+            if chunk in self._futures:
+                self._copied_byte_count += size - self._copied_sizes.get(chunk, 0)
+                self._copied_sizes[chunk] = size
 
     def _spill_chunk(self, payload: memoryview) -> ChunkFile | memoryview:
-        if shutil.disk_usage(self._spill_directory).free < MIN_FREE_DISK_BYTES:
+        """The files take at most half of the free space, so that the next round's uploads have room."""
+        if shutil.disk_usage(self._spill_directory).free < max(MIN_FREE_DISK_BYTES, self._spilled_byte_count):
             return payload
+        with self._lock:
+            self._spilled_byte_count += len(payload)
         with tempfile.TemporaryFile(dir=self._spill_directory) as file:
             file.write(payload)
             file.flush()
