@@ -19,8 +19,8 @@ test: .venv/installed-dev
 # Needs no cluster. It omits the tests that compile the kernels again or replay the released algorithms.
 test-unit: .venv/installed-dev
 	.venv/bin/python -c 'from fedmerge.merge.compilation import compile_kernels; compile_kernels()'
-	$(PYTEST) tests/rounds tests/formats tests/importance tests/merge --ignore tests/merge/released \
-		$(addprefix --ignore tests/merge/,test_compilation.py test_determinism.py reference/test_reproducibility.py)
+	$(PYTEST) tests/rounds tests/formats tests/importance tests/merge --ignore tests/merge/released -k "not cpu_target" \
+		$(addprefix --ignore tests/merge/,test_compilation.py test_determinism.py test_kernel_cache.py reference/test_reproducibility.py)
 
 # Repeats the tests of etcd's behaviour on the etcd 3.5 of Debian 13. Needs a Debian host.
 test-etcd-3.5: .venv/installed-dev

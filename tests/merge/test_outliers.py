@@ -73,13 +73,15 @@ def get_weight_factor(update, peers, **arguments):
     return merge_members([update, *peers], **arguments).input_reports[update.digest].weight_factor
 
 
-def compute_factors_in_all_orders(updates):
+def compute_factors_in_all_orders(updates, first_rank=None):
     """Return the weight factors of ``updates``, with one row per order of the merge's inputs.
 
     Distinct sample counts of one size class set the order. Digests would break ties, and depend on the BLAS.
     """
     rows = []
     for sample_counts in itertools.permutations(range(1000, 1000 + len(updates))):
+        if first_rank not in (None, sample_counts[0] - 1000):
+            continue
         inputs = [
             Update(update.arrays, sample_count, update.base_version)
             for update, sample_count in zip(updates, sample_counts, strict=True)
@@ -89,8 +91,8 @@ def compute_factors_in_all_orders(updates):
     return np.array(rows)
 
 
-def compute_weight_factor_range(update, peers):
-    factors = compute_factors_in_all_orders([update, *peers])[:, 0]
+def compute_weight_factor_range(update, peers, rank=None):
+    factors = compute_factors_in_all_orders([update, *peers], rank)[:, 0]
     return factors.min(), factors.max()
 
 
@@ -334,11 +336,12 @@ def test_a_deliberately_high_rate_that_replaces_the_base_is_not_rejected(peer_co
     assert get_weight_factor(update, train_peers(peer_count, step_count=9, rate=0.1, gain=0.1)) == 2**-20
 
 
-@pytest.mark.parametrize("peer_count", [2, 3, 5])
-def test_another_start_is_discounted_even_if_training_moves_almost_as_far(peer_count):
+@pytest.mark.parametrize(("peer_count", "rank"), [(2, None), (3, None), *((5, rank) for rank in range(6))])
+def test_another_start_is_discounted_even_if_training_moves_almost_as_far(peer_count, rank):
+    """The 720 orders of six inputs are divided by the update's ``rank``, so that they run in parallel."""
     options = {"step": 12 * STEP, "step_count": 9, "rate": 0.1, "gain": 0.1}
     update = train_member(0, start=OTHER_MODEL, **options)
-    min_factor, max_factor = compute_weight_factor_range(update, train_peers(peer_count, **options))
+    min_factor, max_factor = compute_weight_factor_range(update, train_peers(peer_count, **options), rank)
     assert min_factor == max_factor == 2**-20
 
 
