@@ -5,6 +5,7 @@ from before the classes had names, holds a prefix of it. Tasks read every such t
 of the spec. A row that an input lacks is the unchanged row of its base, with zero importance.
 """
 
+import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
@@ -40,7 +41,7 @@ from fedmerge.merge.graph import (
     select_rows,
 )
 from fedmerge.merge.kernels.floats import sum_rows
-from fedmerge.merge.mean_rows import MeanRows
+from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.reads import ReadBlocks, get_read_keys, list_blocks
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
@@ -113,7 +114,8 @@ class _Catalog:
         self.classes = np.arange(len(self.class_names))
         self._encoded_names = plan.spec.encoded_class_names  # Forked task processes share it.
         self._rows: dict[bytes | int, _InputRows] = {}
-        self.mean_rows = MeanRows()
+        self._mean_rows: dict[TensorReference, Array] = {}
+        self._lock = threading.Lock()
 
     def get_row_source(self, index: int) -> TensorReference:
         """Return the tensor that tells which classes an input holds."""
@@ -180,6 +182,16 @@ class _Catalog:
             rows = self._find_rows(names)
             self._rows[key] = _InputRows(rows, len(names), np.array_equal(rows, np.arange(len(names))))
         return self._rows[key]
+
+    def read_mean_row(self, context: TaskContext, base: TensorReference) -> Array:
+        """Return the float64 mean row of a base's tensor, with which its new classes start."""
+        with self._lock:
+            if base not in self._mean_rows:
+                count = self.read_rows(context, base.input_index).stored_count
+                blocks = list_row_blocks(count, self.plan.spec.feature_count, size_multiple=4)
+                sums = [sum_rows(context.read_tensor(*base, rows)) for rows in blocks]
+                self._mean_rows[base] = sum_rows(np.array(sums)) / count
+            return self._mean_rows[base]
 
     @cached_property
     def _classes_by_name(self) -> dict[str | None, int]:
@@ -248,9 +260,7 @@ class _CatalogReader(ContextView):
             return ordered
         ordered = np.require(ordered, requirements="W")
         if input_index < 0:
-            ordered[is_absent] = self.catalog.mean_rows.get_mean(
-                self.context, input_index, key, np.arange(stored_count)
-            )
+            ordered[is_absent] = self.catalog.read_mean_row(self.context, TensorReference(input_index, key))
         elif not is_filled:
             np.moveaxis(ordered, axis, 0)[is_absent] = 0
         return ordered

@@ -9,10 +9,10 @@ Tasks never see such a row. They read the restored row in a base model, and in e
 from that base, so the row keeps following the features until the class is added again.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import filterfalse
 
 import numpy as np
 
@@ -20,25 +20,68 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.classifier.blocks import list_class_blocks
-from fedmerge.merge.graph import Arrays, MergePlan, Rows, Task, TaskContext, TaskGraph, select_rows
+from fedmerge.merge.graph import (
+    Arrays,
+    MergePlan,
+    Rows,
+    Task,
+    TaskContext,
+    TaskGraph,
+    TensorReference,
+    select_rows,
+)
 from fedmerge.merge.kernels.floats import sum_rows
-from fedmerge.merge.mean_rows import MeanRows
 from fedmerge.merge.reads import get_read_keys
 from fedmerge.merge.views import ContextView, apply_view, is_alignment_task
 
 ROW_SCALE = 2.0**-6
 BIAS_OFFSET = -16.0
+_MEANS_KEY = "retirement/means"
 
 
 def restore_retired_rows(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     """Return ``graph``, whose tasks read in catalog order, for bases with retired classes."""
     if not plan.retirement_masks:
         return graph
-    keys = frozenset(WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names)
-    tasks = (task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys))
-    # In alignment, a base's rows would favour the identity.
-    create_view = partial(_RestoringReader, plan=plan, keys=keys, mean_rows=MeanRows())
-    return apply_view(graph, filterfalse(is_alignment_task, tasks), create_view)
+    keys = tuple(WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names)
+    sum_tasks = _build_sum_tasks(plan, keys)
+    means = Task(_MEANS_KEY, partial(_average_sums, plan, list(sum_tasks)), dependencies=tuple(sum_tasks))
+    tasks = (
+        replace(task, dependencies=(*task.dependencies, _MEANS_KEY))
+        for task in graph.tasks.values()
+        # In alignment, a base's rows would favour the identity.
+        if get_read_keys(task.reads).intersection(keys) and not is_alignment_task(task)
+    )
+    graph = apply_view(graph, tasks, partial(_RestoringReader, plan=plan, keys=keys))
+    return replace(graph, tasks={**sum_tasks, means.key: means, **graph.tasks})
+
+
+def _build_sum_tasks(plan: MergePlan, keys: Sequence[str]) -> dict[str, Task]:
+    """Each task adds up a block of one base's active rows, so that no node fetches all of them for it."""
+    tasks = {}
+    for index, mask in plan.retirement_masks.items():
+        reads = tuple(TensorReference(index, key) for key in keys)
+        for block in list_class_blocks(plan.spec):
+            if (rows := block.start + np.flatnonzero(~mask[block])).size:
+                key, function = f"retirement/sum/{index}/{block.start}", partial(_sum_base_rows, reads, rows)
+                tasks[key] = Task(key, function, reads, unlikely_reads=frozenset(reads))
+    return tasks
+
+
+def _sum_base_rows(reads: Sequence[TensorReference], rows: Array, context: TaskContext) -> Arrays:
+    return {f"{index}/{key}": sum_rows(context.read_tensor(index, key, rows)) for index, key in reads}
+
+
+def _average_sums(plan: MergePlan, sum_keys: Sequence[str], context: TaskContext) -> Arrays:
+    """Return the mean active row of each base's class tensors, as ``<index>/<key>``."""
+    sums = defaultdict(list)
+    for name, array in (item for key in sum_keys for item in context.get_result(key).items()):
+        sums[name].append(array)
+    counts = {str(index): np.count_nonzero(~mask) for index, mask in plan.retirement_masks.items()}
+    return {
+        name: np.asarray(sum_rows(np.array(items)) / counts[name.partition("/")[0]])
+        for name, items in sums.items()
+    }
 
 
 def retire_output_rows(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
@@ -107,8 +150,7 @@ class _RestoringReader(ContextView):
     """``keys`` are those of the class tensors. A restored bias is b̄."""
 
     plan: MergePlan
-    keys: frozenset[str]
-    mean_rows: MeanRows
+    keys: tuple[str, ...]
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         array = self.context.read_tensor(input_index, key, rows)
@@ -119,10 +161,7 @@ class _RestoringReader(ContextView):
         classes = select_rows(np.arange(self.plan.spec.class_count), rows)
         if not (is_retired := np.isin(classes, np.flatnonzero(mask))).any():
             return array
-        array, mean = (
-            array.copy(),
-            self.mean_rows.get_mean(self.context, base_index, key, np.flatnonzero(~mask)),
-        )
+        array, mean = array.copy(), self.get_result(_MEANS_KEY)[f"{base_index}/{key}"]
         retired = self.context.read_tensor(base_index, key, classes[is_retired]).astype(np.float64)
         array[is_retired] = mean if array.ndim == 1 else mean + (retired - mean) / ROW_SCALE
         return array
