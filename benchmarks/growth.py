@@ -194,11 +194,11 @@ async def read_live_heap_bytes(config):
 async def is_policy_applied(cluster, name, has_archive):
     """Whether the coordinator has cleaned up after the last round, and the nodes have deleted the chunks."""
     async with cluster.nodes["node-1"].config.create_store() as store:
-        repository, mirror = Repository(store, time.time), ObjectIndex(store)
+        repository, object_index = Repository(store, time.time), ObjectIndex(store)
         federation = await repository.read_federation(name)
         cursor = await repository.read_record(FederationKeys(name).cleanup_cursor) or CleanupCursor()
         retention = await read_retention(repository, name)
-        await mirror.refresh()
+        await object_index.refresh()
         pages = await repository.history.list_pages(name)
         descriptors = await store.list_prefix(FederationKeys(name).get_descriptor_key("").path)
     directories = [node.config.data_directory / "chunks/chunks" for node in cluster.nodes.values()]
@@ -210,12 +210,12 @@ async def is_policy_applied(cluster, name, has_archive):
         return False
     if has_archive:
         kept_count = _KEPT_INPUT_COUNT * len(federation.members)
-        return len(descriptors.entries) == kept_count and stored_ids == mirror.entries.keys()
+        return len(descriptors.entries) == kept_count and stored_ids == object_index.entries.keys()
     return (
         cursor.compacted_version == federation.latest_version.number - retention.keep_inputs
         and retention.oldest_kept_version == retention.find_oldest_recent_version(federation)
         and not retention.has_undeleted_files
-        and stored_ids == mirror.entries.keys()
+        and stored_ids == object_index.entries.keys()
     )
 
 

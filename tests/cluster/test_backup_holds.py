@@ -47,11 +47,11 @@ async def test_rejected_cancelled_and_pruned_chunks_stay_until_the_backup_ends(s
     federation.operator.cancel_round(round_number=3)
     federation.operator.prune_inputs(1)
     async with node.config.create_store() as store:
-        mirror = ObjectIndex(store)
+        object_index = ObjectIndex(store)
 
         async def are_deleted():
-            await mirror.refresh()
-            return not held_ids & mirror.entries.keys()
+            await object_index.refresh()
+            return not held_ids & object_index.entries.keys()
 
         await wait_until_async(are_deleted)
     assert list_chunk_files(cluster, {early})

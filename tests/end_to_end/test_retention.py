@@ -39,9 +39,9 @@ def wait_for_deleted_files(cluster, federation):
     async def check_deletion():
         async with cluster.nodes["node-1"].config.create_store() as store:
             retention = await read_retention(Repository(store, time.time), federation.name)
-            mirror = ObjectIndex(store)
-            await mirror.refresh()
-        return not retention.has_undeleted_files and list_stored_ids(cluster) == mirror.entries.keys()
+            object_index = ObjectIndex(store)
+            await object_index.refresh()
+        return not retention.has_undeleted_files and list_stored_ids(cluster) == object_index.entries.keys()
 
     wait_until(lambda: asyncio.run(check_deletion()), "the deletion of the removed versions' files")
 

@@ -80,9 +80,9 @@ class Injector:
     def _list_committed_objects(self):
         async def read_catalog():
             async with next(iter(self.cluster.nodes.values())).config.create_store() as store:
-                mirror = ObjectIndex(store)
-                await mirror.refresh()
-                return list(mirror.entries)
+                object_index = ObjectIndex(store)
+                await object_index.refresh()
+                return list(object_index.entries)
 
         return asyncio.run(read_catalog())
 

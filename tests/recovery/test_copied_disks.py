@@ -20,8 +20,8 @@ pytestmark = pytest.mark.parametrize("has_logs", [True, False], ids=["with_logs"
 def read_deleted_ids(cluster):
     async def read_tombstones():
         async with cluster.nodes["node-1"].config.create_store() as store:
-            await (mirror := ObjectIndex(store)).refresh()
-            return set(mirror.tombstone_revisions)
+            await (object_index := ObjectIndex(store)).refresh()
+            return set(object_index.tombstone_revisions)
 
     return asyncio.run(read_tombstones())
 

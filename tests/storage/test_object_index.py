@@ -24,15 +24,18 @@ async def test_mirror_follows_changes_without_listing_unchanged_shards(tmp_path)
     async with RecordingStore(tmp_path / "metadata") as store:
         await store.commit(*build_commit(kept))
         await store.commit(*build_commit(deleted))
-        mirror = ObjectIndex(store)
-        await mirror.refresh()
+        object_index = ObjectIndex(store)
+        await object_index.refresh()
         store.listed_prefixes.clear()
         await store.commit(*build_deletion(deleted.object_id))
         await store.commit(*build_commit(added))
-        await mirror.refresh()
-        await mirror.refresh()
+        await object_index.refresh()
+        await object_index.refresh()
 
-    assert (set(mirror.entries), set(mirror.tombstone_revisions)) == ({"a" * 32, "c" * 32}, {"b" * 32})
+    assert (set(object_index.entries), set(object_index.tombstone_revisions)) == (
+        {"a" * 32, "c" * 32},
+        {"b" * 32},
+    )
     object_prefixes = [prefix for prefix in store.listed_prefixes if prefix.startswith(OBJECT_PREFIX)]
     assert object_prefixes == ["objects/bb", "objects/cc"]
 
@@ -43,12 +46,12 @@ async def test_mirror_lists_many_changed_shards_together(tmp_path):
     object_ids = {"b0-id", *(f"a{digit}-id" for digit in range(10))}
     async with RecordingStore(tmp_path / "metadata") as store:
         await store.commit(*build_deletion("a0-id"))
-        mirror = ObjectIndex(store)
-        await mirror.refresh()
+        object_index = ObjectIndex(store)
+        await object_index.refresh()
         for object_id in object_ids:
             await store.commit(*build_deletion(object_id))
         store.listed_prefixes.clear()
-        await mirror.refresh()
+        await object_index.refresh()
 
-    assert set(mirror.tombstone_revisions) == object_ids
+    assert set(object_index.tombstone_revisions) == object_ids
     assert sorted(store.listed_prefixes[1:]) == ["objects/a", "objects/b0"]

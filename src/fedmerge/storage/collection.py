@@ -34,14 +34,14 @@ class GarbageCollector:
         self,
         store: MetadataStore,
         membership: Membership,
-        mirror: ObjectIndex,
+        object_index: ObjectIndex,
         chunk_store: ChunkStore,
         list_upload_ids: ListUploadIds,
         uncommitted_lifetime_seconds: float,
     ) -> None:
         self._store = store
         self._membership = membership
-        self._mirror = mirror
+        self._object_index = object_index
         self._chunk_store = chunk_store
         self._list_upload_ids = list_upload_ids
         self._uncommitted_lifetime_seconds = uncommitted_lifetime_seconds
@@ -52,9 +52,9 @@ class GarbageCollector:
 
     async def collect_garbage(self) -> None:
         await self._hold_expirer.remove_expired_holds()
-        await self._mirror.refresh()
+        await self._object_index.refresh()
         # Copied first, so each hold and each orphan deletion that precedes this revision is seen.
-        mirror_revision = self._mirror.revision
+        index_revision = self._object_index.revision
         try:
             await self._volumes.register_volume()
         finally:  # Also without a volume, the tombstones must apply to later writes.
@@ -64,13 +64,13 @@ class GarbageCollector:
         if request_revision > self._orphan_deletion_revision and await self._delete_orphans():
             self._orphan_deletion_revision = request_revision
         if request_revision <= self._orphan_deletion_revision:
-            self._membership.collected_revision = int(min(mirror_revision, hold_revision - 1))
+            self._membership.collected_revision = int(min(index_revision, hold_revision - 1))
         await self._delete_expired_objects()
         await self._release_offloaded_objects()
 
     async def _release_offloaded_objects(self) -> None:
         """Unlike a deletion, this allows the writes that follow a recall, which changes the record."""
-        if not (offloaded := self._mirror.offloaded.copy()):
+        if not (offloaded := self._object_index.offloaded.copy()):
             return
         hold_revision = await find_oldest_hold(self._store)
         stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
@@ -94,13 +94,13 @@ class GarbageCollector:
         for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
             await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
         await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
-        deleted_ids = set(self._mirror.tombstone_revisions)
+        deleted_ids = set(self._object_index.tombstone_revisions)
         await self._apply_tombstones()
         return deleted_ids.isdisjoint(await asyncio.to_thread(self._chunk_store.list_object_ids))
 
     async def _apply_tombstones(self) -> float:
         """Delete the objects whose tombstones precede the oldest hold, and return that hold's revision."""
-        tombstone_revisions = self._mirror.tombstone_revisions.copy()
+        tombstone_revisions = self._object_index.tombstone_revisions.copy()
         hold_revision = await find_oldest_hold(self._store)
         deleted_ids = {key for key, revision in tombstone_revisions.items() if revision < hold_revision}
         await asyncio.to_thread(self._chunk_store.delete_objects, deleted_ids)
@@ -117,8 +117,8 @@ class GarbageCollector:
         object_ids -= await self._list_upload_ids()
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
         object_ids -= {marker.key.removeprefix(UNCOMMITTED_PREFIX) for marker in markers}
-        await self._mirror.refresh()
-        return self._mirror.select_unrecorded_ids(object_ids)
+        await self._object_index.refresh()
+        return self._object_index.select_unrecorded_ids(object_ids)
 
     async def _delete_expired_objects(self) -> None:
         """Age is measured on this node's monotonic clock, because clocks of different nodes may disagree."""

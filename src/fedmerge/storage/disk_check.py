@@ -47,7 +47,7 @@ class DiskChecker:
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         scrubber: Scrubber,
-        mirror: ObjectIndex,
+        object_index: ObjectIndex,
         membership: Membership,
         peers: PeerClient,
         timeout_seconds: float,
@@ -55,7 +55,7 @@ class DiskChecker:
         self._chunk_store = chunk_store
         self._access = access
         self._scrubber = scrubber
-        self._mirror = mirror
+        self._object_index = object_index
         self._membership = membership
         self._peers = peers
         self._timeout_seconds = timeout_seconds
@@ -123,9 +123,9 @@ class DiskChecker:
         return DiskChecks(missing_replicas, self._membership.get_nodes_by_name().keys() - confirmed.keys())
 
     async def _find_missing_replicas(self) -> MissingReplicas:
-        await self._mirror.refresh()  # The disk is listed later, so it must have each recorded replica.
+        await self._object_index.refresh()  # The disk is listed later, so it must have each recorded replica.
         node = self._membership.local_node
-        records = [entry.stored_object for entry in self._mirror.entries.values()]
+        records = [entry.stored_object for entry in self._object_index.entries.values()]
         expected = (
             (record.object_id, index, record.chunks[index].size)
             for record in records
@@ -140,11 +140,11 @@ class DiskChecker:
             raise
         self._disk_error = None
         if absent:
-            await self._mirror.refresh()  # A release or a deletion may have removed them meanwhile.
+            await self._object_index.refresh()  # A release or a deletion may have removed them meanwhile.
         return {
             object_id: missing
             for object_id, indices in absent.items()
-            if (entry := self._mirror.entries.get(object_id))
+            if (entry := self._object_index.entries.get(object_id))
             and (missing := {index for index in indices if node.name in entry.stored_object.replicas[index]})
         }
 

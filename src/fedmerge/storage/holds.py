@@ -75,9 +75,11 @@ async def release_hold(store: MetadataStore, name: str) -> None:
 async def _has_tombstone(store: MetadataStore, start_revision: int, stop_revision: float) -> bool:
     if start_revision >= stop_revision:
         return False
-    mirror = ObjectIndex(store)
-    await mirror.refresh()
-    return any(start_revision < revision < stop_revision for revision in mirror.tombstone_revisions.values())
+    object_index = ObjectIndex(store)
+    await object_index.refresh()
+    return any(
+        start_revision < revision < stop_revision for revision in object_index.tombstone_revisions.values()
+    )
 
 
 async def find_oldest_hold(store: MetadataStore) -> float:

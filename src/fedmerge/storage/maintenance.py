@@ -46,7 +46,7 @@ class Maintenance:
         self,
         collector: GarbageCollector,
         membership: Membership,
-        mirror: ObjectIndex,
+        object_index: ObjectIndex,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         reader: ChunkReader,
@@ -59,7 +59,7 @@ class Maintenance:
     ) -> None:
         self._collector = collector
         self._membership = membership
-        self._mirror = mirror
+        self._object_index = object_index
         self._chunk_store = chunk_store
         self._access = access
         self._reader = reader
@@ -106,7 +106,7 @@ class Maintenance:
             logger.info("The local disk check failed: %s", error)
             missing_replicas = {}
         now = time.monotonic()
-        entries = list(self._mirror.entries.values())
+        entries = list(self._object_index.entries.values())
         nodes = self._membership.get_nodes_by_name()
         readable_names = {node.name for node in self._membership.list_readable_nodes()}
         for name in nodes:
@@ -170,7 +170,7 @@ class Maintenance:
 
     async def _take_over_repair(self, entry: ObjectEntry) -> None:
         """Repair ``entry`` unless its record has changed. The next attempt needs another full timeout."""
-        current = self._mirror.entries.get(entry.stored_object.object_id)
+        current = self._object_index.entries.get(entry.stored_object.object_id)
         if current is not None and current.revision == entry.revision:
             await self._repair_entry(entry)
             del self._damage_times[entry.stored_object.object_id, entry.revision]
@@ -183,7 +183,9 @@ class Maintenance:
 
     async def _fetch_displaced_chunks(self) -> None:
         """Store the chunks that went elsewhere while this node, their primary node, was down or slow."""
-        entries = [entry for entry in self._mirror.entries.values() if entry.stored_object.displaced_chunks]
+        entries = [
+            entry for entry in self._object_index.entries.values() if entry.stored_object.displaced_chunks
+        ]
         await run_for_each(self._fetch_own_chunks, entries, _REPAIR_CONCURRENCY)
 
     async def _fetch_own_chunks(self, entry: ObjectEntry) -> None:
@@ -203,11 +205,11 @@ class Maintenance:
             await self._repair_entry(entry)  # It finds the new replicas and records them.
 
     async def _add_third_replicas(self) -> None:
-        for object_id in list(self._mirror.entries):
+        for object_id in list(self._object_index.entries):
             await asyncio.sleep(0)
             if not self._access.is_idle:
                 return
-            if (entry := self._mirror.entries.get(object_id)) is None:
+            if (entry := self._object_index.entries.get(object_id)) is None:
                 continue
             record = entry.stored_object
             holders = get_valid_holders(record, self._membership.get_nodes_by_name())
@@ -221,7 +223,7 @@ class Maintenance:
         """Hash the quarantined files again, because a read error or a wrong read can be transient."""
         failed_seconds = 0.0
         for object_id, index in await self._access.run_disk_read(self._chunk_store.list_quarantined_replicas):
-            entry, start_time = self._mirror.entries.get(object_id), time.monotonic()
+            entry, start_time = self._object_index.entries.get(object_id), time.monotonic()
             if entry is None or index >= len(entry.stored_object.chunks):
                 continue
             header = ChunkHeader(object_id=object_id, index=index, chunk=entry.stored_object.chunks[index])

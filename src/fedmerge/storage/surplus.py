@@ -31,7 +31,7 @@ class SurplusReleaser:
         self,
         store: MetadataStore,
         membership: Membership,
-        mirror: ObjectIndex,
+        object_index: ObjectIndex,
         chunk_store: ChunkStore,
         access: ReplicaAccess,
         targets: TargetSelector,
@@ -40,7 +40,7 @@ class SurplusReleaser:
     ) -> None:
         self._store = store
         self._membership = membership
-        self._mirror = mirror
+        self._object_index = object_index
         self._chunk_store = chunk_store
         self._access = access
         self._targets = targets
@@ -56,7 +56,7 @@ class SurplusReleaser:
             return
         max_bytes, released_bytes = min(excess, _MAX_RELEASED_FRACTION) * heartbeat.total_bytes, 0
         others = {node.name: node for node in self._membership.list_writable_nodes() if node.name != name}
-        start_time, entries = time.monotonic(), list(self._mirror.entries.values())
+        start_time, entries = time.monotonic(), list(self._object_index.entries.values())
         random.shuffle(entries)  # Nodes then rarely release one object at once, which fails.
         for entry in entries:
             await asyncio.sleep(0)
@@ -72,7 +72,7 @@ class SurplusReleaser:
                     planned_bytes += entry.stored_object.chunks[index].size
             if indices:
                 released_bytes += await self._release_chunks(entry, indices)
-        await self._mirror.refresh()
+        await self._object_index.refresh()
         if not released_bytes:
             delay = (time.monotonic() - start_time) / _MAX_FAILED_SCAN_TIME_FRACTION
             await asyncio.sleep(min(delay, self._settings.min_scrub_interval_seconds) * random.random())

@@ -101,10 +101,11 @@ async def _require_unneeded(
     node: NodeContext, record: ArchiveRecord, copied: ChunkListing = _NO_CHUNKS
 ) -> Guard:
     """Raise if only this archive has an object, unless it is ``copied``. Return a guard for that result."""
-    mirror, nodes = await node.storage.refresh_object_index(), node.membership.get_nodes_by_name()
+    object_index, nodes = await node.storage.refresh_object_index(), node.membership.get_nodes_by_name()
     count = sum(
-        object_id in mirror.offloaded or has_chunk_without_holder(mirror.entries[object_id][0], nodes)
-        for object_id, chunk_count in mirror.count_archived_chunks(record.archive_id).items()
+        object_id in object_index.offloaded
+        or has_chunk_without_holder(object_index.entries[object_id][0], nodes)
+        for object_id, chunk_count in object_index.count_archived_chunks(record.archive_id).items()
         if not copied.has_object(object_id, chunk_count)
     )
     if count:
@@ -114,7 +115,7 @@ async def _require_unneeded(
             "to the new URL, or bring them back with `--keep-inputs all --keep-versions all`, or give "
             "them up with `cluster archive disable --abandon-data`.",
         )
-    return mirror.build_unchanged_guard()
+    return object_index.build_unchanged_guard()
 
 
 async def get_archive(call: Call) -> ArchiveStatus:

@@ -75,7 +75,7 @@ class _Archiver:
             store, archive, record, epoch.number, self._get_time, objects.copy_referenced_objects
         )
         self._shipper.shipped_until = complete_until
-        self._offloader = Offloader(node, objects.mirror, record.archive_id, guard)
+        self._offloader = Offloader(node, objects.object_index, record.archive_id, guard)
         self._errors: dict[object, str] = {}  # By step.
         self._reported, self._report_time = progress, -math.inf
 
@@ -109,8 +109,8 @@ class _Archiver:
         await repeat_step(run_step, _POLL_INTERVAL_SECONDS)
 
     async def _report_progress(self) -> None:
-        if not self._objects.mirror.revision:
-            await self._objects.mirror.refresh()
+        if not self._objects.object_index.revision:
+            await self._objects.object_index.refresh()
         pending = self._objects.list_pending_objects()
         progress = ArchiveProgress(
             complete_until=min(self._shipper.shipped_until, self._objects.complete_until) or None,
@@ -118,7 +118,7 @@ class _Archiver:
             erased_revision=self._objects.erased_revision,
             pending_object_count=len(pending),
             pending_bytes=sum(stored_object.size for stored_object in pending),
-            offloaded_object_count=len(self._objects.mirror.offloaded),
+            offloaded_object_count=len(self._objects.object_index.offloaded),
             error=next(iter(self._errors.values()), None),
         )
         is_changed = self._reported.model_copy(update={"complete_until": progress.complete_until}) != progress

@@ -42,7 +42,7 @@ class ObjectSynchronizer:
         erased_revision: int,
     ) -> None:
         self.erased_revision = erased_revision
-        self.mirror = ObjectIndex(store)
+        self.object_index = ObjectIndex(store)
         self._node = node
         self._store = store
         self._archive = archive
@@ -61,7 +61,9 @@ class ObjectSynchronizer:
         return min([self._refresh_time, *self._pending_times.values()])
 
     def list_pending_objects(self) -> list[StoredObject]:
-        entries = sorted(filter(None, map(self.mirror.entries.get, self._pending_times)), key=lambda e: e[1])
+        entries = sorted(
+            filter(None, map(self.object_index.entries.get, self._pending_times)), key=lambda e: e[1]
+        )
         return [entry.stored_object for entry in entries]
 
     async def synchronize_objects(self, shipper: LogShipper) -> None:
@@ -85,10 +87,10 @@ class ObjectSynchronizer:
 
     async def _find_pending_objects(self) -> None:
         now = self._node.clock.get_time()
-        await self.mirror.refresh()
+        await self.object_index.refresh()
         self._pending_times = {
             object_id: self._pending_times.get(object_id, self._refresh_time)
-            for object_id, entry in self.mirror.entries.items()
+            for object_id, entry in self.object_index.entries.items()
             if self._is_pending(entry.stored_object)
         }
         if self._listing_time > -math.inf:
@@ -133,8 +135,8 @@ class ObjectSynchronizer:
             await shipper.ship_changes()  # It raises if the archive has later metadata.
             await self._list_present_objects()
         present_ids = self._present_ids.copy()
-        await self.mirror.refresh()
-        deleted_ids = present_ids - self.mirror.entries.keys() - self.mirror.offloaded.keys()
+        await self.object_index.refresh()
+        deleted_ids = present_ids - self.object_index.entries.keys() - self.object_index.offloaded.keys()
         if deleted_ids or is_erasure:
             await shipper.ship_changes(is_erasure)  # The archived metadata must not name a deleted object.
             await run_for_each(self._archive.delete_object, deleted_ids, _OBJECT_CONCURRENCY)
@@ -148,8 +150,8 @@ class ObjectSynchronizer:
 
         The first listing after a move or a restore checks each chunk, and later ones only each directory.
         """
-        await self.mirror.refresh()
-        chunk_counts = self.mirror.count_archived_chunks(self._archive_id)
+        await self.object_index.refresh()
+        chunk_counts = self.object_index.count_archived_chunks(self._archive_id)
         listed_ids = set(await self._archive.list_directory(OBJECT_DIRECTORY))
         absent_ids = chunk_counts.keys() - listed_ids
         if not self._refresh_time:

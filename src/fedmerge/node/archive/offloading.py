@@ -25,10 +25,10 @@ _OBJECT_CONCURRENCY = 2
 class Offloader:
     """``guard`` fails after a new configuration of the archive."""
 
-    def __init__(self, node: NodeContext, mirror: ObjectIndex, archive_id: str, guard: Guard) -> None:
+    def __init__(self, node: NodeContext, object_index: ObjectIndex, archive_id: str, guard: Guard) -> None:
         self._node = node
         self._store = node.repository.store
-        self._mirror = mirror
+        self._object_index = object_index
         self._archive_id = archive_id
         self._guard = guard
         self._finder = ExpiredObjectFinder(node.repository)
@@ -36,13 +36,13 @@ class Offloader:
     async def recall_objects(self) -> None:
         """Clear ``is_offloaded``. The nodes' repair then fetches the chunks."""
         kept_ids = (await self._find_objects()).kept_ids
-        for object_id in kept_ids & self._mirror.offloaded.keys():
+        for object_id in kept_ids & self._object_index.offloaded.keys():
             with suppress(NotFoundError):
                 await recall_object(self._store, object_id)
 
     async def offload_objects(self) -> None:
         expired_ids = (await self._find_objects()).expired_ids
-        entries = filter(None, map(self._mirror.entries.get, expired_ids))
+        entries = filter(None, map(self._object_index.entries.get, expired_ids))
         candidates = [
             stored_object
             for stored_object, _ in entries
@@ -65,11 +65,11 @@ class Offloader:
         """The copy with which the operator has repaired a file belongs to that file."""
 
         def add_replacements(object_ids: set[str]) -> set[str]:
-            entries = filter(None, map(self._mirror.entries.get, object_ids))
+            entries = filter(None, map(self._object_index.entries.get, object_ids))
             return object_ids.union(filter(None, (entry.stored_object.replacement_id for entry in entries)))
 
         object_sets = await self._finder.find_objects()
-        await self._mirror.refresh()
+        await self._object_index.refresh()
         kept_ids, expired_ids = map(add_replacements, object_sets)
         return ObjectSets(kept_ids, expired_ids - kept_ids)
 

@@ -24,8 +24,8 @@ async def verify_page(node: NodeContext, after: str) -> ArchiveVerification:
     archive, record = await node.storage.archive_source.open_archive(archive_id)
     await archive.read_identity()
     problems = [] if after else await _verify_metadata(node, archive, record)
-    mirror = await node.storage.refresh_object_index()
-    object_ids = sorted(key for key in mirror.count_archived_chunks(archive_id) if key > after)
+    object_index = await node.storage.refresh_object_index()
+    object_ids = sorted(key for key in object_index.count_archived_chunks(archive_id) if key > after)
     sizes: list[int] = []
     started_ids: list[str] = []
     lost_ids: list[str] = []
