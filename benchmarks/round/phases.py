@@ -98,7 +98,7 @@ def print_round(
             print_phase("Tasks, from the last receipt", sealed, entry["task_end_times"], groups)
     print_usage("nodes from the last receipt to publication", groups["nodes"], sealed, published)
     print_phase("Downloads", published, downloads, groups)
-    for entry in [entry for entry in entries if "upload" not in entry.get("event", "")][:20]:
+    for entry in [entry for entry in entries if not entry.get("event", "").startswith(("upload", "alert"))]:
         print(f"  {entry['time'] - sealed:+.1f} s {entry['node']}: {entry['message']}")
 
 
