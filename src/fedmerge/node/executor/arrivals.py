@@ -1,6 +1,6 @@
 """Decides from the workers' reports when a chunk of a pending upload has arrived."""
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 
 from fedmerge.node.executor.job import ChunkReference
 
@@ -30,10 +30,19 @@ class ChunkArrivals:
     def list_arrived_chunks(self) -> ChunkHolders:
         return {chunk: names for chunk, names in self._reported_holders.items() if self._has_arrived(chunk)}
 
-    def accept_remaining_chunks(self) -> ChunkHolders:
-        """Return the chunks that lack reports, with their likely holders, and ignore all later reports."""
+    def accept_remaining_chunks(
+        self, recorded_holders: Mapping[int, Sequence[Iterable[str]]]
+    ) -> ChunkHolders:
+        """Return the chunks that lack reports, with their holders, and ignore all later reports.
+
+        ``recorded_holders[input_index][chunk_index]`` replaces the prediction, which a burst often refutes.
+        """
         remaining = {
-            chunk: names.union(self._predicted_holders[chunk])
+            chunk: names.union(
+                recorded_holders[chunk.input_index][chunk.chunk_index]
+                if chunk.input_index in recorded_holders
+                else self._predicted_holders[chunk]
+            )
             for chunk, names in self._reported_holders.items()
             if not self._has_arrived(chunk)
         }

@@ -31,6 +31,7 @@ from fedmerge.node.executor.scheduler import Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
+from fedmerge.storage.records import StoredObject
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +66,7 @@ class _TimerFired:
 
 @dataclass(frozen=True)
 class _InputsAccepted:
-    pass
+    records: Mapping[str, StoredObject]
 
 
 _Event = messages.Message | _TimerFired | _InputsAccepted
@@ -192,9 +193,9 @@ class CoordinatedRun:
                 job_message = b"".join(channel.encode_message(messages.StartJob(self._document)))
                 self._late_connections[node.name] = self._open_connection(node, job_message)
 
-    def confirm_inputs(self) -> None:
-        """Stop waiting for reports of chunks, because every upload is accepted."""
-        self._events.put_nowait((self._node_name, _InputsAccepted(), {}))
+    def confirm_inputs(self, records: Mapping[str, StoredObject]) -> None:
+        """Stop waiting for reports of chunks: every upload is accepted. ``records`` is by object id."""
+        self._events.put_nowait((self._node_name, _InputsAccepted(records), {}))
 
     async def close(self, keep_results: bool) -> None:
         """With ``keep_results``, the workers see a lost connection, as after a crash of this node."""
@@ -248,6 +249,7 @@ class CoordinatedRun:
         """Return the results of ``graph.result_keys``. Call this after ``wait_for_workers``."""
         tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
         self._graph, self._tasks, self._final_keys = graph, tasks, frozenset(tasks[_FINAL_KEY].dependencies)
+        self._catalog = catalog
         self._collector.set_graph(graph, spiller)
         absent_chunks = {
             chunk: names for chunk, names in chunk_holders.items() if chunk.input_index in pending_indices
@@ -328,8 +330,13 @@ class CoordinatedRun:
                 self._collector.add_result(key, name if self._scheduler.get_holder(key) == name else None)
             case messages.ChunksArrived(chunks):
                 self._scheduler.add_chunks(self._arrivals.add_report(name, chunks))
-            case _InputsAccepted():
-                self._scheduler.add_chunks(self._arrivals.accept_remaining_chunks())
+            case _InputsAccepted(records):
+                holders = {
+                    index: records[item.object_id].replicas
+                    for index, item in self._catalog.objects.items()
+                    if item.object_id in records
+                }
+                self._scheduler.add_chunks(self._arrivals.accept_remaining_chunks(holders))
             case messages.TaskFailed(key, holder, reason, code):
                 if self._scheduler.fail_task(name, key):
                     if name == self._node_name and code == "chunk_unavailable":

@@ -6,7 +6,7 @@ import itertools
 import logging
 import threading
 import uuid
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -31,6 +31,8 @@ from fedmerge.storage.service import StorageService
 from fedmerge.storage.shared_tensors import read_model_offsets, store_changed_tensors
 
 logger = logging.getLogger(__name__)
+
+_RECORD_TIMEOUT_SECONDS = 2.0
 
 
 class MergeOutput(NamedTuple):
@@ -99,11 +101,12 @@ class ClusterExecutor:
             run_id, self._node_name, self._membership, self._peers, self._worker, on_progress
         )
         is_cancelled = False
+        pending_ids = {item.stored_object.object_id for item in job.inputs if item.is_pending}
 
         async def wait_for_seal() -> None:
             if seal is not None:
                 await seal.wait()
-                run.confirm_inputs()
+                run.confirm_inputs(await self._read_records(pending_ids))
 
         confirmation = asyncio.create_task(wait_for_seal())
         try:
@@ -114,7 +117,6 @@ class ClusterExecutor:
             objects_by_id = {item.stored_object.object_id: item.stored_object for item in job.inputs}
             objects_by_id |= {model.object_id: model for model in job.models.values()}
             objects = {index: objects_by_id[item.object_id] for index, item in catalog.objects.items()}
-            pending_ids = {item.stored_object.object_id for item in job.inputs if item.is_pending}
             pending_indices = {index for index, item in objects.items() if item.object_id in pending_ids}
             results = await run.execute_tasks(
                 catalog, graph, spiller, self._locate_chunks(objects), pending_indices
@@ -161,6 +163,15 @@ class ClusterExecutor:
         except FedmergeError as error:  # The result is still good, and the caller retries only the storing.
             logger.warning("The merged files are not stored yet: %s", error)
             return None
+
+    async def _read_records(self, object_ids: Iterable[str]) -> dict[str, StoredObject]:
+        """Return none if they cannot be read at once. They only guide the scheduler."""
+        try:
+            async with asyncio.timeout(_RECORD_TIMEOUT_SECONDS):
+                records = await asyncio.gather(*map(self._storage.get_object, object_ids))
+        except (FedmergeError, TimeoutError):
+            return {}
+        return {record.object_id: record for record in records}
 
     def _locate_chunks(self, objects: Mapping[int, StoredObject]) -> dict[Any, list[str]]:
         holders = {}
