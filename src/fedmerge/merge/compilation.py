@@ -19,6 +19,7 @@ from fedmerge.formats.spec import ModelSpec, create_mlp_spec
 from fedmerge.formats.update import Update
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.api import merge_updates
+from fedmerge.merge.change_decoding import decode_rows
 from fedmerge.merge.kernels.assignment import solve_assignment
 from fedmerge.merge.kernels.averaging import (
     add_differences,
@@ -85,6 +86,7 @@ def _compile_matrix_copies(dtype: DtypeName) -> None:
     add_differences([matrix], matrix, [1.0], np.zeros((1, 1), np.float32))
     vector = np.zeros(1, np.float32)
     rebase_values(vector, vector, vector, 1.0)
+    decode_rows(vector[None], np.zeros((1, 1), np.int8), vector[None])
 
 
 # The longest first. A merge of one update skips the alignment, which the calling process compiles meanwhile.

@@ -10,9 +10,9 @@ from itertools import groupby
 
 import numpy as np
 
-from fedmerge.formats.changes import decode_change
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import CODES_PREFIX, SCALES_PREFIX, WEIGHT_PREFIX, find_quantized_names
+from fedmerge.merge.change_decoding import decode_rows
 from fedmerge.merge.graph import BASE_INDEX, MergePlan, Rows, TaskGraph, TensorReference, select_rows
 from fedmerge.merge.reads import ReadBlock, ReadBlocks, get_read_keys, list_blocks
 from fedmerge.merge.views import ContextView, apply_view
@@ -94,10 +94,10 @@ class _DecodingContext(ContextView):
         if not stored:
             return self.context.read_tensor(input_index, key, rows)
         codes, scales = (self.context.read_tensor(*source, rows) for source in stored)
-        return decode_change(self._read_base_rows(base, rows), codes, scales)
+        return decode_rows(self._read_base_rows(base, rows), codes, scales)
 
     def _read_base_rows(self, base: TensorReference, rows: Rows) -> Array:
-        """``decode_change`` pads a slice that exceeds the base's classes. ``rows`` has no negative index."""
+        """``decode_rows`` pads a slice that exceeds the base's classes. ``rows`` has no negative index."""
         plan, name = self.changes.plan, base.key.removeprefix(WEIGHT_PREFIX)
         if name in plan.spec.class_tensor_names and isinstance(rows, np.ndarray):
             is_held = rows < plan.base_class_counts[base.input_index]
