@@ -1,10 +1,13 @@
 """The deployed model's accuracy on classes without training images, and on classes with one holder.
 
 python -m benchmarks.class_retention --seeds 100 101 102
+python -m benchmarks.class_retention --absences --seeds $(seq 100 111)
 """
 
 import argparse
 from dataclasses import replace
+from itertools import product
+from statistics import fmean
 
 import torch
 from torch import nn
@@ -16,6 +19,7 @@ from benchmarks.quality.merging import MergeStrategy, ProductMember
 from benchmarks.quality.settings import REPORTING_SEEDS, create_tuned_run, use_adamw
 from benchmarks.quality.simulation import Federation
 from benchmarks.quality.tasks import TASKS, Task
+from tests.properties.absences import measure_accuracy_loss
 
 
 class SeasonalFederation(Federation):
@@ -72,12 +76,31 @@ def print_accuracies(federation, key):
         print(federation.run.seed, key, name, *(f"{100 * model[key]:.1f}" for model in models), flush=True)
 
 
+def print_absence_losses(seeds):
+    """Print the points that a member's exclusive classes lose in three missed rounds."""
+    for samples_per_class, present_round_count in product((15, 150), (1, 3)):
+        losses = [
+            100 * measure_accuracy_loss(seed, samples_per_class, present_round_count, 3) for seed in seeds
+        ]
+        print(
+            f"{samples_per_class} samples per class, absent from round {present_round_count + 1}:",
+            f"mean loss {fmean(losses):.1f}, by seed",
+            *(f"{loss:.1f}" for loss in losses),
+            flush=True,
+        )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seeds", type=int, nargs="+", default=REPORTING_SEEDS)
+    parser.add_argument("--absences", action="store_true", help=print_absence_losses.__doc__)
+    arguments = parser.parse_args()
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
-    for seed in parser.parse_args().seeds:
+    if arguments.absences:
+        print_absence_losses(arguments.seeds)
+        return
+    for seed in arguments.seeds:
         print_accuracies(create_one_holder_federation(seed), "exclusive_accuracy")
         print_accuracies(create_seasonal_federation(seed), "seasonal_accuracy")
 

@@ -79,6 +79,12 @@ def test_a_reordered_frozen_layer_beside_adapters_that_moved_far_keeps_the_predi
     assert measure_permutation(federation, federation.train_members(), 0) <= MAX_CHANGED_PREDICTION_FRACTION
 
 
+@pytest.mark.parametrize(("seed", "index"), [(130018, 1), (130155, 0)])
+def test_a_reordered_frozen_layer_that_is_withheld_keeps_the_predictions(seed, index):
+    federation = Federation(draw_plan(seed))
+    assert measure_permutation(federation, federation.train_members(), index) <= 0.01
+
+
 def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
     federation = Federation(draw_plan(5058))
     reports = federation.merge_updates(federation.train_members()).reports

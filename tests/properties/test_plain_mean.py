@@ -21,7 +21,10 @@ def run_rounds(seed, round_count, exempts_rare_changes=False):
     return federation, max(deficits)
 
 
-@pytest.mark.parametrize(("seed", "round_count"), [(90610, 2), (90875, 2), (90973, 4), (94666, 2)])
+@pytest.mark.parametrize(
+    ("seed", "round_count"),
+    [(90610, 2), (90875, 2), (90973, 4), (94666, 2), (94726, 1), (122171, 2), (130444, 2), (132732, 2)],
+)
 def test_unstocked_classes_of_a_pretrained_base_do_not_displace_the_stocked_ones(seed, round_count):
     assert run_rounds(seed, round_count)[1] <= MAX_ACCURACY_DEFICIT
 
@@ -61,3 +64,7 @@ def test_a_round_merges_if_most_neighboring_classes_have_equal_trained_rows():
 
 def test_members_that_hardly_moved_do_not_decide_against_the_reference_inputs():
     assert run_rounds(122510, 3)[1] <= MAX_ACCURACY_DEFICIT
+
+
+def test_features_with_two_dominant_directions_match_the_plain_mean():
+    assert run_rounds(94242, 2)[1] <= MAX_ACCURACY_DEFICIT / 2

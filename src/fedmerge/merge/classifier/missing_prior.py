@@ -78,7 +78,8 @@ def _compute_shift(
         return 0.0
     samples = _SimulatedSamples(classes, measured, parameters.simulated_sample_count)
     margins = samples.compute_margins(discriminant, missing)
-    max_loss_count = int(parameters.missing_class_cost * margins.size)
+    reliability = min(classes.subset.count_classes(measured) / parameters.reliable_class_count, 1)
+    max_loss_count = int(reliability * parameters.missing_class_cost * margins.size)
     if np.count_nonzero(margins < 0) <= max_loss_count:  # The other products are usually far larger.
         return 0.0
     is_correct = samples.compute_margins(discriminant, measured) > 0

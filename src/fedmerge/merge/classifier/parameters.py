@@ -27,6 +27,8 @@ class ClassifierParameters:
     """The errors of at most so many rounds without samples add up."""
     missing_class_cost: float = 0.05
     """The accuracy that classes without samples may always cost the measured ones."""
+    reliable_class_count: int = 16
+    """With fewer measured classes, the other means are less reliable, and that cost falls in proportion."""
     simulated_lead_fraction: float = 0.25
     """They may also cost this part of the simulated lead over the plain mean. The simulation overstates the
     lead, because it samples the Gaussians to which the discriminant was fitted."""
