@@ -15,7 +15,7 @@ from tests.support.waiting import wait_until
 PUBLIC_ROUTES = ("get_health", "get_readiness", "get_openapi")
 ROUTE_NAMES_BY_ROLES = {
     "metrics": "get_metrics",
-    "member": "start_upload put_chunk commit_upload upload_file report_evaluation",
+    "member": "start_upload put_chunk put_chunk_part commit_upload upload_file report_evaluation",
     "read_only member viewer auditor admin": """
         get_federation get_spec get_catalog get_training_config download_attachment get_status
         get_latest_version get_approved_version get_best_version list_versions get_version get_manifest

@@ -20,6 +20,7 @@ from pydantic import ValidationError
 
 from fedmerge import errors
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
+from fedmerge.client.tcp_state import read_tcp_state
 from fedmerge.formats.credentials import SYSTEM_CA
 from fedmerge.protocol.messages import HEARTBEATS_HEADER, NODE_FAILURE_HEADER, DeferredResponse, ErrorResponse
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
@@ -29,10 +30,12 @@ Body = bytes | Iterable[bytes | memoryview] | None
 StallCheck = Callable[[float], None]
 
 POLL_SECONDS = 0.25
-_POOL_SIZE = 16
+_POOL_SIZE = 40  # Above the largest stream count of a transfer.
 _HANDSHAKE_TIMEOUT_FACTOR = 2  # On the connect timeout. A proxy can spend one on a node that is down.
 _SUSPECT_STALL_SECONDS = 2.0  # For a connection that may lead to a failed node.
 _MIN_BULK_READ_BYTES = 2**18  # Above io.DEFAULT_BUFFER_SIZE, which is 128 KiB from Python 3.14 on.
+_MAX_IDLE_SECONDS = 25.0  # A node closes a connection after 30 s.
+_MAX_RETRANSMISSION_SECONDS = 5.0
 _MAX_ERROR_BYTES = 2**16
 _MAX_RETRY_AFTER_SECONDS = 30
 _TRANSIENT_STATUSES = (408, 429, 502, 503, 504, 507)
@@ -47,6 +50,7 @@ _TCP_OPTIONS = {
     "TCP_KEEPCNT": 5,
     "TCP_USER_TIMEOUT": 1000 * _USER_TIMEOUT_SECONDS,
 }
+
 
 _stall_check: ContextVar[StallCheck] = ContextVar("stall_check")
 _handshake_timeout_seconds: ContextVar[float] = ContextVar("handshake_timeout_seconds", default=math.inf)
@@ -128,6 +132,21 @@ def create_tls_context(ca_certificate: str, tls_ca: str | None = None) -> ssl.SS
     return context
 
 
+class _PooledConnection(urllib3.connection.HTTPSConnection):
+    @property
+    def is_connected(self) -> bool:
+        """The pool replaces a connection that the node is about to close, or that has outlasted an outage.
+
+        TCP can take the outage for a round trip, and then waits a minute before it repeats a lost packet.
+        """
+        state = read_tcp_state(self.sock)
+        is_stale = state is not None and (
+            state.idle_seconds >= _MAX_IDLE_SECONDS
+            or state.retransmission_seconds >= _MAX_RETRANSMISSION_SECONDS
+        )
+        return not is_stale and super().is_connected
+
+
 def _create_pool(
     url: str, context: ssl.SSLContext, proxy: urllib3.util.Url | None
 ) -> urllib3.HTTPConnectionPool:
@@ -145,15 +164,20 @@ def _create_pool(
         ],
     }
     if proxy is None:
-        return urllib3.PoolManager(**options).connection_from_url(url)
-    if (
-        proxy.scheme == "https"
-    ):  # The node's TLS then runs inside the proxy's, whose socket is the one to monitor.
-        proxy_context = options["proxy_ssl_context"] = ssl.create_default_context()
-        proxy_context.sslsocket_class = _MonitoredSocket
-    return urllib3.ProxyManager(
-        f"{proxy.scheme}://{proxy.netloc}", proxy_headers=create_proxy_headers(proxy), **options
-    ).connection_from_url(url)
+        manager = urllib3.PoolManager(**options)
+    else:
+        if (
+            proxy.scheme == "https"
+        ):  # The node's TLS runs inside the proxy's, whose socket is the one to monitor.
+            proxy_context = options["proxy_ssl_context"] = ssl.create_default_context()
+            proxy_context.sslsocket_class = _MonitoredSocket
+        manager = urllib3.ProxyManager(
+            f"{proxy.scheme}://{proxy.netloc}", proxy_headers=create_proxy_headers(proxy), **options
+        )
+    pool = manager.connection_from_url(url)
+    if isinstance(pool, urllib3.HTTPSConnectionPool):
+        pool.ConnectionCls = _PooledConnection
+    return pool
 
 
 class Endpoint:
@@ -177,6 +201,7 @@ class Endpoint:
             f" through the proxy {proxy.netloc} (HTTPS_PROXY, NO_PROXY)" if proxy else ""
         )
         self.last_response_time = -float("inf")
+        self.round_trip_seconds = 0.0
 
     @contextmanager
     def open_response(
@@ -211,6 +236,8 @@ class Endpoint:
                 preload_content=False,
                 timeout=urllib3.Timeout(connect=connect_timeout_seconds, read=POLL_SECONDS),
             )
+            if state := read_tcp_state(getattr(response.connection, "sock", None)):
+                self.round_trip_seconds = state.min_round_trip_seconds
             if HEARTBEATS_HEADER in response.headers:
                 response = self._read_deferred_response(response)
             self.last_response_time = time.monotonic()

@@ -3,14 +3,16 @@
 import hashlib
 import math
 import os
+import threading
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import TypeVar
 
 from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.client.transfer import (
@@ -18,6 +20,7 @@ from fedmerge.client.transfer import (
     ProgressCallback,
     create_transfer_timer,
     interleave_by_node,
+    needs_small_parts,
     transfer_parts,
 )
 from fedmerge.client.transport import RetryTimer, Transport, logger
@@ -156,6 +159,9 @@ class _Part:
     urls: tuple[str, ...] = ()
 
 
+_Range = TypeVar("_Range", ModelRange, _Part)
+
+
 @dataclass(frozen=True)
 class _PublishedFile:
     kind: FileKind
@@ -169,7 +175,7 @@ class _PublishedFile:
         return f"{describe_kind(self.kind)} of version {self.manifest.version}"
 
     def create_writer(
-        self, transport: Transport, timer: RetryTimer, descriptor: int, part: ModelRange | _Part
+        self, transport: Transport, timer: RetryTimer, descriptor: int, part: _Part
     ) -> RangeWriter:
         parameters: dict[str, str | int] = {
             "federation": self.manifest.federation,
@@ -256,11 +262,44 @@ def _download_parts(
     on_progress: ProgressCallback | None = None,
 ) -> None:
     """Fetch ``parts`` unverified. ``_download_missing_ranges`` later replaces every range that is wrong."""
-    timer = create_transfer_timer(transport)
-    writers = (file.create_writer(transport, timer, descriptor, part) for part in interleave_by_node(parts))
-    attempts = [partial(writer.write_range, verify=lambda: None) for writer in writers]
-    completed_bytes = file.size - sum(part.size for part in parts)
-    transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)
+    _download_ranges(transport, file, descriptor, parts, on_progress, lambda _: None, may_split=True)
+
+
+def _download_ranges(
+    transport: Transport,
+    file: _PublishedFile,
+    descriptor: int,
+    ranges: Sequence[_Range],
+    on_progress: ProgressCallback | None,
+    complete_range: Callable[[_Range], None],
+    *,
+    may_split: bool,
+) -> None:
+    """Without ``may_split``, an ``IntegrityError`` of ``complete_range`` repeats that range."""
+    timer, lock = create_transfer_timer(transport, file.is_optional), threading.Lock()
+    has_small_parts = may_split and needs_small_parts(transport)
+    missing_offsets: dict[int, set[int]] = {}  # Those of the parts, by that of their range.
+
+    def complete_part(item: _Range, offset: int) -> None:
+        with lock:
+            missing_offsets[item.offset].discard(offset)
+            if missing_offsets[item.offset]:
+                return
+        complete_range(item)
+
+    attempts = []
+    for item in interleave_by_node(ranges):
+        stop = item.offset + item.size
+        offsets = range(item.offset, stop, SLICE_BYTES if has_small_parts else item.size)
+        missing_offsets[item.offset] = set(offsets)
+        for offset in offsets:
+            part = _Part(offset, min(offsets.step, stop - offset), item.urls)
+            writer = file.create_writer(transport, timer, descriptor, part)
+            attempts.append(partial(writer.write_range, verify=partial(complete_part, item, offset)))
+    completed_bytes = file.size - sum(item.size for item in ranges)
+    transfer_parts(
+        attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT, has_small_parts
+    )
 
 
 def _download_header(transport: Transport, file: _PublishedFile, descriptor: int) -> bytes:
@@ -304,7 +343,6 @@ def _download_missing_ranges(
     ends = list(accumulate((item.size for item in file.ranges), initial=0))
     if ends != [*(item.offset for item in file.ranges), file.size]:
         raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
-    timer = create_transfer_timer(transport, file.is_optional)
     is_resumed = os.fstat(descriptor).st_size > 0
     os.ftruncate(descriptor, file.size)
     hasher = _FileHasher(descriptor, file.ranges)
@@ -331,12 +369,15 @@ def _download_missing_ranges(
                 futures.append(hash_thread.submit(hasher.add_range, item))
             else:
                 missing_ranges.append(item)
-        attempts = []
-        for item in interleave_by_node(missing_ranges):
-            writer = file.create_writer(transport, timer, descriptor, item)
-            attempts.append(partial(writer.write_range, verify=partial(complete_range, item)))
-        completed_bytes = file.size - sum(item.size for item in missing_ranges)
-        transfer_parts(attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT)
+        _download_ranges(
+            transport,
+            file,
+            descriptor,
+            missing_ranges,
+            on_progress,
+            complete_range,
+            may_split=not verifies_ranges,
+        )
     for future in futures:
         future.result()
     return hasher.digest.hexdigest()

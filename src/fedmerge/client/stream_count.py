@@ -8,15 +8,21 @@ import math
 
 _INITIAL_STREAM_COUNT = 2
 _QUICK_PART_SECONDS = 10.0
+_QUICK_SMALL_PART_SECONDS = 30.0
+_SAFE_SMALL_PART_COUNT = 8  # Together they are smaller than one large chunk.
 _MIN_WINDOW_SECONDS = 2.0
 _MIN_WINDOW_BYTES_PER_STREAM = 2**20
 _MIN_GAIN = 1.25
 
 
 class StreamCountController:
-    """``limit`` is the number of streams that may run. ``now`` is a monotonic time in seconds."""
+    """``limit`` is the number of streams that may run. ``now`` is a monotonic time in seconds.
 
-    def __init__(self, max_stream_count: int, now: float) -> None:
+    With ``has_small_parts``, each part is one slice, which is timed until its response.
+    """
+
+    def __init__(self, max_stream_count: int, now: float, has_small_parts: bool = False) -> None:
+        self._has_small_parts = has_small_parts
         self.limit = min(_INITIAL_STREAM_COUNT, max_stream_count)
         self._max_limit = self._max_unmeasured_limit = max_stream_count
         self._goodputs: dict[int, float] = {}  # Bytes per second, by stream count.
@@ -55,8 +61,11 @@ class StreamCountController:
         If the buffers on the path absorb whole parts, there is no measurement, and the limit rises too.
         """
         self._is_recovering = False
-        is_quick = now - start_time < _QUICK_PART_SECONDS
-        if (is_quick or not self._goodputs) and self.limit < self._max_unmeasured_limit:
+        if self._has_small_parts:
+            should_rise = now - start_time < _QUICK_SMALL_PART_SECONDS
+        else:
+            should_rise = now - start_time < _QUICK_PART_SECONDS or not self._goodputs
+        if should_rise and self.limit < self._max_unmeasured_limit:
             self._set_limit(2 * self.limit, now)
 
     def record_interruption(self, start_time: float, now: float) -> None:
@@ -70,7 +79,8 @@ class StreamCountController:
         ]
         self._set_limit(1 if self._is_recovering else max(useful_counts, default=1), now)
         self._interruption_time, self._is_recovering = now, True
-        self._max_unmeasured_limit //= 2
+        if not self._has_small_parts or self._max_unmeasured_limit > _SAFE_SMALL_PART_COUNT:
+            self._max_unmeasured_limit //= 2
 
     def _set_limit(self, limit: int, now: float) -> None:
         self.limit, self._is_steady = min(limit, self._max_limit), False

@@ -23,6 +23,10 @@ PartAttempt = Callable[[Callable[[int], None]], None]
 SLICE_BYTES = 2**20
 _TRANSFER_TIMEOUT_FACTOR = 10
 _MISSING_CHUNK_TIMEOUT_SECONDS = 5.0
+# With 1% loss, TCP carries 12 segments per round trip, so above this 8 streams stay below 56 Mbit/s.
+_MIN_SPLIT_ROUND_TRIP_SECONDS = 0.02
+_MAX_SMALL_PART_STREAM_COUNT = 32
+_MIN_INTERRUPTED_PART_SECONDS = 3.0  # Above the connect timeout. An earlier failure has lost little.
 
 
 class _Placed(Protocol):
@@ -56,6 +60,11 @@ def create_transfer_timer(transport: Transport, is_optional: bool = False) -> Re
     return timer_type(transport.retry_timeout_seconds * _TRANSFER_TIMEOUT_FACTOR)
 
 
+def needs_small_parts(transport: Transport) -> bool:
+    """On a distant link, a chunk on one connection can take minutes. See journal/design/chunk-parts.md."""
+    return transport.get_round_trip_seconds() >= _MIN_SPLIT_ROUND_TRIP_SECONDS
+
+
 def interleave_by_node(parts: Iterable[Placed]) -> list[Placed]:
     """Alternate between the parts' first nodes, in a random order.
 
@@ -71,11 +80,11 @@ def interleave_by_node(parts: Iterable[Placed]) -> list[Placed]:
 class _StreamLimiter:
     """Admits as many concurrent attempts as the controller allows."""
 
-    def __init__(self, timer: RetryTimer, max_stream_count: int) -> None:
+    def __init__(self, timer: RetryTimer, controller: StreamCountController) -> None:
         self._timer = timer
         self._condition = threading.Condition()
         self._active_count = 0
-        self._controller = StreamCountController(max_stream_count, time.monotonic())
+        self._controller = controller
 
     def acquire_stream(self) -> float:
         """Wait for a free stream and return the start time."""
@@ -112,9 +121,16 @@ def transfer_parts(
     completed_amount: int,
     total_amount: int,
     max_stream_count: int,
+    has_small_parts: bool = False,
 ) -> None:
-    """Retry each attempt until it succeeds. The first permanent error cancels the others and is raised."""
-    limiter = _StreamLimiter(timer, max_stream_count)
+    """Retry each attempt until it succeeds. The first permanent error cancels the others and is raised.
+
+    ``has_small_parts`` says that each part has about ``SLICE_BYTES``, and replaces ``max_stream_count``.
+    """
+    max_stream_count = _MAX_SMALL_PART_STREAM_COUNT if has_small_parts else max_stream_count
+    limiter = _StreamLimiter(
+        timer, StreamCountController(max_stream_count, time.monotonic(), has_small_parts)
+    )
     amounts, max_amounts = [0] * len(attempts), [0] * len(attempts)
     progress_lock = threading.Lock()
 
@@ -128,7 +144,7 @@ def transfer_parts(
                 if amount > max_amounts[index]:  # An upload's attempt starts at byte 0.
                     max_amounts[index] = amount
                     timer.record_progress()
-                if report_time is not None:
+                if report_time is not None and not has_small_parts:
                     limiter.record_slice(max(amount - amounts[index], 0), report_time)
                 report_time = time.monotonic()
                 completed_amount += amount - amounts[index]
@@ -139,10 +155,13 @@ def transfer_parts(
         start_time = limiter.acquire_stream()
         try:
             attempts[index](report_amount)
+            if has_small_parts:
+                limiter.record_slice(amounts[index], start_time)
             limiter.record_completion(start_time)
             timer.record_progress()
         except ConnectionFailedError:
-            if report_time is not None:
+            seconds = time.monotonic() - start_time
+            if seconds >= _MIN_INTERRUPTED_PART_SECONDS if has_small_parts else report_time is not None:
                 limiter.record_interruption(start_time)
             raise
         finally:

@@ -148,6 +148,7 @@ class Transport:
     ) -> None:
         self._context = create_tls_context(credentials.ca_certificate, credentials.tls_ca)
         self._urls = credentials.endpoints
+        self.is_balanced = len(self._urls) == 1  # A cluster has at least two nodes.
         self.retry_timeout_seconds = retry_timeout_seconds
         self._create_selector()
         self._is_member = credentials.member is not None
@@ -283,6 +284,10 @@ class Transport:
             raise
         selector.record_success(endpoint)
 
+    def get_round_trip_seconds(self) -> float:
+        """Return the longest among the endpoints that have answered, or 0 if none is known."""
+        return max(endpoint.round_trip_seconds for endpoint in self._endpoints)
+
     def close(self) -> None:
         self._selector.close()
 
@@ -292,8 +297,8 @@ class Transport:
         return RetryTimer(_MIN_FAILOVER_SECONDS, deadline)
 
     def _create_selector(self) -> None:
-        is_balanced = len(self._urls) == 1  # A cluster has at least two nodes.
-        self._selector = EndpointSelector([Endpoint(url, self._context, is_balanced) for url in self._urls])
+        self._endpoints = [Endpoint(url, self._context, self.is_balanced) for url in self._urls]
+        self._selector = EndpointSelector(self._endpoints)
         self._process_id = os.getpid()
 
     def _report_warnings(self, headers: Mapping[str, str]) -> None:

@@ -12,12 +12,13 @@ from fedmerge.client.transfer import (
     ProgressCallback,
     create_transfer_timer,
     interleave_by_node,
+    needs_small_parts,
     transfer_parts,
 )
 from fedmerge.client.transport import RetryTimer, Transport, logger, parse_response
 from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.formats.initial_model import serialize_initial_model
-from fedmerge.formats.layout import plan_chunks
+from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
 from fedmerge.formats.tensor_file import parse_header_size, serialize_tensors
@@ -35,6 +36,8 @@ from fedmerge.protocol.operator_messages import StagedModel
 
 _MAX_RESTART_COUNT = 20
 _MAX_STREAM_COUNT = 8
+# The parts of a chunk can be spread over nodes, or expire. Later restarts send whole chunks, which cannot.
+_MAX_SPLIT_RESTART_COUNT = 3
 
 
 def _create_binary_headers(byte_count: int) -> dict[str, str]:
@@ -130,7 +133,8 @@ def upload_update(
             _warn_if_published(status.version)
             return status.receipt
         try:
-            _send_chunks(transport, federation, get_spec(), update, status, on_progress)
+            may_split = restart_count <= _MAX_SPLIT_RESTART_COUNT and not transport.is_balanced
+            _send_chunks(transport, federation, get_spec(), update, status, on_progress, may_split)
             return transport.fetch_document(
                 "commit_upload",
                 Receipt,
@@ -153,6 +157,7 @@ def _send_chunks(
     update: Update,
     status: UploadStatus,
     on_progress: ProgressCallback | None,
+    may_split: bool,
 ) -> None:
     layouts = plan_chunks(spec, update.describe().entries)
     if [layout.size for layout in layouts] != [chunk.size for chunk in status.chunks]:
@@ -161,27 +166,40 @@ def _send_chunks(
         )
     timer = create_transfer_timer(transport)
 
-    def send_chunk(chunk: ChunkTarget, report_amount: Callable[[int], None]) -> None:
-        blocks = (block.get_bytes(update.arrays) for block in layouts[chunk.index].blocks)
+    def send_range(chunk: ChunkTarget, start: int, size: int, report_amount: Callable[[int], None]) -> None:
+        stop = min(start + size, chunk.size)
+        buffers = (
+            block.get_bytes(update.arrays)[max(start - block.offset, 0) : stop - block.offset]
+            for block in layouts[chunk.index].blocks
+            if start < block.offset + block.size and block.offset < stop
+        )
+        parameters: dict[str, str | int] = {"federation": federation, "upload_id": status.upload_id}
+        parameters |= {"index": chunk.index} | ({"part": start // size} if size < chunk.size else {})
         with transport.open_response(
-            "put_chunk",
-            {"federation": federation, "upload_id": status.upload_id, "index": chunk.index},
+            "put_chunk_part" if size < chunk.size else "put_chunk",
+            parameters,
             timer,
-            headers=_create_binary_headers(chunk.size),
-            body=_iterate_slices(blocks, report_amount),
+            headers=_create_binary_headers(stop - start),
+            body=_iterate_slices(buffers, report_amount),
             preferred_urls=chunk.urls,
         ) as response:
             response.read()
 
     # The last chunks hold the classifier, whose merge takes longest.
     missing_chunks = interleave_by_node(chunk for chunk in reversed(status.chunks) if not chunk.is_stored)
+    part_size = status.chunks[0].part_size if may_split and needs_small_parts(transport) else None
     transfer_parts(
-        [partial(send_chunk, chunk) for chunk in missing_chunks],
+        [
+            partial(send_range, chunk, start, part_size or chunk.size)
+            for chunk in missing_chunks
+            for start in range(0, max(chunk.size, 1), part_size or MAX_CHUNK_BYTES)
+        ],
         timer,
         on_progress,
         completed_amount=sum(chunk.size for chunk in status.chunks if chunk.is_stored),
         total_amount=sum(chunk.size for chunk in status.chunks),
         max_stream_count=_MAX_STREAM_COUNT,
+        has_small_parts=part_size is not None,
     )
 
 

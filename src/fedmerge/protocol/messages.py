@@ -197,12 +197,16 @@ class Receipt(Schema):
 
 
 class ChunkTarget(Schema):
-    """Chunk ``index`` of ``formats.layout.plan_chunks``. ``urls`` are preferred; any node forwards."""
+    """Chunk ``index`` of ``formats.layout.plan_chunks``. ``urls`` are preferred; any node forwards.
+
+    With ``part_size``, the chunk may also be sent to one node in parts of that size, except the last.
+    """
 
     index: int
     size: int
     urls: tuple[str, ...]
     is_stored: bool
+    part_size: int | None = None
 
 
 class UploadStatus(Schema):

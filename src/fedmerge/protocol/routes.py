@@ -72,7 +72,7 @@ class Route:
         return self.path.format_map({name: quote(str(value), safe="") for name, value in parameters.items()})
 
 
-INTEGER_PARAMETERS = ("index", "round", "version")
+INTEGER_PARAMETERS = ("index", "part", "round", "version")
 PARAMETER_PATTERNS = {
     **dict.fromkeys(
         ("federation", "member", "node", "operator", "upload_id", "webhook"),
@@ -121,6 +121,9 @@ _ROUTES = (
           subjects=(_FEDERATION + "/uploads",), is_renewable=True),
     Route("put_chunk", "PUT", _UPLOAD + "/chunks/{index}", "member",
           "Store one chunk: its blocks, concatenated.", request=bytes),
+    Route("put_chunk_part", "PUT", _UPLOAD + "/chunks/{index}/parts/{part}", "member",
+          "Send part_size bytes of a chunk. A node stores the chunk once it has received all of its parts.",
+          request=bytes),
     Route("commit_upload", "POST", _UPLOAD + "/commit", "member",
           "Count an upload in its round. After 409 chunks_missing, call start_upload again.",
           response=messages.Receipt),

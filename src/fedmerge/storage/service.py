@@ -16,6 +16,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.archived_chunks import ArchiveSource, list_live_holders
+from fedmerge.storage.chunk_parts import PartCollector
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.collection import GarbageCollector, ListUploadIds
 from fedmerge.storage.composition import compose_object, list_source_chunks
@@ -118,13 +119,23 @@ class StorageService:
         )
         confirmer = ReplicaConfirmer(membership, targets, self._replicator)
         streams = StreamScheduler(settings.upload_stall_timeout_seconds)
+        self._parts = PartCollector(budget, settings.upload_stall_timeout_seconds)
         uploads = UploadReceiver(
-            membership, self._access, targets, writer, self._replicator, confirmer, budget, streams
+            membership,
+            self._access,
+            targets,
+            writer,
+            self._replicator,
+            confirmer,
+            budget,
+            streams,
+            self._parts,
         )
         self.get_target_nodes = uploads.get_target_nodes
         self.predict_object = uploads.predict_object
         self.find_stored_chunks = uploads.find_stored_chunks
         self.receive_chunk = uploads.receive_chunk
+        self.receive_part = uploads.receive_part
         self.store_update = uploads.store_update
         self.confirm_replicas = uploads.confirm_replicas
         files = VersionFileWriter(metadata, self._access, targets, writer, self._replicator, confirmer)
@@ -160,6 +171,7 @@ class StorageService:
     async def close(self) -> None:
         await self._maintenance.close()
         await self._disk_checker.close()
+        await self._parts.close()
         await self._reader.close()
         await self._access.close()
         self.spill_pool.close()

@@ -4,10 +4,12 @@ from collections.abc import Mapping
 from functools import partial
 
 from fedmerge.concurrency import run_for_each
+from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.formats.dtypes import Array
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.chunk_parts import PartCollector, list_part_sizes
 from fedmerge.storage.confirmation import ReplicaConfirmer
 from fedmerge.storage.placement import LayerSpan, find_position, find_primary_node
 from fedmerge.storage.records import StoredObject
@@ -33,6 +35,7 @@ class UploadReceiver:
         confirmer: ReplicaConfirmer,
         budget: MemoryBudget,
         streams: StreamScheduler,
+        parts: PartCollector,
     ) -> None:
         self._membership = membership
         self._access = access
@@ -42,6 +45,7 @@ class UploadReceiver:
         self._confirmer = confirmer
         self._budget = budget
         self._streams = streams
+        self._parts = parts
 
     def get_target_nodes(self, plan: UploadPlan) -> list[str]:
         """Return the node to which the member should send each chunk. Any other node forwards it."""
@@ -75,8 +79,23 @@ class UploadReceiver:
         async with self._budget.reserve_bytes(owner, size):
             payload = await self._streams.read_payload(stream, size, f"Chunk {index}")
             self._access.transferred_bytes["received"] += size
-            replica = await self._access.run_computation(partial(plan.validate_chunk, index, payload), size)
-            await self._write_chunk(replica, plan.positions[index], plan.spans[index])
+            await self._store_payload(plan, index, payload)
+
+    async def receive_part(
+        self, plan: UploadPlan, index: int, part_index: int, stream: ByteStream, *, owner: str
+    ) -> None:
+        """Like ``receive_chunk`` if this node has all other parts of the chunk. Otherwise keep the part."""
+        self._access.record_activity()
+        size, part_sizes = plan.chunks[index].size, list_part_sizes(plan.chunks[index].size)
+        async with self._parts.open_chunk((plan.object_id, index), size, owner) as parts:
+            label = f"Part {part_index} of chunk {index}"
+            parts[part_index] = await self._streams.read_payload(stream, part_sizes[part_index], label)
+            self._access.transferred_bytes["received"] += part_sizes[part_index]
+            if len(parts) == len(part_sizes):
+                pieces = [parts.pop(key) for key in sorted(parts)]
+                payload = await self._access.run_computation(partial(join_parts, pieces), size)
+                pieces.clear()  # The budget covers one copy.
+                await self._store_payload(plan, index, payload.toreadonly())
 
     async def store_update(self, plan: UploadPlan, arrays: Mapping[str, Array]) -> StoredObject:
         """Like ``receive_chunk`` for every chunk and ``confirm_replicas``, for an update on this node."""
@@ -114,6 +133,11 @@ class UploadReceiver:
             plan.object_id, plan.chunks, plan.positions, self._get_likely_names(plan)
         )
         return self._add_displaced_chunks(plan, record)
+
+    async def _store_payload(self, plan: UploadPlan, index: int, payload: memoryview) -> None:
+        validate = partial(plan.validate_chunk, index, payload)
+        replica = await self._access.run_computation(validate, len(payload))
+        await self._write_chunk(replica, plan.positions[index], plan.spans[index])
 
     async def _write_chunk(self, replica: Replica, position: float, span: LayerSpan) -> list[NodeRecord]:
         goal = WriteGoal(self._targets.get_required_redundancy())

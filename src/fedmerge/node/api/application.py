@@ -174,7 +174,7 @@ def _reveals_state(route: Route) -> bool:
 
 def _confirms_state(route: Route) -> bool:
     """Whether a caller can rely on a successful response that the handler has not sent yet."""
-    return _reveals_state(route) and route.response is not bytes and route.name != "put_chunk"
+    return _reveals_state(route) and route.response is not bytes and not route.name.startswith("put_chunk")
 
 
 def encode_error(error: FedmergeError) -> web.Response:

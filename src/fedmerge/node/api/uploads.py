@@ -28,6 +28,7 @@ from fedmerge.formats.update_schema import (
     require_class_names,
     validate_descriptor,
 )
+from fedmerge.membership.features import is_upgraded
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import ChunkBody, send_file, spool_tensor_file
@@ -53,6 +54,7 @@ from fedmerge.rounds.merge_requests import select_algorithm_version
 from fedmerge.rounds.records import Upload
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.versions import check_not_erased, check_not_pruned
+from fedmerge.storage.chunk_parts import PART_BYTES, list_part_sizes
 from fedmerge.storage.records import StoredObject
 
 # The chunk matched its digest, so sending it again cannot help. Any other error leaves the upload pending.
@@ -77,12 +79,14 @@ async def start_upload(call: Call) -> UploadStatus:
     async with _explain_failure(call, status.upload_id):
         plan = await node.get_upload_plan(name, status.upload_id)
     stored_indices = set() if is_new else await node.storage.find_stored_chunks(plan)
+    part_size = PART_BYTES if is_upgraded(node.membership.list_nodes()) else None
     chunks = tuple(
         ChunkTarget(
             index=index,
             size=chunk.size,
             urls=node.list_node_urls([target]),
             is_stored=index in stored_indices,
+            part_size=part_size,
         )
         for index, (chunk, target) in enumerate(
             zip(plan.chunks, node.storage.get_target_nodes(plan), strict=True)
@@ -92,6 +96,14 @@ async def start_upload(call: Call) -> UploadStatus:
 
 
 async def put_chunk(call: Call) -> None:
+    await _receive_chunk(call, None)
+
+
+async def put_chunk_part(call: Call) -> None:
+    await _receive_chunk(call, call.get_integer("part"))
+
+
+async def _receive_chunk(call: Call, part_index: int | None) -> None:
     upload_id, index = call.request.match_info["upload_id"], call.get_integer("index")
     if (await _advance_upload(call, upload_id)).state != "pending":
         return
@@ -101,14 +113,24 @@ async def put_chunk(call: Call) -> None:
             raise InvalidInputError(
                 "invalid_chunk", f"index is {index}; the upload has {len(plan.chunks)} chunks."
             )
-        size, declared_size = plan.chunks[index].size, call.request.content_length
-        if declared_size not in (None, size):
+        size, storage, owner = plan.chunks[index].size, call.node.storage, _get_owner(call)
+        if part_index is None:
+            await storage.receive_chunk(plan, index, _open_body(call, size, f"Chunk {index}"), owner=owner)
+            return
+        if part_index >= len(part_sizes := list_part_sizes(size)):
             raise InvalidInputError(
-                "invalid_chunk", f"Chunk {index} has {size} bytes; Content-Length is {declared_size}."
+                "invalid_chunk", f"part is {part_index}; chunk {index} has {len(part_sizes)} parts."
             )
-        await call.node.storage.receive_chunk(
-            plan, index, ChunkBody(call.request, size), owner=_get_owner(call)
+        body = _open_body(call, part_sizes[part_index], f"Part {part_index} of chunk {index}")
+        await storage.receive_part(plan, index, part_index, body, owner=owner)
+
+
+def _open_body(call: Call, size: int, label: str) -> ChunkBody:
+    if (declared_size := call.request.content_length) not in (None, size):
+        raise InvalidInputError(
+            "invalid_chunk", f"{label} has {size} bytes; Content-Length is {declared_size}."
         )
+    return ChunkBody(call.request, size)
 
 
 async def commit_upload(call: Call) -> Receipt:

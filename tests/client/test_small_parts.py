@@ -1,0 +1,68 @@
+"""Transfers in parts of 1 MiB, which the SDK uses on a link with a long round trip."""
+
+import pytest
+
+from fedmerge import create_mlp_spec
+from fedmerge.client.transport import Transport
+from fedmerge.formats.tensor_file import write_model_file
+from tests.support.federations import create_random_update
+
+MIB = 2**20
+SPEC = create_mlp_spec([1000, 700, 900, 300, 5])  # The tensors' ends do not coincide with those of parts.
+
+
+@pytest.fixture
+def requests(monkeypatch):
+    """Treat loopback as a distant link, and record the route and the options of each request."""
+    monkeypatch.setattr("fedmerge.client.transfer._MIN_SPLIT_ROUND_TRIP_SECONDS", 1e-9)
+    recorded, open_response = [], Transport.open_response
+
+    def record_request(transport, route_name, *arguments, **options):
+        recorded.append((route_name, options))
+        return open_response(transport, route_name, *arguments, **options)
+
+    monkeypatch.setattr(Transport, "open_response", record_request)
+    return recorded
+
+
+def list_body_sizes(requests, route_name):
+    return [int(options["headers"]["Content-Length"]) for name, options in requests if name == route_name]
+
+
+def test_update_that_was_sent_in_parts_is_accepted(create_federation, requests):
+    federation = create_federation(spec=SPEC)
+    update, progress = federation.create_update(0), []
+    byte_count = sum(array.nbytes for array in update.arrays.values())
+
+    receipt = federation.clients["member-00"].upload(update, on_progress=lambda *item: progress.append(item))
+
+    assert receipt.digest == update.digest
+    assert max(list_body_sizes(requests, "put_chunk_part")) == MIB
+    assert progress[-1] == (byte_count, byte_count)
+
+
+def test_upload_ends_with_whole_chunks_if_parts_reach_different_nodes(
+    create_federation, requests, monkeypatch
+):
+    federation, open_response = create_federation(spec=SPEC), Transport.open_response
+    client, update = federation.clients["member-00"], federation.create_update(0)
+
+    def spread_parts(transport, route_name, parameters, *arguments, **options):
+        if route_name == "put_chunk_part":
+            options["preferred_urls"] = [client.credentials.endpoints[parameters["part"] % 2]]
+        return open_response(transport, route_name, parameters, *arguments, **options)
+
+    monkeypatch.setattr(Transport, "open_response", spread_parts)
+
+    assert client.upload(update).digest == update.digest
+    assert max(list_body_sizes(requests, "put_chunk")) > MIB
+
+
+def test_model_that_was_fetched_in_parts_is_the_published_one(create_federation, requests, tmp_path):
+    write_model_file(tmp_path / "initial", create_random_update(SPEC).tensors)
+    federation = create_federation(spec=SPEC, initial_model=tmp_path / "initial")
+
+    path = federation.clients["member-00"].download_model(0)
+
+    assert path.read_bytes() == (tmp_path / "initial").read_bytes()
+    assert sum(name == "download_model" for name, _ in requests) > path.stat().st_size // MIB
