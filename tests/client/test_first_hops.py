@@ -17,7 +17,12 @@ def record_backlogs(selector, **mebibytes):
 
 @pytest.mark.parametrize(
     ("mebibytes", "expected_url"),
-    [({}, "a"), ({"a": 150, "b": 100, "c": 100}, "a"), ({"a": 300, "b": 150, "c": 100}, "c"), ({"a": 64}, "b")],
+    [
+        ({}, "a"),
+        ({"a": 150, "b": 100, "c": 100}, "a"),
+        ({"a": 300, "b": 150, "c": 100}, "c"),
+        ({"a": 64}, "b"),
+    ],
 )
 def test_first_holder_is_passed_only_for_a_much_smaller_backlog(mebibytes, expected_url):
     record_backlogs(selector := FirstHopSelector(), **mebibytes)

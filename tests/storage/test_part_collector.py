@@ -1,7 +1,7 @@
 """The memory that the parts of incomplete chunks hold."""
 
 import asyncio
-from contextlib import aclosing
+from contextlib import asynccontextmanager
 
 import pytest
 
@@ -14,6 +14,15 @@ pytestmark = pytest.mark.anyio
 SIZE = 4 * PART_BYTES
 
 
+@asynccontextmanager
+async def open_collector(budget, timeout_seconds):
+    collector = PartCollector(budget, timeout_seconds)
+    try:
+        yield collector
+    finally:
+        await collector.close()
+
+
 async def wait_for_free_budget(budget):
     async with asyncio.timeout(60), budget.reserve_bytes("other", budget.capacity_bytes):
         pass
@@ -21,7 +30,7 @@ async def wait_for_free_budget(budget):
 
 async def test_completed_chunk_releases_its_budget():
     budget = MemoryBudget(SIZE, None)
-    async with aclosing(PartCollector(budget, 3600)) as collector:
+    async with open_collector(budget, 3600) as collector:
         async with collector.open_chunk(("upload", 0), SIZE, "member") as parts:
             parts[0] = memoryview(b"part")
         async with collector.open_chunk(("upload", 0), SIZE, "member") as parts:
@@ -31,7 +40,7 @@ async def test_completed_chunk_releases_its_budget():
 
 async def test_abandoned_chunk_expires_but_not_during_a_request():
     budget = MemoryBudget(SIZE, None)
-    async with aclosing(PartCollector(budget, 0.001)) as collector:
+    async with open_collector(budget, 0.001) as collector:
         async with collector.open_chunk(("upload", 0), SIZE, "member") as parts:
             parts[0] = memoryview(b"part")
             await asyncio.sleep(0.05)
@@ -43,7 +52,7 @@ async def test_abandoned_chunk_expires_but_not_during_a_request():
 
 async def test_part_is_refused_while_the_budget_is_full():
     budget = MemoryBudget(SIZE, 0.001)
-    async with aclosing(PartCollector(budget, 3600)) as collector:
+    async with open_collector(budget, 3600) as collector:
         async with budget.reserve_bytes("other", SIZE):
             with pytest.raises(UnavailableError, match="No buffer"):
                 async with collector.open_chunk(("upload", 0), SIZE, "member"):

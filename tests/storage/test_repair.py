@@ -143,7 +143,7 @@ async def test_no_third_replica_goes_to_a_busy_node_or_a_well_filled_disk(start_
 
 async def test_primary_node_fetches_the_chunks_that_it_missed_while_it_was_down(start_cluster):
     cluster, upload = await start_cluster(), Upload(create_update())
-    primary = cluster.get_storage("node0").get_target_nodes(upload.plan)[0]
+    primary = cluster.get_storage("node0").list_likely_holders(upload.plan)[0][0]
     await cluster.stop_node(primary)
     storage = cluster.get_storage(min(cluster.nodes))
     await upload.send_chunks(storage)

@@ -282,7 +282,7 @@ async def test_a_file_that_is_never_committed_is_deleted_and_then_cannot_commit(
 async def test_second_replicas_pass_a_node_with_a_backlog_without_waiting_for_a_hedge(start_cluster):
     cluster = await start_cluster(min_write_hedge_seconds=1000)
     first, *uploads = (Upload(create_update()) for _ in range(7))
-    primary = cluster.get_storage("node0").get_target_nodes(first.plan)[0]
+    primary = cluster.get_storage("node0").list_likely_holders(first.plan)[0][0]
     storage = cluster.get_storage(primary)
     await first.send_chunk(storage, 0)
     cluster.stalled_names |= cluster.list_holders(first.object_id, 0) - {primary}

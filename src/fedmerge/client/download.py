@@ -4,17 +4,16 @@ import hashlib
 import math
 import os
 import threading
-import time
-from collections import deque
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from fedmerge.client.files import get_partial_path, lock_partial_file
+from fedmerge.client.partial_files import FileFinisher, hash_range, write_bytes
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
@@ -31,6 +30,9 @@ from fedmerge.formats.manifest import Manifest
 from fedmerge.formats.output_paths import prepare_output_path
 from fedmerge.formats.side_outputs import FileKind, describe_kind
 from fedmerge.protocol.messages import ModelRange, VersionInfo
+
+if TYPE_CHECKING:
+    from fedmerge.client.reuse import KnownTensor
 
 # Each 16 KiB TLS record takes the GIL, so more streams only add contention
 # (journal/design/client-transfers.md).
@@ -67,11 +69,8 @@ class RangeWriter:
             for data in response.stream(SLICE_BYTES):
                 if self._offset + len(data) > self._end:  # It could overwrite bytes that are already hashed.
                     raise FedmergeError("unexpected_response", "The node sent more than the requested range.")
-                remaining = memoryview(data)
-                while remaining:
-                    written_count = os.pwrite(self._descriptor, remaining, self._offset)
-                    self._offset += written_count
-                    remaining = remaining[written_count:]
+                write_bytes(self._descriptor, memoryview(data), self._offset)
+                self._offset += len(data)
                 report_amount(self._offset - self._start)
             self._offset = self._start
             verify()
@@ -105,49 +104,10 @@ def download_whole_file(
             commit_file(descriptor, partial_path, path)
 
 
-def _hash_range(update_digest: Callable[[bytes], None], descriptor: int, model_range: ModelRange) -> None:
-    end = model_range.offset + model_range.size
-    for offset in range(model_range.offset, end, SLICE_BYTES):
-        update_digest(os.pread(descriptor, min(SLICE_BYTES, end - offset), offset))
-
-
 def _has_range(descriptor: int, model_range: ModelRange) -> bool:
     digest = hashlib.sha256()
-    _hash_range(digest.update, descriptor, model_range)
+    hash_range(digest.update, descriptor, model_range.offset, model_range.size)
     return compute_chunk_digest([digest.hexdigest()]) == model_range.digest
-
-
-class _FileHasher:
-    """Hashes a file's ranges in order while later ones still arrive. Only one thread may use it."""
-
-    def __init__(self, descriptor: int, ranges: Iterable[ModelRange]) -> None:
-        self.digest = hashlib.sha256()
-        self._descriptor = descriptor
-        self._unhashed_ranges = deque(ranges)
-        self._complete_offsets: set[int] = set()
-
-    def add_range(self, complete_range: ModelRange) -> None:
-        self._complete_offsets.add(complete_range.offset)
-        while self._unhashed_ranges and self._unhashed_ranges[0].offset in self._complete_offsets:
-            _hash_range(self.digest.update, self._descriptor, self._unhashed_ranges.popleft())
-
-
-class _FileSyncer:
-    """Writes completed ranges to the disk while later ones still arrive. Only one thread may use it."""
-
-    def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
-        self._start_time = -math.inf
-
-    def sync_range(self, completion_time: float) -> None:
-        """An fsync that started after ``completion_time``, a monotonic time, has covered the range."""
-        if completion_time >= self._start_time:
-            self._start_time = time.monotonic()
-            try:
-                os.fsync(self._descriptor)
-            except OSError:  # A resumed download would accept cached pages that the disk lacks.
-                os.ftruncate(self._descriptor, 0)
-                raise
 
 
 @dataclass(frozen=True)
@@ -170,6 +130,7 @@ class _PublishedFile:
     size: int
     ranges: tuple[ModelRange, ...]
     is_optional: bool
+    is_temporary: bool
 
     def __str__(self) -> str:
         return f"{describe_kind(self.kind)} of version {self.manifest.version}"
@@ -196,18 +157,22 @@ def download_file(
     source_path: Path | None = None,
     is_base: bool = False,
     is_optional: bool = False,
+    is_temporary: bool = False,
 ) -> None:
     """Write a version's file to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept.
 
     ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``. With
     ``is_base``, it is the version's base, so the model change supplies most others. With ``is_optional``,
-    a chunk that no node has fails the call within seconds.
+    a chunk that no node has fails the call within seconds. With ``is_temporary``, the file is not synced.
     """
     ranges: tuple[ModelRange, ...] = info.ranges if kind == "model" else getattr(info, f"{kind}_ranges")
     size = info.model_size if kind == "model" else sum(item.size for item in ranges)
     file = _PublishedFile(
-        kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges, is_optional
+        kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges, is_optional, is_temporary
     )
+    # The hash reads only the ranges, so a byte outside them would reach the output unverified.
+    if list(accumulate((item.size for item in ranges), initial=0)) != [*(r.offset for r in ranges), size]:
+        raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
     prepare_output_path(path)
     partial_path = get_partial_path(path)
     with lock_partial_file(path) as descriptor:
@@ -215,15 +180,14 @@ def download_file(
             partial_path.unlink()
             return
         if source_path and os.fstat(descriptor).st_size == 0:
-            from fedmerge.client.reuse import write_known_tensors  # It imports NumPy.
-
             change_path = _download_change(transport, info, on_progress, path) if is_base else None
             header = _download_header(transport, file, descriptor)
-            copied = write_known_tensors(source_path, partial_path, header, info.unchanged_mask, change_path)
+            from fedmerge.client.reuse import list_known_tensors  # It imports NumPy.
+
+            tensors = list_known_tensors(source_path, partial_path, header, info.unchanged_mask, change_path)
             if change_path:
-                change_path.unlink()
-            _download_gaps(transport, file, descriptor, [range(len(header)), *copied], on_progress)
-            if compute_file_digest(partial_path) == file.digest:
+                change_path.unlink()  # Its memory map stays valid.
+            if _complete_file(transport, file, descriptor, len(header), tensors, on_progress) == file.digest:
                 commit_file(descriptor, partial_path, path)
                 return
         # The file's digest covers every range, so their own digests are needed only to locate a corrupt one.
@@ -237,7 +201,10 @@ def download_file(
                 f"The {file} has the SHA-256 {digest}, but its manifest has "
                 f"{file.kind}_digest {file.digest}.",
             )
-        commit_file(descriptor, partial_path, path)
+        if is_temporary:
+            partial_path.replace(path)
+        else:
+            commit_file(descriptor, partial_path, path)
 
 
 def _download_change(
@@ -246,23 +213,12 @@ def _download_change(
     """Return None if no node can serve the model change. The caller holds the lock of ``model_path``."""
     path = get_partial_path(model_path).with_suffix(".change")
     try:
-        download_file(transport, info, "model_change", on_progress, path, is_optional=True)
+        download_file(transport, info, "model_change", on_progress, path, is_optional=True, is_temporary=True)
     except (IntegrityError, NotFoundError, UnavailableError) as error:
         logger.warning("Downloading all of version %d, without its model change: %s", info.number, error)
         get_partial_path(path).unlink(missing_ok=True)
         return None
     return path
-
-
-def _download_parts(
-    transport: Transport,
-    file: _PublishedFile,
-    descriptor: int,
-    parts: list[_Part],
-    on_progress: ProgressCallback | None = None,
-) -> None:
-    """Fetch ``parts`` unverified. ``_download_missing_ranges`` later replaces every range that is wrong."""
-    _download_ranges(transport, file, descriptor, parts, on_progress, lambda _: None, may_split=True)
 
 
 def _download_ranges(
@@ -307,27 +263,48 @@ def _download_header(transport: Transport, file: _PublishedFile, descriptor: int
     from fedmerge.formats.tensor_file import MAX_HEADER_BYTES
 
     os.ftruncate(descriptor, file.size)
-    _download_parts(transport, file, descriptor, [_Part(0, 8)])
+    download_parts = partial(_download_ranges, transport, file, descriptor, may_split=True)
+    download_parts([_Part(0, 8)], None, lambda _: None)
     size = min(8 + int.from_bytes(os.pread(descriptor, 8, 0), "little"), 8 + MAX_HEADER_BYTES, file.size)
-    _download_parts(transport, file, descriptor, [_Part(0, size)])
+    download_parts([_Part(0, size)], None, lambda _: None)
     return os.pread(descriptor, size, 0)
 
 
-def _download_gaps(
+def _complete_file(
     transport: Transport,
     file: _PublishedFile,
     descriptor: int,
-    present: list[range],
+    header_size: int,
+    tensors: Sequence["KnownTensor"],
     on_progress: ProgressCallback | None,
-) -> None:
-    """Fetch the bytes between and after the ascending byte ranges ``present``."""
-    parts = [
+) -> str:
+    """Write ``tensors`` while the bytes between them are fetched, and return the SHA-256 of the file."""
+    present = [range(header_size), *(range(item.offset, item.stop) for item in tensors)]
+    gaps = [
         _Part(start, stop - start, item.urls)
         for before, after in pairwise([*present, range(file.size, file.size)])
+        if before.stop < after.start
         for item in file.ranges
         if (start := max(before.stop, item.offset)) < (stop := min(after.start, item.offset + item.size))
     ]
-    _download_parts(transport, file, descriptor, parts, on_progress)
+
+    def write_tensors() -> None:
+        for tensor in tensors:
+            offset = tensor.offset
+            for content in tensor.iterate_bytes():
+                write_bytes(descriptor, content, offset)
+                offset += len(content)
+            finisher.add_range(tensor.offset, offset - tensor.offset)
+
+    def complete_gap(gap: _Part) -> None:
+        finisher.add_range(gap.offset, gap.size)
+
+    with FileFinisher(descriptor) as finisher, ThreadPoolExecutor(1, "fedmerge-rebuild") as thread:
+        finisher.add_range(0, header_size)
+        writing = thread.submit(write_tensors)
+        _download_ranges(transport, file, descriptor, gaps, on_progress, complete_gap, may_split=True)
+        writing.result()
+    return finisher.digest
 
 
 def _download_missing_ranges(
@@ -339,16 +316,8 @@ def _download_missing_ranges(
     verifies_ranges: bool,
 ) -> str:
     """Fetch the ranges that the file lacks, and return the SHA-256 of the whole file."""
-    # The hash reads only the ranges, so a byte outside them would reach the output unverified.
-    ends = list(accumulate((item.size for item in file.ranges), initial=0))
-    if ends != [*(item.offset for item in file.ranges), file.size]:
-        raise IntegrityError("unexpected_response", f"The ranges do not cover the {file}.")
     is_resumed = os.fstat(descriptor).st_size > 0
     os.ftruncate(descriptor, file.size)
-    hasher = _FileHasher(descriptor, file.ranges)
-    syncer = _FileSyncer(descriptor)
-    # Their errors must be raised: the kernel reports a failed write to only one fsync of a descriptor.
-    futures: list[Future[None]] = []
 
     def complete_range(item: ModelRange) -> None:
         if verifies_ranges and not _has_range(descriptor, item):
@@ -356,17 +325,13 @@ def _download_missing_ranges(
                 "digest_mismatch",
                 f"The {item.size} bytes at offset {item.offset} of the {file} do not match their digest.",
             )
-        futures.append(hash_thread.submit(hasher.add_range, item))
-        futures.append(sync_thread.submit(syncer.sync_range, time.monotonic()))
+        finisher.add_range(item.offset, item.size)
 
-    with (
-        ThreadPoolExecutor(1, "fedmerge-hash") as hash_thread,
-        ThreadPoolExecutor(1, "fedmerge-sync") as sync_thread,
-    ):
+    with FileFinisher(descriptor, should_sync=not file.is_temporary) as finisher:
         missing_ranges = []
         for item in file.ranges:
             if is_resumed and _has_range(descriptor, item):
-                futures.append(hash_thread.submit(hasher.add_range, item))
+                finisher.add_range(item.offset, item.size)
             else:
                 missing_ranges.append(item)
         _download_ranges(
@@ -378,6 +343,4 @@ def _download_missing_ranges(
             complete_range,
             may_split=not verifies_ranges,
         )
-    for future in futures:
-        future.result()
-    return hasher.digest.hexdigest()
+    return finisher.digest

@@ -23,7 +23,7 @@ def write_bytes(descriptor: int, content: memoryview, offset: int) -> None:
 
 
 class FileFinisher:
-    """A context manager. After its exit, ``digest`` is the SHA-256 of the ranges that adjoin from offset 0."""
+    """A context manager. After its exit, ``digest`` is the SHA-256 of the ranges up to the first gap."""
 
     def __init__(self, descriptor: int, should_sync: bool = True) -> None:
         self._descriptor = descriptor

@@ -1,4 +1,4 @@
-"""The kernel's measurements of a TCP connection. Unlike a request's duration, they exclude the node's load."""
+"""The kernel's measurements of a TCP connection. Unlike a request's duration, they omit the node's load."""
 
 import socket
 import struct

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fedmerge.client.first_hops import FirstHopSelector
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
@@ -164,7 +165,7 @@ def _send_chunks(
         raise FedmergeError(
             "unexpected_response", "The cluster's chunk layout differs from this SDK's; upgrade fedmerge."
         )
-    timer = create_transfer_timer(transport)
+    timer, first_hops = create_transfer_timer(transport), FirstHopSelector()
 
     def send_range(chunk: ChunkTarget, start: int, size: int, report_amount: Callable[[int], None]) -> None:
         stop = min(start + size, chunk.size)
@@ -181,9 +182,10 @@ def _send_chunks(
             timer,
             headers=_create_binary_headers(stop - start),
             body=_iterate_slices(buffers, report_amount),
-            preferred_urls=chunk.urls,
+            preferred_urls=first_hops.select_urls(chunk),
         ) as response:
             response.read()
+            first_hops.record_response(response.headers)
 
     # The last chunks hold the classifier, whose merge takes longest.
     missing_chunks = interleave_by_node(chunk for chunk in reversed(status.chunks) if not chunk.is_stored)

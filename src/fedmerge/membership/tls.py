@@ -38,12 +38,12 @@ class TlsFiles(Schema):
     def create_api_context(self) -> ssl.SSLContext:
         """For the public API, whose callers authenticate with tokens."""
         context = self._create_context(ssl.Purpose.CLIENT_AUTH)
-        context.num_tickets = 0  # The SDK resumes no session, and tickets are a third of a handshake's time.
+        context.num_tickets = 0  # No client resumes a session, and tickets are a third of a handshake's time.
         return context
 
     def create_peer_server_context(self) -> ssl.SSLContext:
         """For the internal API, which only holders of a certificate from the cluster CA can reach."""
-        context = self._create_context(ssl.Purpose.CLIENT_AUTH)
+        context = self.create_api_context()
         context.verify_mode = ssl.CERT_REQUIRED
         return context
 

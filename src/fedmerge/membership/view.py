@@ -74,6 +74,7 @@ class Heartbeat(BaseModel):
     is_voter_failing: bool = False
     is_disk_failing: bool = False
     is_disk_stalled: bool = False  # No read of its disk returns.
+    backlog_bytes: int = 0  # Of the chunks that it is receiving, storing or forwarding.
     logged_revision: int | None = None  # Its commit log has applied the deletions up to this revision.
     commit_log_error: str | None = None
 
@@ -99,6 +100,7 @@ class Membership:
         self.is_voter_failing = False
         self.is_disk_failing = False
         self.is_disk_stalled = False
+        self.get_backlog_bytes: Callable[[], int] = lambda: 0
         self.on_local_slow_mark: Callable[[], None] = lambda: None
         self._memory_bytes = get_memory_limit()
         self._store = store
@@ -405,6 +407,7 @@ class Membership:
             is_voter_failing=self.is_voter_failing,
             is_disk_failing=self.is_disk_failing,
             is_disk_stalled=self.is_disk_stalled,
+            backlog_bytes=self.get_backlog_bytes(),
         )
 
     async def _handle_indirect_heartbeat(self, request: web.Request) -> web.Response:

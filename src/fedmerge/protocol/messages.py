@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal, Self
 
-from pydantic import AwareDatetime, Field, NonNegativeInt
+from pydantic import AwareDatetime, ConfigDict, Field, NonNegativeInt, TypeAdapter
 
 from fedmerge.errors import UploadRejectedError
 from fedmerge.formats.manifest import Manifest
@@ -34,6 +34,11 @@ NODE_FAILURE_HEADER = "Fedmerge-Node-Failure-Age"
 
 HEARTBEATS_HEADER = "Fedmerge-Heartbeats"
 """On a request: permits heartbeats during ``wait``. On a response: newlines, then a ``DeferredResponse``."""
+
+BACKLOGS_HEADER = "Fedmerge-Backlogs"
+"""On the response to a chunk: a JSON object with the bytes that the busiest nodes buffer, by URL."""
+BACKLOGS_ADAPTER = TypeAdapter(dict[str, int], config=ConfigDict(defer_build=True))
+MIN_BACKLOG_BYTES = 32 * 2**20
 
 VERSION_STATUS_HEADER = "Fedmerge-Version-Status"
 """Set on the download of a model and of a manifest."""
@@ -197,7 +202,7 @@ class Receipt(Schema):
 
 
 class ChunkTarget(Schema):
-    """Chunk ``index`` of ``formats.layout.plan_chunks``. ``urls`` are preferred; any node forwards.
+    """Chunk ``index`` of ``formats.layout.plan_chunks``. ``urls`` are its holders; any node forwards.
 
     With ``part_size``, the chunk may also be sent to one node in parts of that size, except the last.
     """

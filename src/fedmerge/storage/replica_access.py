@@ -119,6 +119,10 @@ class ReplicaAccess:
         return await self._run_on_disk(self._read_pool, read, self._settings.read_timeout_seconds)
 
     @property
+    def buffered_bytes(self) -> int:
+        return self._budget.used_bytes
+
+    @property
     def completed_read_count(self) -> int:
         return self._read_pool.completed_call_count
 

@@ -66,6 +66,7 @@ class StorageService:
         budget = MemoryBudget(settings.upload_buffer_bytes, settings.queue_timeout_seconds)
         self._chunk_store = ChunkStore(directory, settings.reserved_disk_bytes, settings.read_stall_seconds)
         self._access = ReplicaAccess(self._chunk_store, membership, peers, settings)
+        membership.get_backlog_bytes = lambda: budget.used_bytes + self._access.buffered_bytes
         self.archive_source = ArchiveSource(metadata)
         self._reader = ChunkReader(self._access, membership, self.archive_source, settings)
         writer = ChunkWriter(self._access, membership, targets, settings)
@@ -131,7 +132,7 @@ class StorageService:
             streams,
             self._parts,
         )
-        self.get_target_nodes = uploads.get_target_nodes
+        self.list_likely_holders = uploads.list_likely_holders
         self.predict_object = uploads.predict_object
         self.find_stored_chunks = uploads.find_stored_chunks
         self.receive_chunk = uploads.receive_chunk

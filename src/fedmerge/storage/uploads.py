@@ -47,16 +47,12 @@ class UploadReceiver:
         self._streams = streams
         self._parts = parts
 
-    def get_target_nodes(self, plan: UploadPlan) -> list[str]:
-        """Return the node to which the member should send each chunk. Any other node forwards it."""
-        return [(names or [self._membership.local_node.name])[0] for names in self._list_likely_holders(plan)]
-
     def predict_object(self, plan: UploadPlan) -> StoredObject:
         """Return the record of a pending upload, assuming that each chunk reaches its preferred nodes."""
         return StoredObject(
             object_id=plan.object_id,
             chunks=plan.chunks,
-            replicas=tuple(map(tuple, self._list_likely_holders(plan))),
+            replicas=tuple(map(tuple, self.list_likely_holders(plan))),
             disk_ids={node.name: node.disk_id for node in self._membership.list_writable_nodes()},
         )
 
@@ -152,7 +148,8 @@ class UploadReceiver:
         )
         return record.model_copy(update={"displaced_chunks": displaced_chunks})
 
-    def _list_likely_holders(self, plan: UploadPlan) -> list[list[str]]:
+    def list_likely_holders(self, plan: UploadPlan) -> list[list[str]]:
+        """Return the nodes that should store each chunk. The first is the preferred one to receive it."""
         placements = list(zip(plan.positions, plan.spans, strict=True))
         names = {
             placement: [node.name for node in self._targets.list_likely_holders(*placement)]
@@ -161,4 +158,4 @@ class UploadReceiver:
         return [names[placement] for placement in placements]
 
     def _get_likely_names(self, plan: UploadPlan) -> set[str]:
-        return {name for names in self._list_likely_holders(plan) for name in names}
+        return {name for names in self.list_likely_holders(plan) for name in names}

@@ -1,6 +1,7 @@
 """Handlers for uploads: in chunks, or as one file."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from functools import partial
@@ -29,6 +30,7 @@ from fedmerge.formats.update_schema import (
     validate_descriptor,
 )
 from fedmerge.membership.features import is_upgraded
+from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import ChunkBody, send_file, spool_tensor_file
@@ -37,8 +39,11 @@ from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
 from fedmerge.node.capacity import check_merge_fits, compute_rank_factor
 from fedmerge.protocol.messages import (
+    BACKLOGS_ADAPTER,
+    BACKLOGS_HEADER,
     BLINDED_HEADER,
     INCLUDING_VERSION_HEADER,
+    MIN_BACKLOG_BYTES,
     SIGNED_RECEIPT_HEADER,
     ChunkTarget,
     ErrorDetail,
@@ -57,6 +62,7 @@ from fedmerge.rounds.versions import check_not_erased, check_not_pruned
 from fedmerge.storage.chunk_parts import PART_BYTES, list_part_sizes
 from fedmerge.storage.records import StoredObject
 
+_MAX_BACKLOG_COUNT = 32  # A proxy limits the size of the response headers.
 # The chunk matched its digest, so sending it again cannot help. Any other error leaves the upload pending.
 _VALUE_ERROR_CODES = (
     "non_finite_value",
@@ -84,23 +90,38 @@ async def start_upload(call: Call) -> UploadStatus:
         ChunkTarget(
             index=index,
             size=chunk.size,
-            urls=node.list_node_urls([target]),
+            urls=node.list_node_urls(holders),
             is_stored=index in stored_indices,
             part_size=part_size,
         )
-        for index, (chunk, target) in enumerate(
-            zip(plan.chunks, node.storage.get_target_nodes(plan), strict=True)
+        for index, (chunk, holders) in enumerate(
+            zip(plan.chunks, node.storage.list_likely_holders(plan), strict=True)
         )
     )
     return status.model_copy(update={"chunks": chunks})
 
 
-async def put_chunk(call: Call) -> None:
+async def put_chunk(call: Call) -> web.Response:
     await _receive_chunk(call, None)
+    return _report_backlogs(call.node.membership)
 
 
-async def put_chunk_part(call: Call) -> None:
+async def put_chunk_part(call: Call) -> web.Response:
     await _receive_chunk(call, call.get_integer("part"))
+    return _report_backlogs(call.node.membership)
+
+
+def _report_backlogs(membership: Membership) -> web.Response:
+    backlogs = Counter(
+        {
+            node.url: heartbeat.backlog_bytes
+            for node in membership.list_live_nodes()
+            if (heartbeat := membership.get_heartbeat(node.name))
+            and heartbeat.backlog_bytes >= MIN_BACKLOG_BYTES
+        }
+    )
+    document = BACKLOGS_ADAPTER.dump_json(dict(backlogs.most_common(_MAX_BACKLOG_COUNT))).decode()
+    return web.Response(status=204, headers={BACKLOGS_HEADER: document})
 
 
 async def _receive_chunk(call: Call, part_index: int | None) -> None:
