@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
-from fedmerge.client.transfer import ProgressCallback
+from fedmerge.client.transfer import SLICE_BYTES, ProgressCallback, needs_small_parts
 from fedmerge.client.transport import add_request_headers, logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
@@ -26,6 +26,7 @@ from fedmerge.errors import (
 from fedmerge.formats.manifest import Manifest
 from fedmerge.protocol.messages import (
     BLINDED_HEADER,
+    MAX_SMALL_UPDATE_BYTES,
     REPEATED_MERGE_CODE,
     Evaluation,
     Receipt,
@@ -45,7 +46,7 @@ class Client(BaseClient):
     Every call fails over between the nodes and is safe to repeat. ``BaseClient`` describes the arguments.
     """
 
-    _max_single_request_bytes = 2**20  # A larger update is sent in chunks, which resume after a failure.
+    _max_single_request_bytes = MAX_SMALL_UPDATE_BYTES
 
     def upload(
         self,
@@ -99,7 +100,9 @@ class Client(BaseClient):
     ) -> Receipt:
         from fedmerge.client.upload import upload_small_update, upload_update
 
-        is_small = sum(array.nbytes for array in update.arrays.values()) < self._max_single_request_bytes
+        byte_count = sum(array.nbytes for array in update.arrays.values())
+        needs_streams = byte_count > SLICE_BYTES and needs_small_parts(self.transport)
+        is_small = byte_count < self._max_single_request_bytes and not needs_streams
         refused_round_number = signed = None
         while True:
             try:

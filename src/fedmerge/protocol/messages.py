@@ -12,6 +12,8 @@ from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.statements import SignedStatement
 
 MAX_WAIT_SECONDS = 60.0
+MAX_SMALL_UPDATE_BYTES = 4 * 2**20
+"""A smaller update has about one chunk, so one request loses nothing that could resume."""
 
 MISSED_ROUND_HEADER = "Fedmerge-Missed-Round"
 """Set on each response to a member that the last published round did not include; holds that round."""

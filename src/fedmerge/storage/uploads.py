@@ -8,13 +8,14 @@ from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.formats.dtypes import Array
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
+from fedmerge.protocol.messages import MAX_SMALL_UPDATE_BYTES
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.chunk_parts import PartCollector, list_part_sizes
 from fedmerge.storage.confirmation import ReplicaConfirmer
 from fedmerge.storage.placement import LayerSpan, find_position, find_primary_node
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
-from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, Replica
+from fedmerge.storage.replica_file import Replica
 from fedmerge.storage.replication import Locations, Replicator
 from fedmerge.storage.streams import ByteStream, StreamScheduler
 from fedmerge.storage.targets import TargetSelector
@@ -96,7 +97,7 @@ class UploadReceiver:
     async def store_update(self, plan: UploadPlan, arrays: Mapping[str, Array]) -> StoredObject:
         """Like ``receive_chunk`` for every chunk and ``confirm_replicas``, for an update on this node."""
         positions = plan.positions
-        if len(plan.chunks) == 1 and plan.chunks[0].size < MIN_MAPPED_BYTES:
+        if len(plan.chunks) == 1 and plan.chunks[0].size < MAX_SMALL_UPDATE_BYTES:
             # Such updates have no layer to keep together, and a local replica saves a request.
             positions = (
                 find_position(self._targets.get_ring(), [self._membership.local_node.name]) or positions[0],
