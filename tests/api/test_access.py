@@ -11,6 +11,7 @@ PARAMETERS = {
     "upload_id": "0",
     "digest": "0" * 64,
     "index": 0,
+    "part": 0,
     "version": 1,
     "round": 1,
     "member": "b",
@@ -41,7 +42,7 @@ def test_upload_of_another_member_is_indistinguishable_from_an_unknown_one(creat
     for upload_id in (federation.upload("a")["a"].upload_id, federation.send_chunks("c", create_update(2))):
         for route in ROUTES.values():
             if "{upload_id}" in route.path:
-                response = federation.send(route.name, "b", upload_id=upload_id, index=0)
+                response = federation.send(route.name, "b", upload_id=upload_id, index=0, part=0)
                 assert get_error(response) == (404, "upload_not_found")
 
 

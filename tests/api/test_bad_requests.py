@@ -117,6 +117,7 @@ def test_every_route_refuses_malformed_bodies_parameters_and_queries(create_fede
             "upload_id": "0",
             "digest": "0" * 64,
             "index": 0,
+            "part": 0,
             "version": 1,
             "round": 2,
             "member": "z",

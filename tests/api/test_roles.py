@@ -37,7 +37,7 @@ EXPECTED_ROLES = {
     name: roles.split() for roles, names in ROUTE_NAMES_BY_ROLES.items() for name in names.split()
 }
 # Without a body, and with these parameters, an admitted request changes nothing that a later one reads.
-PARAMETERS = {"digest": "0" * 64, "index": 0, "version": 1, "round": 99}
+PARAMETERS = {"digest": "0" * 64, "index": 0, "part": 0, "version": 1, "round": 99}
 PARAMETERS |= dict.fromkeys(("member", "node", "operator", "webhook"), "absent")
 
 
