@@ -70,6 +70,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Waiting members: heartbeats instead of probes](design/waiting-members.md)
 - [Single operations: start-up, downloads and the model cache](design/client-operations.md)
 - [SDK transfers: stream count, memory and start-up](design/client-transfers.md)
+- [Chunks in parts, for distant links](design/chunk-parts.md)
 - [Simulating a federation](design/simulation.md)
 - [Callbacks for `transformers.Trainer` and Lightning](design/trainer-callbacks.md)
 - [The merge as a Flower strategy](design/flower-strategy.md)

@@ -58,3 +58,19 @@ Both targets are missed.
   batches, in one system call each, did not change the total. Another 1.3 s pass between the seal and the merge, and round 2's data
   also needs the alignment, which takes 5 to 8 s. Next to try: fetch each small chunk at its acceptance into one file that the task
   processes map.
+
+## Updates of 3 MB with 200 tensors
+
+Such an update has 718 keys, and a descriptor of 110 kB. It is one chunk, but two nodes each read that descriptor and planned the upload. In a profile of the loops,
+descriptors and plans took 30%, handshakes 9% and calls to etcd 11%.
+
+A throwaway script made 100 uploads to a federation of 1,000 members on three nodes, at a load of 120 to 160. The CPU seconds include 23 to 38 s of idle work.
+
+| | Event loops | Nodes | etcd |
+| --- | --- | --- | --- |
+| In chunks | 16.1, 17.8 | 20.7, 22.8 | 11.9, 13.0 |
+| **One request below 4 MiB** | 12.5, 15.5 | 19.7, 24.2 | 9.5, 11.5 |
+| The same, validating tensors under 8 KiB on the loop | 19.6 | 23.5 | 11.1 |
+
+I expected the last row to repeat the gain of the small updates above, and it did not. Next to try: share the validation and the layout among updates with equal
+entries, which take 7 of the 15 ms that a descriptor needs.

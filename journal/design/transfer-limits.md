@@ -36,7 +36,7 @@ Event loop times are from `python -m benchmarks.transfer --nodes 4`. The last co
 | | The disk, two replicas | 2 GB/s | 14 s |
 | Upload of 150 MB (8-bit changes) | Four event loops | 7.0 s/GB, in a round on etcd | 7.9 s |
 
-## Uploads: unchanged
+## Uploads: the event loop
 
 With 30 members, the busiest event loops ran 85 to 93% of the time. `perf` gives the C library 31% of their samples, almost all in seven copies and
 fills of each byte, libcrypto 26% and the interpreter 19%. No single cause is large, and these options remain, in single measurements:
@@ -46,3 +46,38 @@ fills of each byte, libcrypto 26% and the interpreter 19%. No single cause is la
 - **Balanced forwarding.** The four nodes received 880 to 978 MB, but forwarded 515, 667, 1 and 687 MB. Their loops took 3.2, 3.6, 1.9 and
   3.7 s, so equal shares would save 16%. That conflicts with the order in [placement.md](placement.md), which was chosen for slow links.
 - **`readchunk` instead of `read`** would save one copy, 4 to 5% of the samples.
+
+A later test of only the loop sent and received 1.3 GB in one process, three times alternating at a load of 250. It took 2.3 to 2.6 CPU s/GB with uvloop's transport,
+1.8 to 2.5 with aiofastnet, and 2.2 to 2.6 with aiofastnet and reused buffers.
+
+## Uploads: a slow first hop
+
+On 16 machines with three replicas, a machine with 30% stolen time received its full share from the members, and then forwarded 1.1 GB for 20 s after the others had ended.
+A first hop moves a chunk three times, and another holder once.
+
+| Option | Assessment |
+| --- | --- |
+| The node refuses a chunk | The body is already on its way. |
+| The member counts its own requests to each node | It has only two chunks for each, so it learns too late. |
+| The second holder forwards the third replica | It saves one of three transfers, and none with two replicas. |
+| **Heartbeats carry each node's buffered bytes, and responses pass them on** | Chosen. The member picks among the chunk's holders, so the placement stays. |
+
+## Downloads: one step after another
+
+A member with the base fetched the change and synced it, decoded the model, fetched the classifier, hashed the file and synced it. The last four now overlap, the change is
+not synced, and decoding writes blocks of 512 KiB. Decoding and hashing take 0.2 CPU s each per 100 M parameters.
+
+Both changes ran together on 16 machines with 60 ViT members, two rounds each. They concern different phases.
+
+| Seconds | Without | With |
+| --- | --- | --- |
+| To the last receipt | 27.1, 23.8 | 20.1, and 34.9 with one machine at 35 to 50% stolen time |
+| Median download | 4.5, 9.1 | 3.7, 4.4 |
+
+The rounds vary too much to prove the gain in uploads. The loops remain their limit.
+
+## Left
+
+- The classifier is 62 of the 148 MB that a member downloads. Quantising it needs a last step of the merge, before the guard.
+- After its receipt, a member spends 0.5 CPU s on the sketch of its update.
+- Sending could leave the loop, because one `SSL_write` takes a whole buffer without the GIL. Receiving cannot: Python reads one record per call.

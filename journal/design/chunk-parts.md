@@ -1,0 +1,42 @@
+# Chunks in parts, for distant links
+
+**Problem.** With 1% loss and a round trip of 150 ms, loss-based congestion control gives a connection about 120 kB/s. A chunk of 16 MiB then takes
+140 s on any number of streams, and the target for 126 MB is 90 s.
+
+`python -m benchmarks.client.lossy_link` delays and drops real packets on a TUN device: 50 Mbit/s, 150 ms, and 1% loss each way. The update has 118 MB
+in chunks of 16 MiB. **The figures are for Reno**, because the machine did not permit CUBIC in a network namespace. By the formulas, CUBIC behaves like Reno at this
+loss rate. The load average was 120 to 280 on 32 cores, and the runs overlapped.
+
+| Option | Upload, s | Download, s |
+| --- | --- | --- |
+| Whole chunks, on 8 and 4 streams | 163 | 333 |
+| The same with BBR on both ends | 37 | 23 |
+| Parts of 1 MiB, on up to 32 streams | 48, 41 | 78, 66 |
+| **The same, without stale connections** | 47 | 53 |
+| The same, down for 30 s in every 130 | 145 | 102 |
+
+- **BBR** is best, but a process without privileges can select it only where its module is loaded. The manual recommends it.
+- **Smaller chunks** would change the stored layout, and multiply the fsyncs of every upload.
+- **Parts** cost a request and a metadata read each, so only a round trip of 20 ms turns them on. That is the kernel's minimum. The duration of a request or of a first
+  part would also select parts on a busy node, where they cost most.
+
+## Parts have no state of their own
+
+A node keeps them in memory, within the budget for uploads, and the request that completes a chunk validates and stores it as usual. If a failover spreads the parts,
+or they expire, the commit answers `chunks_missing`, which the SDK already handles. After three such restarts it sends whole chunks.
+
+Behind a public address, connections reach different nodes, so uploads keep whole chunks. Forwarding each part to the chunk's first holder would lift that limit.
+
+## Stale connections
+
+- A node closes an idle connection after 30 s. With 32 of them and a long round trip, a request often met that close. It counted as an interruption, and halved
+  the stream count for the rest of the download.
+- After an outage, a commit waited 55 s on a pooled connection for its first retransmission, while probes on new connections succeeded.
+
+The pool now drops a connection that has been idle for 25 s, or whose retransmission timeout is 5 s.
+
+## Left
+
+With outages, single parts still wait out TCP's backoff, up to the stall timeout of 120 s. That was most of the 145 s. Aborting them sooner would mark their node as failed,
+and send the retry to a node without the other parts. On a link that was down for 30 s in every 60, the upload took 784 s in whole chunks, and 445 s in parts before the
+last change. With 20 s between outages, an upload in parts was stopped unfinished after 4 minutes.
