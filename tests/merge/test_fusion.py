@@ -52,3 +52,12 @@ def test_fusion_does_not_change_the_result(
     expected, task_count = compute_merge_summary(*arguments)
     assert fused == expected
     assert fused_task_count < task_count / 2
+
+
+def test_a_model_with_large_layers_is_not_fused(monkeypatch):
+    arguments = (SPECS["deep"], "diagonal", 4, True)
+    monkeypatch.setattr(fusion, "MIN_TINY_TASK_COUNT", 10**9)
+    _, task_count = compute_merge_summary(*arguments)
+    monkeypatch.setattr(fusion, "MIN_TINY_TASK_COUNT", 0)
+    monkeypatch.setattr(fusion, "MAX_LARGE_ELEMENT_COUNT", 130 * 130 - 1)
+    assert compute_merge_summary(*arguments)[1] == task_count

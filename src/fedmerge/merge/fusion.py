@@ -22,6 +22,9 @@ MAX_TINY_ELEMENT_COUNT = 2**14
 MAX_BATCH_SIZE = 64
 MIN_TINY_TASK_COUNT = 1000
 """A graph with fewer tiny tasks stays as it is."""
+MAX_LARGE_ELEMENT_COUNT = 2**23
+"""So does that of a model with more elements in larger tensors. Its tiny tensors lie in the chunks of large
+layers all over the cluster, and a batch would fetch all of those chunks to one node."""
 
 _MAX_TINY_SECONDS = 0.005  # Fusing longer tasks would serialise the stages of the alignment's wavefront.
 _MAX_BATCH_SECONDS = 0.05
@@ -34,7 +37,8 @@ _Locations = Mapping[str, tuple[str, int]]
 
 
 def fuse_tiny_tasks(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
-    if len(graph.tasks) < MIN_TINY_TASK_COUNT:
+    large_counts = (t.element_count for t in spec.tensors if t.element_count > MAX_TINY_ELEMENT_COUNT)
+    if len(graph.tasks) < MIN_TINY_TASK_COUNT or sum(large_counts) > MAX_LARGE_ELEMENT_COUNT:
         return graph
     small_readers = _find_small_readers(spec, graph, MAX_TINY_ELEMENT_COUNT)
     tiny_keys = {key for key in small_readers if graph.tasks[key].cost_seconds < _MAX_TINY_SECONDS}
