@@ -85,6 +85,12 @@ def test_a_reordered_frozen_layer_that_is_withheld_keeps_the_predictions(seed, i
     assert measure_permutation(federation, federation.train_members(), index) <= 0.01
 
 
+@pytest.mark.parametrize("seed", [130025, 130252, 130574])
+def test_independent_starts_give_the_same_predictions_in_any_unit_order(seed):
+    federation = Federation(draw_plan(seed))
+    assert measure_permutation(federation, federation.train_members(), 1) <= MAX_CHANGED_PREDICTION_FRACTION
+
+
 def test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted():
     federation = Federation(draw_plan(5058))
     reports = federation.merge_updates(federation.train_members()).reports

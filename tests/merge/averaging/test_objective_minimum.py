@@ -31,9 +31,7 @@ def test_unaligned_objective_is_the_exact_minimum(has_base, seed):
     dense = DenseLayer(members, EQUAL_SHARES, has_base)
     minimum = dense.evaluate(dense.solve())
     assert dense.evaluate(fold_tensors(result.tensors)) == pytest.approx(minimum, rel=1e-4)
-    assert result.unaligned_objective == pytest.approx(
-        dense.evaluate(dense.compute_mean()) if has_base else minimum, rel=1e-4
-    )
+    assert result.unaligned_objective == pytest.approx(dense.evaluate(dense.compute_mean()), rel=1e-4)
 
 
 @pytest.mark.parametrize("is_reduced", [False, True])

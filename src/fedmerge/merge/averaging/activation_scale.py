@@ -32,9 +32,13 @@ class ActivationTarget:
             matched[:, -1] += self.mean - scale * mean
         return matched
 
-    def compute_penalty(self, matrix: Array, weight: float) -> float:
-        """Return the squared errors of the outputs' mean and deviation, in the units of the normalised A."""
+    def compute_penalty(self, matrix: Array, folded: FoldedLayer, weight: float) -> float:
+        """Return the squared errors that ``match`` removes, in the units of the normalised A.
+
+        Without a free bias it cannot remove the mean's, which would then decide between the unit orders.
+        """
         mean, variance = self.moments.predict_outputs(matrix)
-        errors = np.square(mean - self.mean) + np.square(np.sqrt(variance) - self.deviation)
+        errors = folded.has_free_bias * np.square(mean - self.mean)
+        errors += np.square(np.sqrt(variance) - self.deviation)
         scale = self.moments.second_moment.compute_inverse_mean()
         return weight * scale * sum_floats(errors)

@@ -5,7 +5,8 @@
 with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
 extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs, or fits
 their noise. D is what that minimum gains over T. Without it, a worse unit order could score lower, since it
-spreads the inputs and so raises ρ. A layer without corrections has only the first sum.
+spreads the inputs, which raises ρ, and lets one matrix fit their unrelated factors. A layer without
+corrections has only the first sum.
 """
 
 import numpy as np
@@ -64,9 +65,9 @@ class KroneckerLayer:
         removes_classes = has_shared_base and batch_norm is not None and inputs.has_single_classes
         self._trust *= 0 if removes_classes else 1 - noise_share
         self._offset *= np.float32(self._trust)
-        self._target, self._constant = self._mean, 0.0
+        self._target = self._mean
+        self._constant = self._trust * self._objective.compute_gain(self._offset) if is_hidden else 0.0
         if has_shared_base:
-            self._constant = self._trust * self._objective.compute_gain(self._offset)
             factor = parameters.extrapolation_factor * (1 - 2 * noise_share) / damping_factor
             self._target = compute_extrapolation(
                 folded, self._mean + self._offset, factors.pooled_moments, factor
@@ -83,7 +84,9 @@ class KroneckerLayer:
             subtract_matrices(matrix, self._target), self._trust
         )
         if self._activations:
-            value += self._activations.compute_penalty(matrix, self._parameters.activation_penalty)
+            value += self._activations.compute_penalty(
+                matrix, self._folded, self._parameters.activation_penalty
+            )
         return value
 
     def compute_mean(self) -> Arrays:
