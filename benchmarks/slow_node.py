@@ -13,9 +13,10 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -70,14 +71,35 @@ def kill_node(process):
     process.wait()
 
 
+@contextmanager
+def delay_event_loop(process):
+    """Pause a node's own process for 0.3 s of every second, as an overloaded machine does."""
+
+    def repeat_pauses():
+        while not is_finished.wait(0.7):
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.3)
+            process.send_signal(signal.SIGCONT)
+
+    is_finished = threading.Event()
+    (thread := threading.Thread(target=repeat_pauses)).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
 def start_nodes(directory, cleanup):
     run_commands(f"fedmerge cluster init --hosts {','.join(HOSTS)} --output-dir {directory}")
+    processes = {}
     for host in HOSTS:
         command = f"ip netns exec {host} fedmerge node --config {directory}/{host}/node.toml --threads 1"
         with (directory / f"{host}.log").open("w") as log:
-            process = subprocess.Popen(command.split(), stdout=log, stderr=log, process_group=0)
-        cleanup.callback(kill_node, process)
+            processes[host] = subprocess.Popen(command.split(), stdout=log, stderr=log, process_group=0)
+        cleanup.callback(kill_node, processes[host])
     run_commands(f"fedmerge cluster nodes --wait --config {directory}/operator.toml")
+    return processes
 
 
 async def move_leadership(directory, host):
@@ -108,10 +130,10 @@ def create_inputs():
     return base, [fedmerge.Update.from_arrays(model, fisher, 1000, base_version=0) for model in models]
 
 
-def time_publication(base, updates, role, fault, log_directory):
+def time_publication(base, updates, role, fault, is_overloaded, log_directory):
     """Return the seconds from the fault until all waiters have the version, and its digest."""
     with tempfile.TemporaryDirectory() as root, ExitStack() as cleanup:
-        start_nodes(directory := Path(root, "cluster"), cleanup)
+        processes = start_nodes(directory := Path(root, "cluster"), cleanup)
         if log_directory:
             cleanup.callback(copy_logs, directory, log_directory)
         write_model_file(directory / "initial", base)
@@ -139,6 +161,8 @@ def time_publication(base, updates, role, fault, log_directory):
         host = next(host for host in HOSTS if (host == coordinator) == is_coordinator)
         leader = next(other for other in reversed(HOSTS) if (other == host) == is_leader)
         asyncio.run(move_leadership(directory, leader))
+        if is_overloaded:
+            cleanup.enter_context(delay_event_loop(processes[host]))
         operator.change_round(deadline_seconds=0.001, round_number=1)
         start_time = time.monotonic()
         (directory / "fault.log").write_text(f"{time.time()} {host}\n")
@@ -157,6 +181,7 @@ def run_benchmark():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", default=["none", "dead", "1mbit", "10mbit"])
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=list(ROLES))
+    parser.add_argument("--overloaded", action="store_true", help="Also delay the faulty node's event loop.")
     parser.add_argument("--log-directory", type=Path)
     arguments = parser.parse_args()
     create_network()
@@ -165,7 +190,9 @@ def run_benchmark():
     for index, (role, fault) in enumerate(itertools.product(arguments.roles, arguments.faults)):
         try:
             log_directory = arguments.log_directory and arguments.log_directory / f"{index}-{role}-{fault}"
-            seconds, digest = time_publication(base, updates, role, fault, log_directory)
+            seconds, digest = time_publication(
+                base, updates, role, fault, arguments.overloaded, log_directory
+            )
         except fedmerge.UnavailableError as error:
             print(f"{role}, {fault}: {error}", flush=True)
         else:
