@@ -21,6 +21,7 @@ from fedmerge.client.transfer import (
     interleave_by_node,
     needs_small_parts,
     transfer_parts,
+    treat_downloads_as_optional,
 )
 from fedmerge.client.transport import RetryTimer, Transport, logger
 from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError, UnavailableError
@@ -129,7 +130,6 @@ class _PublishedFile:
     digest: str
     size: int
     ranges: tuple[ModelRange, ...]
-    is_optional: bool
     is_temporary: bool
 
     def __str__(self) -> str:
@@ -156,19 +156,18 @@ def download_file(
     path: Path,
     source_path: Path | None = None,
     is_base: bool = False,
-    is_optional: bool = False,
     is_temporary: bool = False,
 ) -> None:
     """Write a version's file to ``path``. Intact ranges of an earlier ``<path>.partial`` are kept.
 
     ``source_path`` is an earlier model, which supplies the tensors of ``info.unchanged_mask``. With
-    ``is_base``, it is the version's base, so the model change supplies most others. With ``is_optional``,
-    a chunk that no node has fails the call within seconds. With ``is_temporary``, the file is not synced.
+    ``is_base``, it is the version's base, so the model change supplies most others. With ``is_temporary``,
+    the file is not synced.
     """
     ranges: tuple[ModelRange, ...] = info.ranges if kind == "model" else getattr(info, f"{kind}_ranges")
     size = info.model_size if kind == "model" else sum(item.size for item in ranges)
     file = _PublishedFile(
-        kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges, is_optional, is_temporary
+        kind, info.manifest, str(info.manifest.get_file_digest(kind)), size, ranges, is_temporary
     )
     # The hash reads only the ranges, so a byte outside them would reach the output unverified.
     if list(accumulate((item.size for item in ranges), initial=0)) != [*(r.offset for r in ranges), size]:
@@ -213,7 +212,8 @@ def _download_change(
     """Return None if no node can serve the model change. The caller holds the lock of ``model_path``."""
     path = get_partial_path(model_path).with_suffix(".change")
     try:
-        download_file(transport, info, "model_change", on_progress, path, is_optional=True, is_temporary=True)
+        with treat_downloads_as_optional():
+            download_file(transport, info, "model_change", on_progress, path, is_temporary=True)
     except (IntegrityError, NotFoundError, UnavailableError) as error:
         logger.warning("Downloading all of version %d, without its model change: %s", info.number, error)
         get_partial_path(path).unlink(missing_ok=True)
@@ -232,7 +232,7 @@ def _download_ranges(
     may_split: bool,
 ) -> None:
     """Without ``may_split``, an ``IntegrityError`` of ``complete_range`` repeats that range."""
-    timer, lock = create_transfer_timer(transport, file.is_optional), threading.Lock()
+    timer, lock = create_transfer_timer(transport), threading.Lock()
     has_small_parts = may_split and needs_small_parts(transport)
     missing_offsets: dict[int, set[int]] = {}  # Those of the parts, by that of their range.
 

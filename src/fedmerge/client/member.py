@@ -11,7 +11,12 @@ from typing import TYPE_CHECKING
 
 from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
-from fedmerge.client.transfer import SLICE_BYTES, ProgressCallback, needs_small_parts
+from fedmerge.client.transfer import (
+    SLICE_BYTES,
+    ProgressCallback,
+    needs_small_parts,
+    treat_downloads_as_optional,
+)
 from fedmerge.client.transport import add_request_headers, logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
@@ -229,7 +234,8 @@ class Client(BaseClient):
         version, approved, scores = self.get_version(version), self.get_approved_version(), []
         for item in self._list_competitors(version, approved):  # The download of version can evict them.
             try:
-                path = self.download_model(item)
+                with treat_downloads_as_optional():
+                    path = self.download_model(item)
             except (IntegrityError, NotFoundError, UnavailableError) as error:
                 logger.warning("The report omits a score of version %d: %s", item.number, error)
             else:

@@ -22,6 +22,7 @@ from fedmerge.client.blinding import (
     subtract_base,
 )
 from fedmerge.client.files import translate_state_errors
+from fedmerge.client.transfer import treat_downloads_as_optional
 from fedmerge.client.transport import logger
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.catalog import RowNames, find_rows
@@ -179,6 +180,7 @@ class RepeatedChanges:
         lacks_sketches = None in replaced and bool(merged_digests) and not merged_digests & sketched_digests
         return [*changes.values(), *[None] * lacks_sketches]
 
+    @treat_downloads_as_optional()
     def _read_change(self, file: TensorFile, class_names: RowNames | None) -> Sketches:
         """Return the sketches of an earlier change, with a row for each of ``class_names``."""
         own_names = decode_row_names(file[CLASS_NAMES_KEY]) if CLASS_NAMES_KEY in file else None

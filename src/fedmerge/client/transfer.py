@@ -4,8 +4,10 @@ import random
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import contextmanager
+from contextvars import ContextVar
 from itertools import zip_longest
 from typing import Protocol, TypeVar
 
@@ -27,6 +29,8 @@ _MISSING_CHUNK_TIMEOUT_SECONDS = 5.0
 _MIN_SPLIT_ROUND_TRIP_SECONDS = 0.02
 _MAX_SMALL_PART_STREAM_COUNT = 32
 _MIN_INTERRUPTED_PART_SECONDS = 3.0  # Above the connect timeout. An earlier failure has lost little.
+
+_is_optional = ContextVar("is_optional", default=False)
 
 
 class _Placed(Protocol):
@@ -54,9 +58,19 @@ class _OptionalFileTimer(RetryTimer):
                 raise RetryTimeoutError(error.code, error.message)
 
 
-def create_transfer_timer(transport: Transport, is_optional: bool = False) -> RetryTimer:
+@contextmanager
+def treat_downloads_as_optional() -> Iterator[None]:
+    """For a caller with a fallback: a chunk that no node has fails the block's downloads within seconds."""
+    token = _is_optional.set(True)
+    try:
+        yield
+    finally:
+        _is_optional.reset(token)
+
+
+def create_transfer_timer(transport: Transport) -> RetryTimer:
     """A transfer that has started outlasts a longer outage than a single call does."""
-    timer_type = _OptionalFileTimer if is_optional else RetryTimer
+    timer_type = _OptionalFileTimer if _is_optional.get() else RetryTimer
     return timer_type(transport.retry_timeout_seconds * _TRANSFER_TIMEOUT_FACTOR)
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.client.cache import get_model_path, list_cached_models, write_cached_file
 from fedmerge.client.download import download_file
 from fedmerge.client.files import get_partial_path, lock_partial_file
-from fedmerge.client.transfer import ProgressCallback
+from fedmerge.client.transfer import ProgressCallback, treat_downloads_as_optional
 from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
 from fedmerge.errors import ConflictError, IntegrityError, NotFoundError, UnavailableError
@@ -42,7 +42,6 @@ class VersionFiles:
         kind: FileKind,
         output_path: OutputPath = None,
         on_progress: ProgressCallback | None = None,
-        is_optional: bool = False,
     ) -> Path:
         if not info.ranges:
             raise ConflictError("version_removed", f"The cluster no longer keeps version {info.number}.")
@@ -57,7 +56,6 @@ class VersionFiles:
             on_progress,
             source_path=base_path if is_base else source_path,
             is_base=is_base,
-            is_optional=is_optional,
         )
         if output_path:
             write_file(Path(output_path))
@@ -71,7 +69,8 @@ class VersionFiles:
         if info.manifest.get_file_digest(kind) is None or not info.ranges:
             return None
         try:
-            return self.download_file(info, kind, output_path, is_optional=True)
+            with treat_downloads_as_optional():
+                return self.download_file(info, kind, output_path)
         except (IntegrityError, UnavailableError) as error:
             logger.warning("Continuing without the %s of version %d: %s", describe_kind(kind), number, error)
             return None

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmerge.client import Version
+from fedmerge.client.transfer import treat_downloads_as_optional
 from fedmerge.client.versions import is_base_undone
 from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.formats.catalog import format_class_names, match_class_names
@@ -145,7 +146,8 @@ class RoundExchange:
             if not newer or is_base_undone(versions, base_number):
                 return None
             version = self._client.get_version(newer[-1].version)
-            model = ModelArrays.load(self._client.download_model(version))
+            with treat_downloads_as_optional():
+                model = ModelArrays.load(self._client.download_model(version))
         except FedmergeError as error:  # The update must still be saved.
             logger.warning("The update keeps version %d as its base: %s", self._base_version.number, error)
             return None
@@ -154,6 +156,7 @@ class RoundExchange:
         merges = [item for item in newer if item.restores_version is None and item.status != "withdrawn"]
         return NewerVersion(version, model, len(merges))
 
+    @treat_downloads_as_optional()
     def _fetch_reference_inputs(self) -> Path | None:
         """Nodes run a small backbone themselves, so its members need no file."""
         try:
