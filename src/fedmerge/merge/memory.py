@@ -84,7 +84,7 @@ def estimate_shard_bytes(spec: ModelSpec, input_count: int) -> dict[str, int]:
     summary = squares + input_count * _OFFSET_BYTES_PER_INPUT_FEATURE * spec.feature_count
     return {
         "part": 3 * block + classes,
-        "summary": 3 * sample + summary + classes,
+        "summary": 7 * sample + summary + classes,
         "pool": 5 * block + summary + classes,
         "search": 2 * block + summary + _SKETCH_BYTES_PER_CLASS * spec.class_count,
         "base": 3 * block,

@@ -134,7 +134,7 @@ def _group_by_features(members: list[InputStatistics]) -> list[list[InputStatist
 
 
 def _count_classes(members: list[InputStatistics]) -> int:
-    return np.unique(np.concatenate([member.statistics.classes for member in members])).size
+    return int(np.count_nonzero(np.bincount(np.concatenate([item.statistics.classes for item in members]))))
 
 
 def _can_map_means(current: list[InputStatistics], members: list[InputStatistics]) -> bool:

@@ -21,6 +21,7 @@ from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.sharding.fitting import ERROR_MODEL_PREFIX
 
 _DISCRIMINANT_INDEX, _MEAN_INDEX = 0, 1
+LIKELY_DECISION: Arrays = {"index": np.array(_DISCRIMINANT_INDEX)}
 _SCORE_KEYS = ("squares", "pair_indices", "pair_rows")
 
 

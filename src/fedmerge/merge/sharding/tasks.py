@@ -11,6 +11,7 @@
 """
 
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -34,7 +35,7 @@ from fedmerge.merge.sharding import fitting, pooling, scoring, subsets
 
 _SAMPLE = "sample"
 _SECONDS_PER_PRODUCT = 3e-11
-_SELECTION_SECONDS = 0.001  # A task without a cost would end a chain of speculative tasks.
+_SELECTION_SECONDS = 0.02  # The least cost with which an executor starts a task speculatively.
 _PRODUCT_COUNTS = {"summary": 5, "pool": 3, "search": 8, "fit": 12, "block": 10, "rescore": 0}
 """The cost of each step that computes, in products of a block with a matrix (D, D)."""
 
@@ -101,9 +102,11 @@ class ShardBuilder:
             scores.append(self._add_task("score", rows, scoring.select_scores, block, is_speculative=False))
         function = partial(scoring.choose_proposal, self._guard)
         self._add_task("decision", None, function, fit, scores, key=self._key, is_speculative=False)
+        if not self._guard.is_aligned:  # The coordinator can then fetch each block as soon as it is fitted.
+            self.tasks[-1] = replace(self.tasks[-1], likely_result=scoring.LIKELY_DECISION)
         for rows in self._blocks:
             sources = [self._key, get_shard_key("block", self._key, rows)]
-            self._add_task("candidate", rows, scoring.select_block_candidate, *sources, is_speculative=False)
+            self._add_task("candidate", rows, scoring.select_block_candidate, *sources)
         self._add_task("step", None, self._compute_mean_step, self._key, is_speculative=False)
 
     def add_rescoring_tasks(self, unaligned_key: str, rescored_key: str) -> None:

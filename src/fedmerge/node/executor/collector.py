@@ -33,7 +33,9 @@ class ResultCollector:
     def set_graph(self, graph: TaskGraph, spiller: ResultSpiller) -> None:
         self._spiller = spiller
         self._final_tasks = {key: graph.tasks[key] for key in graph.result_keys}
-        selections = (task for task in self._final_tasks.values() if not task.reads)
+        # A block of a sharded tensor can pass through several selections.
+        self._part_tasks = {key: graph.tasks[key] for keys in graph.part_keys.values() for key in keys}
+        selections = (task for task in (self._final_tasks | self._part_tasks).values() if not task.reads)
         self._prefetched_keys = {SPECULATIVE_PREFIX + key for task in selections for key in task.dependencies}
 
     def list_transfers(self) -> list[asyncio.Task[object]]:
@@ -84,6 +86,8 @@ class ResultCollector:
             result, prefetch = self._find_inline_result(key), self._prefetches.get(SPECULATIVE_PREFIX + key)
             if prefetch is not None and self._find_inline_result(CHECK_PREFIX + key) == {}:
                 result = await asyncio.shield(prefetch)
+            elif result is None and key in self._part_tasks:
+                result = await self._repeat_selection(self._part_tasks[key])
             if result is None:
                 return None
             dependencies[key] = result

@@ -15,7 +15,7 @@ from fedmerge.node.executor.result_files import verify_results
 from fedmerge.storage.records import ChunkHeader, StoredFile
 from fedmerge.storage.service import ChunkDelegate, StorageService
 
-_MAX_RESULT_COUNT = 64  # Per delegated chunk. Each result costs the worker a request.
+_MAX_RANGE_COUNT = 128  # Per delegated chunk. Each range costs the worker a request.
 
 
 class ResultSource(NamedTuple):
@@ -63,7 +63,7 @@ def create_delegate(
             for index, overlap in locate_range(sizes, start, start + header.chunk.size)
             for name, source in [parts[index]]
         )
-        if len({item.key for item in ranges}) > _MAX_RESULT_COUNT:
+        if len(ranges) > _MAX_RANGE_COUNT:
             return []
         holder = max(ranges, key=lambda item: item.stop - item.start).holder
         return await send_request(holder, StoreChunk(header=header, position=position, ranges=ranges))

@@ -6,7 +6,9 @@ import gc
 import threading
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 from aiohttp import ClientError, StreamReader, web
 
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
@@ -26,6 +28,14 @@ from fedmerge.storage.service import StorageService
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
 _DETACHED_POLL_SECONDS = 0.1
 _RELEASE_DELAY_SECONDS = 10.0  # Until the publication and the first downloads are over.
+
+
+class _Part(NamedTuple):
+    """A range of the bytes of one array of a result. It is returned as a uint8 array with that name."""
+
+    name: str
+    start: int
+    stop: int
 
 
 class Worker:
@@ -68,10 +78,10 @@ class Worker:
         run = self._runs[run_id]
         return *await run.wait_for_graph(), run.spiller
 
-    async def fetch_result(self, run_id: str, holder: str, key: str) -> Arrays:
+    async def fetch_result(self, run_id: str, holder: str, key: str, part: _Part | None = None) -> Arrays:
         try:
             if holder == self._membership.local_node.name:
-                return await self._read_local_result(run_id, key)
+                return await self._read_local_result(run_id, key, part)
             node = self._membership.get_node(holder)
             if node is None:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
@@ -82,7 +92,7 @@ class Worker:
                 node,
                 "GET",
                 path,
-                params={"key": key},
+                params={"key": key, **(part._asdict() if part else {})},
                 read_timeout_seconds=channel.READ_TIMEOUT_SECONDS,
                 is_transfer=True,
             ) as response:
@@ -90,23 +100,28 @@ class Worker:
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error
 
-    async def _read_local_result(self, run_id: str, key: str) -> Arrays:
+    async def _read_local_result(self, run_id: str, key: str, part: _Part | None) -> Arrays:
         """The verification also reads a result's files into the page cache, off the event loop."""
         try:
             result = self._runs[run_id].results[key]
         except KeyError:
             raise NotFoundError("result_not_found", f"Run {run_id} has no result {key}.") from None
-        await verify_results(result)
-        return result
+        if part is None:
+            await verify_results(result)
+            return result
+        # The chunk's digest verifies these bytes.
+        data = np.frombuffer(get_array_bytes(result[part.name])[part.start : part.stop], np.uint8)
+        return {part.name: await asyncio.to_thread(data.copy)}
 
     async def _handle_result(self, request: web.Request) -> web.StreamResponse:
-        key = request.query["key"]
-        arrays = await self._read_local_result(request.match_info["run_id"], key)
+        query, key = request.query, request.query["key"]
+        part = _Part(query["name"], int(query["start"]), int(query["stop"])) if "name" in query else None
+        arrays = await self._read_local_result(request.match_info["run_id"], key, part)
         response = web.StreamResponse()
         with suppress(ConnectionError):
             await response.prepare(request)
-            for part in channel.encode_message(messages.TaskResult(key), arrays):
-                await response.write(part)
+            for data in channel.encode_message(messages.TaskResult(key), arrays):
+                await response.write(data)
         return response
 
     async def _handle_store(self, request: web.Request) -> web.Response:
@@ -114,12 +129,11 @@ class Worker:
             messages.StoreChunk.decode_stored(await request.text()),
             request.match_info["run_id"],
         )
-        sources = {item.key: item.holder for item in command.ranges}
-        fetches = (self.fetch_result(run_id, holder, key) for key, holder in sources.items())
-        results = dict(zip(sources, await asyncio.gather(*fetches), strict=True))
-        parts = [
-            get_array_bytes(results[item.key][item.name])[item.start : item.stop] for item in command.ranges
-        ]
+        fetches = (
+            self.fetch_result(run_id, item.holder, item.key, _Part(item.name, item.start, item.stop))
+            for item in command.ranges
+        )
+        parts = [array.data for result in await asyncio.gather(*fetches) for array in result.values()]
         holders = await self._resources.storage.store_chunk(command.header, parts, command.position)
         return web.json_response(text=messages.ChunkStored(holders=holders).model_dump_json())
 
