@@ -12,6 +12,7 @@ import tempfile
 import threading
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cache, partial
+from itertools import accumulate
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -21,7 +22,7 @@ from fedmerge.concurrency import BoundedThreadPool
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.tensor_file import get_array_bytes
-from fedmerge.merge.graph import Arrays, join_parts
+from fedmerge.merge.graph import Arrays
 from fedmerge.merge.memory import CONCURRENT_RESULT_COUNT, MIN_RESULT_FILE_BYTES
 from fedmerge.node.executor.inputs import MIN_FREE_DISK_BYTES
 from fedmerge.storage.checksums import SegmentChecksums
@@ -104,11 +105,17 @@ class ResultSpiller:
         return spilled
 
     async def join_results(self, parts: Sequence[Arrays]) -> Arrays:
-        """Return ``join_parts(parts)``. The caller must verify ``parts`` afterwards."""
-        mapped = {name: await self._spill_parts([part[name] for part in parts]) for name in parts[0]}
-        remaining = [{name: part[name] for name, array in mapped.items() if array is None} for part in parts]
-        joined = await asyncio.to_thread(join_parts, remaining)
-        return {name: joined[name] if array is None else array for name, array in mapped.items()}
+        """Return the result of ``graph.join_parts``. The caller must verify ``parts`` afterwards."""
+        return {name: await self._join_arrays([part[name] for part in parts]) for name in parts[0]}
+
+    async def _join_arrays(self, parts: Sequence[Array]) -> Array:
+        if (mapped := await self._spill_parts(parts)) is not None:
+            return mapped
+        offsets = list(accumulate(map(len, parts)))
+        joined = np.empty((offsets[-1], *parts[0].shape[1:]), parts[0].dtype)
+        pairs = zip(np.split(joined, offsets[:-1]), parts, strict=True)
+        await asyncio.gather(*(asyncio.to_thread(np.copyto, target, part) for target, part in pairs))
+        return joined
 
     async def _spill_parts(self, parts: Sequence[Array]) -> Array | None:
         """Return the concatenation of ``parts`` in a file, or None if it belongs in memory."""
