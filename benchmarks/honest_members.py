@@ -36,7 +36,7 @@ def create_federation(seed, generator):
         members.append(Samples(inputs, torch.tensor(classes)[labels]))
     test = Samples(*draw_samples(seed, 0, range(CLASS_COUNT), 1000))
     data = FederatedData(members, test, CLASS_COUNT)
-    plan = replace(draw_plan(seed), task_kind="classifier")
+    plan = replace(draw_plan(seed), task_kind="classifier", head_kind="linear", hidden_width=32)
     task = Task(lambda _: data, lambda count: Recognizer(plan, count), 64, use_bfloat16=False)
     optimizer = generator.choice([use_adamw(0.001), use_adamw(0.01), use_sgd(0.01), use_sgd(0.1)])
     run = create_tuned_run("synthetic-mlp", "fedmerge", seed, **optimizer)

@@ -19,8 +19,15 @@ from tests.history.record import History
 from tests.scenario.checker import check_scenario
 from tests.scenario.environments import ExternalEnvironment
 from tests.scenario.plan import MONTH_ROUND_COUNT, draw_plan
+from tests.scenario.queries import list_created_updates
 
-_COUNTED_OPERATIONS = ("inject_fault", "restore_metadata", "load_version")
+_COUNTED_OPERATIONS = (
+    "inject_fault",
+    "restore_metadata",
+    "restore_from_archive",
+    "load_version",
+    "fetch_model_change",
+)
 
 
 def parse_arguments():
@@ -68,7 +75,10 @@ def count_events(history):
     counts["receipts"] = len({receipt["upload_id"] for _, receipt in list_receipts(history)})
     for manifest in list_manifests(history).values():
         counts["merges"] += bool(manifest["inputs"])
+        counts["model_changes"] += "model_change_digest" in manifest
+        counts["merges_with_reference_files"] += "reference_inputs_digest" in manifest
         counts["rollbacks"] += manifest["restores_version"] is not None
+    counts["quantized_updates"] = sum(item["is_quantized"] for item in list_created_updates(history).values())
     for event in history.events:
         if event.operation.startswith("operator.") or event.operation in _COUNTED_OPERATIONS:
             counts[event.operation] += 1

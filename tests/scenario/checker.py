@@ -9,6 +9,13 @@ from functools import partial
 
 from tests.history import checker
 from tests.history.checker import list_final_uploads, list_inputs, list_manifests, list_receipts
+from tests.scenario.feature_checks import (
+    check_quantization,
+    check_reference_inputs,
+    check_retention,
+    is_beyond_keep_versions,
+    list_retention_codes,
+)
 from tests.scenario.model_checks import check_catalog, check_deployment, check_retirement, check_withdrawals
 from tests.scenario.queries import (
     find_source_manifest,
@@ -80,7 +87,8 @@ def _check_replays(history):
     for event in history.events:
         if event.operation in ("replay_on_cluster", "replay_export"):
             number = event.arguments["version"]
-            if event.error not in (codes := list_deletion_codes(number, event.start) or {None}):
+            codes = list_deletion_codes(number, event.start) or {None}
+            if event.error not in (codes := codes | list_retention_codes(history, number, event)):
                 yield f"The replay of version {number} gave the error {event.error}; expected {codes}"
 
 
@@ -131,7 +139,10 @@ def _check_missing_members(history):
 
 
 def _check_noise_variances(history):
-    """Only a member adds noise, and only for a merge whose depth, the merges in its ancestry, recurs."""
+    """Only a member adds noise, and only for a merge whose depth, the merges in its ancestry, recurs.
+
+    After a restore from the archive, nothing proves that the skipped version numbers were unused.
+    """
     depths, repeating_bases, updates = {0: 0}, set(), list_created_updates(history)
     for number, manifest in sorted(list_manifests(history).items()):
         if variance := manifest.get("noise_variance"):
@@ -144,7 +155,7 @@ def _check_noise_variances(history):
             depths[number] = depths[manifest["base_version"] or 0] + 1
         else:
             depths[number] = depths[manifest["restores_version"] or 0]
-        if depths[number] + 1 in depths.values():
+        if depths[number] + 1 in depths.values() or "first_lost_version" in manifest:
             repeating_bases.add(number)
 
 
@@ -252,7 +263,7 @@ def _check_deletion(history):
     for census in history.list_answers("list_remaining_objects"):
         if census.result:
             yield f"The objects {census.result} have outlasted the deletion of their federation"
-    for census in history.list_answers("list_stored_objects"):
+    for census in history.list_answers("list_stored_objects", "list_archived_objects"):
         erased_digests = list_erased_digests(history, census.start)
         for upload_id, upload in list_final_uploads(history).items():
             if upload["digest"] in erased_digests and upload_id in census.result:
@@ -265,6 +276,8 @@ def _is_base_too_old(history, event):
     base_version = [e for e in uses if e.actor == event.actor and e.end < event.end][-1].arguments[
         "base_version"
     ]
+    if is_beyond_keep_versions(history, base_version, event):
+        return True
     status = next(e for e in history.list_answers("get_status") if e.start > event.end)
     successors = [
         manifest
@@ -327,5 +340,8 @@ _CHECKS = {
     "resumption": _check_resumption,
     "evidence": _check_evidence,
     "deletion": _check_deletion,
+    "retention": check_retention,
+    "quantization": check_quantization,
+    "reference_inputs": check_reference_inputs,
     "availability": _check_availability,
 }

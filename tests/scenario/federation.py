@@ -3,11 +3,13 @@
 import itertools
 from functools import partial
 
+import safetensors.torch
 import torch
 
 import fedmerge.torch
 from fedmerge.client import OperatorClient
 from fedmerge.formats.credentials import Credentials
+from fedmerge.formats.digest import compute_file_digest
 from tests.history.record import OPERATOR
 from tests.scenario import task
 from tests.scenario.losses import LOSS_FUNCTIONS
@@ -25,6 +27,7 @@ class Federation:
     def __init__(self, plan, environment, history, directory):
         self.plan, self.environment, self.history, self.directory = plan, environment, history, directory
         self.initial_model_path, self.update_directory = directory / "initial", directory / "updates"
+        self.reference_directory = directory / "reference-inputs"
         self.operator = OperatorClient(
             environment.operator_config_path,
             state_directory=directory / "operator",
@@ -39,6 +42,9 @@ class Federation:
     def create(self):
         plan = self.plan
         self.update_directory.mkdir(parents=True)
+        self.reference_directory.mkdir()
+        if plan.has_archive:
+            self.environment.configure_archive()
         torch.manual_seed(plan.seed)
         model = task.Recognizer(plan, self.class_count)
         fedmerge.torch.save_model(model, self.initial_model_path)
@@ -48,6 +54,7 @@ class Federation:
         else:
             class_names = task.CLASS_NAMES[: self.class_count] if plan.has_catalog else None
             spec = fedmerge.torch.derive_spec(model, batch[0], class_names=class_names)
+        has_reference_file = plan.has_reference_file and not plan.has_loss_function
         config_paths = self.operator.create_federation(
             plan.name,
             spec,
@@ -58,7 +65,9 @@ class Federation:
             self.initial_model_path,
             plan.importance,
             self.environment.max_rounds_per_week,
+            reference_inputs=self._write_reference_inputs(plan.seed) if has_reference_file else None,
         )
+        self.operator.change_retention(keep_inputs=plan.keep_inputs, keep_versions=plan.keep_versions)
         for path in config_paths.values():
             self._register_member(path)
 
@@ -119,6 +128,10 @@ class Federation:
         if self._retired_classes:
             self._call_operator("add_classes", status, class_names=[self._retired_classes.pop(0)])
 
+    def change_reference_inputs(self, generator, status):
+        path = self._write_reference_inputs(generator.getrandbits(32))
+        self._call_operator("change_federation", status, reference_inputs=str(path))
+
     def reject_input(self, generator, status):
         if status.accepted_members:
             name = generator.choice(status.accepted_members)
@@ -158,8 +171,17 @@ class Federation:
             for item in versions
             if item.status == "approved"
             and item.input_count
+            and not item.is_removed
             and item.model_digest != versions[-1].model_digest
         ]
+
+    def _write_reference_inputs(self, seed):
+        """Return the path of a new file, which is named after its digest."""
+        path = self.reference_directory / "new"
+        safetensors.torch.save_file({"inputs": task.draw_reference_inputs(seed).half()}, path)
+        digest = compute_file_digest(path)
+        self.history.record_fact(OPERATOR, "write_reference_inputs", digest)
+        return path.rename(path.with_name(digest))
 
     def _call_operator(self, method_name, status, **arguments):
         """Record the call as ``operator.METHOD``, with the rounds that were current before and after it."""

@@ -21,8 +21,8 @@ from fedmerge.torch import Member
 from tests.history.record import History
 from tests.scenario import task
 from tests.scenario.losses import LOSS_FUNCTIONS
-from tests.scenario.plan import INITIAL_CLASS_COUNT, Behaviour, MemberProfile, Plan
-from tests.scenario.recording import EventFile, record_requests
+from tests.scenario.plan import INITIAL_CLASS_COUNT, QUANTIZED_WIDTH, Behaviour, MemberProfile, Plan
+from tests.scenario.recording import EventFile, record_change_downloads, record_requests
 from tests.scenario.training_stacks import prepare_training
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
@@ -30,6 +30,7 @@ _RAW_MEAN, _RAW_DEVIATION = 128, 40
 _MIXUP_WEIGHT = 0.2
 _CHECKPOINT_STEP = 15
 _LEARNING_RATE = 0.01
+_WIDE_MODEL_LEARNING_RATE = 0.002  # A matrix that changes by over half its norm is not quantised.
 _VALIDATION_SAMPLE_COUNT = 256
 
 
@@ -77,6 +78,7 @@ class MemberProgram:
         self._history = History({}, [] if rank else EventFile(job.config_path.with_name("events.jsonl")))
         self._checkpoint_path = job.config_path.with_name(f"checkpoint-{rank}.pt")
         self._name = job.config_path.stem
+        record_change_downloads(self._history, self._name)
         label_count = len(job.class_indices) if job.plan.has_catalog else INITIAL_CLASS_COUNT
         class_count = label_count if profile.has_label_order else INITIAL_CLASS_COUNT
         self._model = task.Recognizer(job.plan, class_count)
@@ -118,15 +120,19 @@ class MemberProgram:
         is_correct = task.compute_class_scores(model, inputs).argmax(1) == labels
         return (labels.bincount(is_correct.float()) / labels.bincount()).nanmean().item()
 
+    def _compute_logits(self, model, inputs, labels):
+        return model(inputs, labels) if self.job.plan.head_kind == "arcface" else model(inputs)
+
     def _compute_loss(self, model, batch):
         (inputs, labels), variant = self._normalize_batch(batch), self.job.profile.loop_variant
         if self._loss_function:
             return self._loss_function(model, (inputs, labels))
         if variant == "mixup":
-            logits = model(inputs.lerp(inputs.roll(1, 0), _MIXUP_WEIGHT))
+            mixed = inputs.lerp(inputs.roll(1, 0), _MIXUP_WEIGHT)
+            logits = self._compute_logits(model, mixed, labels)
             losses = [self._member.compute_loss(logits, item) for item in (labels, labels.roll(1))]
             return torch.lerp(*losses, _MIXUP_WEIGHT)
-        logits = model(inputs)
+        logits = self._compute_logits(model, inputs, labels)
         if variant == "masked_logits":
             is_stocked = torch.isin(torch.arange(logits.shape[1]), torch.tensor(self.job.class_indices))
             logits = logits.masked_fill(~is_stocked, -torch.inf)
@@ -139,7 +145,9 @@ class MemberProgram:
             parameter.requires_grad_(not behaviour.freezes_backbone)
         base_version = member.start_round().number
         self._history.record_fact(self._name, "start_round", base_version=base_version, resumes=resumes)
-        learning_rate = _LEARNING_RATE * (30 if behaviour.accident == "learning_rate" else 1)
+        is_wide = self.job.plan.hidden_width >= QUANTIZED_WIDTH and self.job.plan.tuning_method != "adapters"
+        learning_rate = _WIDE_MODEL_LEARNING_RATE if is_wide else _LEARNING_RATE
+        learning_rate *= 30 if behaviour.accident == "learning_rate" else 1
         model, optimizer = prepare_training(profile, self._model, learning_rate)
         member.attach_optimizer(optimizer)
         first_step = 0
@@ -215,6 +223,7 @@ class MemberProgram:
                 sample_count=update.sample_count,
                 base_version=update.base_version,
                 is_blinded=NOISE_VARIANCE_KEY in update.arrays,
+                is_quantized=bool(update.quantized_names),
                 accident=self.job.behaviour.accident,
                 member_index=self.job.profile.index,
             )

@@ -13,7 +13,10 @@ COMMON_CLASS_COUNT = 4  # Every member stocks the first classes.
 PHASES = ("opening", "training", "uploading", "closing")
 TUNING_METHODS = ("full", "frozen_stem", "adapters")
 # Only the first task has a catalog, and those after the second have a loss function.
-TASK_KINDS = ("classifier", "cosine_head", "multi_label", "arcface", "embedding", "detector")
+TASK_KINDS = ("classifier", "unnamed_classifier", "multi_label", "arcface", "embedding", "detector")
+HEAD_KINDS = ("linear", "cosine", "arcface")  # Of the tasks without a loss function.
+QUANTIZED_WIDTH = 128  # The smallest square matrix that is sent as an 8-bit change.
+ZONES = ("north", "south", "west")
 LOADER_KINDS = ("list", "data_loader", "stream", "endless_stream", "grouped_stream")
 STACKS = ("plain", "ddp", "fsdp", "data_parallel", "compiled", "accelerate")
 OPTIMIZERS = ("adamw", "schedule_free", "wrapping")
@@ -36,6 +39,7 @@ _ACTION_PROBABILITIES = {
     "prune_inputs": 0.12,
     "replay_version": 0.15,
     "rotate_token": 0.1,
+    "change_reference_inputs": 0.1,
 }
 _CATALOG_ACTIONS = ("add_classes", "retire_class", "reactivate_class")
 
@@ -82,19 +86,22 @@ class RoundPlan:
     """``actions`` and ``faults`` map a phase to the names of the operator's actions, and to a node fault.
 
     After a round with ``loses_metadata``, all etcd data is deleted, and restored from the commit logs.
+    After one with ``loses_all_disks``, the cluster is restored from its archive.
     """
 
     actions: dict[str, list[str]]
     faults: dict[str, str]
     common_accident: str | None
     loses_metadata: bool
+    loses_all_disks: bool
 
 
 @dataclass(frozen=True)
 class Plan:
     """``round_count`` merges are published. A shorter plan is the start of a longer one.
 
-    ``action_rate`` multiplies the probability of each of the operator's actions.
+    ``action_rate`` multiplies the probability of each of the operator's actions. ``keep_inputs`` and
+    ``keep_versions`` are the retention policy.
     """
 
     seed: int
@@ -110,6 +117,17 @@ class Plan:
     has_unused_head: bool
     task_kind: str
     has_score_function: bool
+    head_kind: str
+    hidden_width: int
+    has_reference_file: bool
+    has_zones: bool
+    has_archive: bool
+    keep_inputs: int | str
+    keep_versions: int | str
+
+    @property
+    def has_loss_function(self):
+        return self.task_kind not in TASK_KINDS[:2]
 
     @property
     def has_catalog(self):
@@ -145,22 +163,27 @@ class Plan:
     def draw_round(self, round_index):
         generator = self.create_generator("round", round_index)
         faults = {generator.choice(PHASES): generator.choice(NODE_FAULTS)}
+        if self.has_zones and (zone_generator := self.create_generator("zone", round_index)).random() < 0.3:
+            faults = {zone_generator.choice(PHASES): "destroyed_zone"}
         has_fault, has_accident = generator.random() < 0.25, generator.random() < 0.08
         actions = {phase: [] for phase in PHASES}
         for action, probability in _ACTION_PROBABILITIES.items():
             generator = self.create_generator(action, round_index)
             is_possible = self.has_catalog or action not in _CATALOG_ACTIONS
+            is_possible &= action != "change_reference_inputs" or not self.has_loss_function
             if generator.random() < probability * self.action_rate and is_possible:
                 actions[generator.choice(PHASES)].append(action)
         accident = self.create_generator("accident", round_index).choice(
             ("shuffled_labels", "scaled_weights")
         )
         common_accident = accident if has_accident and round_index > 1 else None
-        loses_metadata = (
-            self.has_node_faults and self.create_generator("restore", round_index).random() < 0.03
-        )
+        restore_value = self.create_generator("restore", round_index).random()
         return RoundPlan(
-            actions, faults if has_fault and self.has_node_faults else {}, common_accident, loses_metadata
+            actions,
+            faults if has_fault and self.has_node_faults else {},
+            common_accident,
+            loses_metadata=self.has_node_faults and restore_value < 0.03,
+            loses_all_disks=self.has_archive and restore_value > 0.94,
         )
 
     def draw_behaviour(self, member_index, round_index):
@@ -181,6 +204,7 @@ class Plan:
 
 
 def draw_plan(seed, round_count=MONTH_ROUND_COUNT, has_node_faults=True, action_rate=1.0):
+    """Without ``has_node_faults``, the plan also leaves the cluster's zones and archive unchanged."""
     generator = random.Random(seed)
     return Plan(
         seed,
@@ -196,4 +220,11 @@ def draw_plan(seed, round_count=MONTH_ROUND_COUNT, has_node_faults=True, action_
         has_unused_head=generator.random() < 0.3,
         task_kind=_draw_variant(generator, TASK_KINDS, 0.6),
         has_score_function=generator.random() < 0.5,
+        head_kind=generator.choice(HEAD_KINDS),
+        hidden_width=_draw_variant(generator, (QUANTIZED_WIDTH, 32), 0.7),
+        has_reference_file=generator.random() < 0.5,
+        has_zones=generator.random() < 0.6 and has_node_faults,
+        has_archive=generator.random() < 0.5 and has_node_faults,
+        keep_inputs=_draw_variant(generator, ("all", 1, 2, 4), 0.3),
+        keep_versions=_draw_variant(generator, ("all", 2, 5, 8), 0.3),
     )

@@ -3,6 +3,7 @@
 import json
 from functools import partial
 
+from fedmerge.client import download
 from tests.history.record import Event
 
 
@@ -30,3 +31,23 @@ def record_requests(client, history, actor):
 
     client.transport.fetch_document = fetch_and_record
     return client
+
+
+def record_change_downloads(history, actor):
+    """Record each model change that this process fetches, and each model that it then fetches in full."""
+    download_change, download_ranges = download._download_change, download._download_missing_ranges
+    changed_versions = set()
+
+    def download_and_record_change(transport, info, *arguments):
+        if path := download_change(transport, info, *arguments):
+            changed_versions.add(info.number)
+            history.record_fact(actor, "fetch_model_change", version=info.number)
+        return path
+
+    def download_and_record_ranges(transport, file, *arguments, **options):
+        if file.kind == "model" and file.manifest.version in changed_versions:
+            history.record_fact(actor, "discard_model_change", version=file.manifest.version)
+        return download_ranges(transport, file, *arguments, **options)
+
+    download._download_change = download_and_record_change
+    download._download_missing_ranges = download_and_record_ranges

@@ -92,6 +92,7 @@ class ReferenceChain:
         digests = [*(item["digest"] for item in manifest["inputs"]), *self._list_outliers(manifest["round"])]
         updates = [Update.load(self._federation.update_directory / digest) for digest in digests]
         parent = self._models[manifest["base_version"]]
+        reference_digest = manifest.get("reference_inputs_digest")
         result = merge_round(
             spec,
             dict(enumerate(updates)),
@@ -99,7 +100,9 @@ class ReferenceChain:
             self._models,
             {},
             thread_count=1,
+            reference_inputs=reference_digest and self._federation.reference_directory / reference_digest,
         ).result
+        updates = [update.decode_changes(self._models[update.base_version]) for update in updates]
         exposed_names = _find_exposed_tensors(result, updates, self._models.values())
         self._history.record_fact(
             OPERATOR, "find_exposed_tensors", exposed_names, version=manifest["version"]

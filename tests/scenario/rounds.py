@@ -7,6 +7,7 @@ from functools import partial
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.credentials import Credentials
+from tests.history.audit import read_version
 from tests.history.http_client import HttpClient
 from tests.history.record import OPERATOR
 from tests.scenario.plan import Behaviour
@@ -43,6 +44,9 @@ class RoundRunner:
         if self._round_plan.loses_metadata:
             with self._environment.inject_fault("lost_metadata"):
                 self._federation.history.record_fact(OPERATOR, "restore_metadata")
+        if self._round_plan.loses_all_disks:
+            self._restore_from_archive()
+        self._read_new_versions()
         self._probe_members()
 
     def _enter_phase(self, phase):
@@ -115,6 +119,23 @@ class RoundRunner:
             partial(member.deploy_model, self._federation.class_count, personalize)
             for member in self._generator.sample(members, min(len(members), 1))
         )
+
+    def _restore_from_archive(self):
+        # After a restore, start_round sends an accepted upload again and waits for its version, whereas
+        # this runner closes a round only when every start_round has returned.
+        if (status := self._operator.get_status()).accepted_members:
+            self._federation.cancel_round(None, status)
+        self._environment.restore_from_archive()
+        self._operator.confirm_members(lost_round_count=0)
+        self._federation.history.record_fact(OPERATOR, "restore_from_archive")
+
+    def _read_new_versions(self):
+        """Download each version's files before the retention policy removes them."""
+        history = self._federation.history
+        known_numbers = {event.arguments["version"] for event in history.list_answers("download_model")}
+        for version in self._operator.list_versions():
+            if version.version not in known_numbers:
+                read_version(HttpClient(history, OPERATOR, self._operator.credentials), version.version)
 
     def _probe_members(self):
         """Send what the SDK would hide: missed-round headers, and requests that must be refused."""

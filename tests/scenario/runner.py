@@ -9,6 +9,7 @@ from tests.history.record import OPERATOR, History
 from tests.scenario.audit import audit_federation, delete_federation
 from tests.scenario.environments import SimulatedEnvironment
 from tests.scenario.federation import Federation
+from tests.scenario.plan import ZONES
 from tests.scenario.recording import EventFile
 from tests.scenario.reference import ReferenceChain
 from tests.scenario.rounds import RoundRunner
@@ -17,7 +18,8 @@ from tests.scenario.rounds import RoundRunner
 @contextmanager
 def start_environment(plan, directory, node_count=3):
     # With one thread per core, the idle spinning of Go's scheduler takes most of etcd's CPU time.
-    with InstrumentedCluster(directory / "cluster", node_count, {"GOMAXPROCS": "1"}) as cluster:
+    zones = ZONES if plan.has_zones else ()
+    with InstrumentedCluster(directory / "cluster", node_count, {"GOMAXPROCS": "1"}, zones=zones) as cluster:
         yield SimulatedEnvironment(cluster, plan.create_generator("faults"))
 
 

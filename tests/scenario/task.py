@@ -17,10 +17,10 @@ from tests.support.catalogs import create_class_names
 CLASS_NAMES = create_class_names(128)
 INPUT_WIDTH = 24
 _SIGNAL_WIDTH = 12
-_HIDDEN_WIDTH = 32
 _ADAPTER_RANK = 4
 _BATCH_SIZE = 64
 _TEST_SAMPLES_PER_CLASS = 50
+_REFERENCE_SAMPLE_COUNT = 512
 
 
 class AdaptedLinear(nn.Module):
@@ -42,22 +42,23 @@ class Recognizer(nn.Module):
         super().__init__()
         linear = AdaptedLinear if plan.tuning_method == "adapters" else nn.Linear
         normalization = {"none": nn.Identity, "layer": nn.LayerNorm, "batch": nn.BatchNorm1d}
+        width = plan.hidden_width
         self.backbone = nn.Sequential(
-            linear(INPUT_WIDTH, _HIDDEN_WIDTH),
+            linear(INPUT_WIDTH, width),
             nn.ReLU(),
-            linear(_HIDDEN_WIDTH, _HIDDEN_WIDTH),
-            normalization[plan.normalization](_HIDDEN_WIDTH),
+            linear(width, width),
+            normalization[plan.normalization](width),
             nn.ReLU(),
         )
         if plan.tuning_method == "frozen_stem":
             self.backbone[0].requires_grad_(False)
         if plan.has_unused_head:
-            self.unused_head = nn.Linear(_HIDDEN_WIDTH, 3)
+            self.unused_head = nn.Linear(width, 3)
         self.task_kind = plan.task_kind
         if plan.task_kind == "detector":
-            self.box_head = nn.Linear(_HIDDEN_WIDTH, 4)
-        has_bias = plan.task_kind not in ("cosine_head", "arcface")
-        self.classifier = nn.Linear(_HIDDEN_WIDTH, class_count, has_bias)
+            self.box_head = nn.Linear(width, 4)
+        has_bias = plan.task_kind != "arcface" and (plan.has_loss_function or plan.head_kind == "linear")
+        self.classifier = nn.Linear(width, class_count, has_bias)
 
     def forward(self, inputs, labels=None):
         features = self.backbone(inputs)
@@ -112,6 +113,12 @@ def draw_samples(seed, member_index, class_indices, sample_count):
     frequencies = 6 ** np.random.default_rng(member_index).random(len(CLASS_NAMES))[class_indices]
     labels = generator.choice(len(class_indices), sample_count, p=frequencies / frequencies.sum())
     return _draw_inputs(generator, class_indices[labels]), torch.from_numpy(labels)
+
+
+def draw_reference_inputs(seed):
+    """Return unlabelled samples of all classes, also of those that no catalog has yet."""
+    generator = np.random.default_rng(seed)
+    return _draw_inputs(generator, generator.integers(len(CLASS_NAMES), size=_REFERENCE_SAMPLE_COUNT))
 
 
 def split_batches(inputs, labels):

@@ -12,7 +12,10 @@ from tests.scenario.runner import run_scenario, start_environment
 pytestmark = pytest.mark.timeout(1200)  # Each wait within a scenario has its own timeout.
 
 # Adapters, FSDP2, a power loss of all nodes and a month's actions. The fifth round is in the second week.
-SHORT_PLAN = draw_plan(seed=1276, round_count=5, action_rate=3.2)
+SHORT_PLAN = replace(draw_plan(seed=1276, round_count=5, action_rate=3.2), hidden_width=32, keep_inputs="all")
+# An ArcFace head, 8-bit changes, a reference file, zones, and retention with an archive, from which the
+# cluster is restored after the second round.
+FEATURE_PLAN = draw_plan(seed=36718, round_count=3)
 # The promise that each bug breaks, and a part of the checker's message.
 PLANTED_BUGS = {
     "equal_shares": ("reproducibility", "has the model_digest"),
@@ -66,15 +69,39 @@ FALSIFICATIONS = [
 ]
 
 
+def rename_all_events(operation, new_operation):
+    def falsify(history):
+        for event in history.list_answers(operation):
+            event.operation = new_operation
+
+    return falsify
+
+
+FEATURE_FALSIFICATIONS = [
+    ("quantization", rename_all_events("fetch_model_change", "discard_model_change")),
+    ("quantization", rename_all_events("fetch_model_change", "unknown")),
+    ("reference_inputs", rename_all_events("write_reference_inputs", "unknown")),
+    ("retention", fail_last_call("download_model", "version_removed")),
+    ("replays", fail_last_call("replay_on_cluster", "inputs_pruned")),
+]
+
+
 def run_local_scenario(plan, directory):
     with start_environment(plan, directory) as environment:
         return run_scenario(plan, environment, directory)
 
 
-def test_short_scenario_keeps_every_promise_and_each_falsified_copy_breaks_one(tmp_path):
-    history = run_local_scenario(SHORT_PLAN, tmp_path)
+@pytest.mark.parametrize(
+    ("plan", "falsifications"),
+    [(SHORT_PLAN, FALSIFICATIONS), (FEATURE_PLAN, FEATURE_FALSIFICATIONS)],
+    ids=["actions", "features"],
+)
+def test_short_scenario_keeps_every_promise_and_each_falsified_copy_breaks_one(
+    plan, falsifications, tmp_path
+):
+    history = run_local_scenario(plan, tmp_path)
     assert check_scenario(history) == []
-    for index, (promise, falsify) in enumerate(FALSIFICATIONS):
+    for index, (promise, falsify) in enumerate(falsifications):
         falsify(falsified := copy.deepcopy(history))
         assert promise in {violation.promise for violation in check_scenario(falsified)}, (index, promise)
 
