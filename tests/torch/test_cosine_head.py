@@ -1,12 +1,16 @@
-"""A cosine head on a running cluster."""
+"""A cosine head on a running cluster, and in a round that has no samples of some classes."""
 
 import numpy as np
+import pytest
 import torch
 from torch import nn
 from torch.nn import functional
 
+from benchmarks.heads.models import CosineHead
 from examples.other_tasks import EMBEDDING_WIDTH, TASKS, create_encoder, train_model
-from fedmerge.torch import Member, derive_spec, save_model
+from fedmerge import merge_updates
+from fedmerge.torch import Member, create_update, derive_spec, load_model, save_model
+from fedmerge.torch.model.state import copy_model_arrays
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 CLASS_COUNT = 24
@@ -52,3 +56,38 @@ def test_first_version_beats_the_mean_member_and_the_second_every_member(create_
         accuracies, members, receipts = zip(*map(train_member, federation.config_paths.values()), strict=True)
         members[0].load_version(members[0].client.wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS))
         assert measure_accuracy() > summarize(accuracies)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_classes_without_samples_take_no_samples_of_well_separated_others(seed):
+    """There are fewer classes than features, and the head's scale is too small for their confidence."""
+    torch.manual_seed(seed)
+    model, centers = (
+        nn.Sequential(nn.Linear(24, 128), nn.ReLU(), CosineHead(128, 12, 10.0)),
+        torch.randn(12, 24),
+    )
+    spec, base = derive_spec(model, centers), copy_model_arrays(model)
+
+    def draw_samples(class_count):
+        labels = torch.arange(600) % class_count
+        return centers[labels] + 0.3 * torch.randn(600, 24), labels
+
+    def train_update(class_count):
+        load_model(model, base)
+        (inputs, labels), optimizer = draw_samples(class_count), torch.optim.AdamW(model.parameters(), 0.003)
+        for _ in range(10):
+            optimizer.zero_grad()
+            functional.cross_entropy(model(inputs), labels).backward()
+            optimizer.step()
+        return create_update(model, [(inputs, labels)], base_model=base, noise_seed=0)
+
+    for class_count in (12, 9):
+        updates = [train_update(class_count) for _ in range(3)]
+        result = merge_updates(spec, updates, base_model=base, thread_count=1)
+        base, refitted_model = result.tensors, result.refitted_classifier.apply_to(base)
+    inputs, labels = draw_samples(9)
+    for arrays in (base, refitted_model):
+        load_model(model, arrays)
+        probabilities = model(inputs).softmax(dim=1)
+        assert (probabilities.argmax(dim=1) == labels).float().mean() > 0.98
+        assert probabilities[torch.arange(len(labels)), labels].mean() > 0.75

@@ -1,9 +1,11 @@
 """Expresses a discriminant in a cosine head, whose rows have the norm 1 and usually no bias.
 
 The head's scale bounds the logits. A discriminant spends most of a row's norm on distant classes, so the rows
-are turned toward the directions in which neighbours differ until they reach the calibrated confidence.
-journal/design/classifier-heads.md compares the alternatives.
+are turned toward the directions in which neighbours differ until they reach the calibrated confidence, or
+their margin falls. journal/design/classifier-heads.md compares the alternatives.
 """
+
+from functools import partial
 
 import numpy as np
 
@@ -36,28 +38,48 @@ def fit_unit_rows(
     shared = classes.subset.shared
     offsets = multiply_matrices(classes.means, classes.whitening.root)
     within = multiply_by_transpose(classes.whitening.root)
-    between = shared.get_array(lambda: multiply_by_transpose(offsets[sample]) / np.float32(sample.size))
+    between = shared.get_array(partial(_compute_between_covariance, classes, offsets, parameters))
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     deviation, separation = pairs.measure_margin(weight)
     errors = np.minimum(classes.errors, dot_rows(classes.means, classes.means))
     rows, scale = weight.copy(), 1.0
     absorb_bias(rows, bias, classes, parameters)
+    norm, relative_margin = _center_rows(rows, sample, shared), 0.0
     for between_weight in _BETWEEN_CLASS_WEIGHTS:
-        if scale * _center_rows(rows, sample, shared) <= _MAX_NORM:
+        if scale * norm <= _MAX_NORM:
             break
         damping = _DAMPING + _DAMPING_PER_WEIGHT * between_weight
         damping *= sum_floats(within.diagonal()) / len(within)
         matrix = divide_by_damped(within, within + np.float32(between_weight) * between, damping)
-        rows = multiply_matrices(weight, matrix)
-        logit_unit = pairs.measure_margin(rows).deviation / max(separation, 1)
+        turned = multiply_matrices(weight, matrix)
+        logit_unit = pairs.measure_margin(turned).deviation / max(separation, 1)
         _add_local_biases(
-            rows, parameters.uncertainty_bias * logit_unit * errors, offsets, classes.center, sample, shared
+            turned, parameters.uncertainty_bias * logit_unit * errors, offsets, classes.center, sample, shared
         )
-        scale = deviation / (pairs.measure_margin(rows).deviation or 1.0)
-    rows *= np.float32(min(scale, _MAX_NORM / _center_rows(rows, sample, shared)))
+        margin, turned_norm = pairs.measure_margin(turned), _center_rows(turned, sample, shared)
+        # Once the part of the rows outside the span of the means dominates, unit rows lose their margin.
+        if margin.deviation * margin.separation < relative_margin * turned_norm:
+            break
+        rows, norm, scale = turned, turned_norm, deviation / (margin.deviation or 1.0)
+        relative_margin = margin.deviation * margin.separation / norm
+    rows *= np.float32(min(scale, _MAX_NORM / norm))
     _shorten_rows(rows, normalize_rows(offsets + classes.center))
     moment = multiply_by_transpose(classes.center[None], add_to=within + between)
     return equalize_row_norms(rows, shared.get_array(lambda: _find_unused_axis(moment)))
+
+
+def _compute_between_covariance(
+    classes: GaussianClasses, offsets: Array, parameters: ClassifierParameters
+) -> Array:
+    """Return the second moment (D, D) of the ``offsets`` (C, D) of all classes that have a mean.
+
+    It contracts the rows only within its span. With fewer classes than features, the row of a class that it
+    omitted, as one without samples in this round, would stay many times longer than the others.
+    """
+    has_mean = np.asarray(classes.means.any(axis=1))
+    has_mean[classes.measured_classes] = True
+    sample = classes.subset.select_sample(np.flatnonzero(has_mean), parameters.large_sample_size)
+    return multiply_by_transpose(offsets[sample]) / np.float32(sample.size)
 
 
 def _center_rows(rows: Array, sample: Array, shared: SharedValues) -> float:
