@@ -209,6 +209,10 @@ def _check_weekly_limit(history):
     for event, receipt in sorted(first_receipts.values(), key=lambda item: item[0].end):
         if status := statuses.get(receipt["round"]):
             last_times[status["opened_at"]] = _bound_cluster_time(history, event)
+    exchanges = [(_parse_time(opened_at), time) for opened_at, time in last_times.items()]
+    for manifest in list_manifests(history).values():
+        if "first_lost_version" in manifest:  # A restore from the archive always counts one lost round.
+            exchanges.append((_parse_time(manifest["published_at"]),) * 2)
     rounds = {receipt["round"] for _, receipt in list_receipts(history)} & statuses.keys()
     opening_times = {_parse_time(statuses[number]["opened_at"]) for number in rounds}
     publication_times = {_parse_time(item["published_at"]) for item in list_merges(history).values()}
@@ -220,9 +224,7 @@ def _check_weekly_limit(history):
     for status in (event.result for event in history.list_answers("get_status")):
         if status["state"] == "scheduled" and status["not_before"]:
             end_time = _parse_time(status["not_before"])
-            ages = (
-                end_time - time for opened_at, time in last_times.items() if _parse_time(opened_at) < end_time
-            )
+            ages = (end_time - time for opening_time, time in exchanges if opening_time < end_time)
             if (count := sum(age <= _WEEK_SECONDS + 2 * _CLOCK_SKEW_SECONDS for age in ages)) < limit:
                 yield f"Round {status['round']} waits for the weekly limit after {count} exchanges"
 

@@ -126,7 +126,7 @@ class RoundRunner:
         if (status := self._operator.get_status()).accepted_members:
             self._federation.cancel_round(None, status)
         self._environment.restore_from_archive()
-        self._operator.confirm_members(lost_round_count=0)
+        self._operator.confirm_members()
         self._federation.history.record_fact(OPERATOR, "restore_from_archive")
 
     def _read_new_versions(self):
