@@ -272,7 +272,14 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
             )
     if (rank_factor := compute_rank_factor(descriptor.entries)) > 1:
         importance, member_count = federation.settings.importance, len(federation.members)
-        check_merge_fits(call.node.membership, spec, importance, member_count, rank_factor=rank_factor)
+        check_merge_fits(
+            call.node.membership,
+            spec,
+            importance,
+            member_count,
+            rank_factor=rank_factor,
+            has_base=federation.has_model,
+        )
     call.body_digest = await run_paced_computation(lambda: descriptor.digest)
     results: dict[str, tuple[UploadStatus, bool]] = {}
 
