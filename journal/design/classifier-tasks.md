@@ -51,6 +51,6 @@ reserves the memory of the Kronecker solution, to which a frozen classifier fall
 
 ## Left
 
-The task is still the longest, and it gets only its share of a node's cores. The refitted classifier and the prediction are independent
+A large catalog has since been [sharded](classifier-shards.md). The task is still the longest, and it gets only its share of a node's cores. The refitted classifier and the prediction are independent
 after the estimation, and the pooled residuals are independent of all of it. Without a base, the classifier is still one task that also
 solves the Kronecker objective: 11 s on a cluster, at 2,048 features.

@@ -38,4 +38,4 @@ the normalisation only runs if a name is not in the catalog. Core-seconds per pr
 
 ## Left
 
-The discriminant is still [one task](classifier-tasks.md) that holds several matrices of all classes. The [bound on classes without samples](plain-mean-bound.md) adds up to 6,144 simulated samples times all classes.
+The discriminant was [one task](classifier-tasks.md), and has since been [sharded](classifier-shards.md). The [bound on classes without samples](plain-mean-bound.md) adds up to 6,144 simulated samples times all classes.

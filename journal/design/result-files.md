@@ -34,4 +34,4 @@ For the files, the nodes were told that they had 1.2 GB and 2 GB; no limit was e
 cache. The estimate now has twice the model for those, up to 2 GB; that limit comes from their settings and was not measured.
 
 **Open.** No round of 1 B parameters has run; only its admission at 16 GB is tested. A forward pass holds twice the backbone, which is then the largest
-task. A classifier's task is unchanged.
+task. A large classifier is [sharded](classifier-shards.md).
