@@ -1,4 +1,4 @@
-"""A cosine head on a running cluster, and in a round that has no samples of some classes."""
+"""A cosine head on a running cluster, and in rounds with absent or retired classes."""
 
 import numpy as np
 import pytest
@@ -9,11 +9,14 @@ from torch.nn import functional
 from benchmarks.heads.models import CosineHead
 from examples.other_tasks import EMBEDDING_WIDTH, TASKS, create_encoder, train_model
 from fedmerge import merge_updates
+from fedmerge.formats.model_file import ModelArrays
 from fedmerge.torch import Member, create_update, derive_spec, load_model, save_model
 from fedmerge.torch.model.state import copy_model_arrays
+from tests.support.catalogs import create_class_names
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 CLASS_COUNT = 24
+CATALOG = create_class_names(12)
 
 
 class CosineClassifier(nn.Module):
@@ -58,36 +61,56 @@ def test_first_version_beats_the_mean_member_and_the_second_every_member(create_
         assert measure_accuracy() > summarize(accuracies)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_classes_without_samples_take_no_samples_of_well_separated_others(seed):
+class SeparatedClasses:
     """There are fewer classes than features, and the head's scale is too small for their confidence."""
-    torch.manual_seed(seed)
-    model, centers = (
-        nn.Sequential(nn.Linear(24, 128), nn.ReLU(), CosineHead(128, 12, 10.0)),
-        torch.randn(12, 24),
-    )
-    spec, base = derive_spec(model, centers), copy_model_arrays(model)
 
-    def draw_samples(class_count):
+    def __init__(self, seed):
+        torch.manual_seed(seed)
+        self.model = nn.Sequential(nn.Linear(24, 128), nn.ReLU(), CosineHead(128, len(CATALOG), 10.0))
+        self._centers = torch.randn(len(CATALOG), 24)
+        self.spec = derive_spec(self.model, self._centers, class_names=CATALOG)
+        self._base = ModelArrays(copy_model_arrays(self.model)).apply_catalog(self.spec)
+
+    def draw_samples(self, class_count):
         labels = torch.arange(600) % class_count
-        return centers[labels] + 0.3 * torch.randn(600, 24), labels
+        return self._centers[labels] + 0.3 * torch.randn(600, 24), labels
 
-    def train_update(class_count):
-        load_model(model, base)
-        (inputs, labels), optimizer = draw_samples(class_count), torch.optim.AdamW(model.parameters(), 0.003)
+    def run_round(self, spec, class_count=12):
+        """Return the new version and the refitted base."""
+        base, updates = self._base, [self._train_update(spec, class_count) for _ in range(3)]
+        result = merge_updates(spec, updates, base_model=base, thread_count=1)
+        self._base = result.tensors
+        return result.tensors, result.refitted_classifier.apply_to(base)
+
+    def _train_update(self, spec, class_count):
+        load_model(self.model, self._base)
+        batch, optimizer = self.draw_samples(class_count), torch.optim.AdamW(self.model.parameters(), 0.003)
         for _ in range(10):
             optimizer.zero_grad()
-            functional.cross_entropy(model(inputs), labels).backward()
+            functional.cross_entropy(self.model(batch[0]), batch[1]).backward()
             optimizer.step()
-        return create_update(model, [(inputs, labels)], base_model=base, noise_seed=0)
+        return create_update(
+            self.model, [batch], base_model=self._base, class_names=CATALOG, spec=spec, noise_seed=0
+        )
 
-    for class_count in (12, 9):
-        updates = [train_update(class_count) for _ in range(3)]
-        result = merge_updates(spec, updates, base_model=base, thread_count=1)
-        base, refitted_model = result.tensors, result.refitted_classifier.apply_to(base)
-    inputs, labels = draw_samples(9)
-    for arrays in (base, refitted_model):
-        load_model(model, arrays)
-        probabilities = model(inputs).softmax(dim=1)
+
+@pytest.mark.parametrize("seed", range(3))
+def test_classes_without_samples_take_no_samples_of_well_separated_others(seed):
+    task = SeparatedClasses(seed)
+    task.run_round(task.spec)
+    inputs, labels = task.draw_samples(class_count=9)
+    for arrays in task.run_round(task.spec, class_count=9):
+        load_model(task.model, arrays)
+        probabilities = task.model(inputs).softmax(dim=1)
         assert (probabilities.argmax(dim=1) == labels).float().mean() > 0.98
         assert probabilities[torch.arange(len(labels)), labels].mean() > 0.75
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_retired_classes_are_not_predicted_for_unknown_inputs(seed):
+    task = SeparatedClasses(seed)
+    task.run_round(task.spec)
+    inputs = torch.cat([task.draw_samples(len(CATALOG))[0], torch.randn(3000, 24)])
+    for arrays in task.run_round(task.spec.replace_retired_classes(CATALOG[:4])):
+        load_model(task.model, arrays)
+        assert task.model(inputs).argmax(dim=1).min() >= 4

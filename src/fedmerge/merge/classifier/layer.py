@@ -362,7 +362,8 @@ def _create_tensors(
     if head.has_unit_rows:
         sample = sample_evenly(stored_weight, parameters.large_sample_size)
         norm = shared.get_float(lambda: np.median(compute_row_norms(sample)))
-        weight = normalize_rows(fit_unit_rows(weight, bias, classes, parameters), norm)
+        weight = fit_unit_rows(weight, bias, classes, inputs.plan.spec.retired_rows, parameters)
+        weight = normalize_rows(weight, norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
     tensors = {name: round_to_dtype(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}

@@ -5,6 +5,8 @@ are turned toward the directions in which neighbours differ until they reach the
 their margin falls. journal/design/classifier-heads.md compares the alternatives.
 """
 
+import math
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -28,10 +30,17 @@ _MIN_RELATIVE_NORM = 0.25
 _MAX_NORM = 0.995
 """The rest of each row lies on the unused axis. So does the mean row, that of a new or a retired class."""
 _POWER_STEP_COUNT = 64
+_CENTERING_STEP_COUNT = 4
+_RETIRED_ROW_TILT = 0.1
+"""A retired row points away from the features' mean, so its logit is negative if they have a common part."""
 
 
 def fit_unit_rows(
-    weight: Array, bias: Array, classes: GaussianClasses, parameters: ClassifierParameters
+    weight: Array,
+    bias: Array,
+    classes: GaussianClasses,
+    retired_classes: Sequence[int],
+    parameters: ClassifierParameters,
 ) -> Array:
     """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight`` and ``bias``."""
     sample = classes.subset.select_sample(classes.measured_classes, parameters.large_sample_size)
@@ -63,8 +72,11 @@ def fit_unit_rows(
         rows, norm, scale = turned, turned_norm, deviation / (margin.deviation or 1.0)
         relative_margin = margin.deviation * margin.separation / norm
     rows *= np.float32(min(scale, _MAX_NORM / norm))
-    _shorten_rows(rows, normalize_rows(offsets + classes.center))
+    _shorten_rows(rows, directions := normalize_rows(offsets + classes.center))
     moment = multiply_by_transpose(classes.center[None], add_to=within + between)
+    if retired_classes:
+        mean_row = classes.center * np.float32(-_RETIRED_ROW_TILT / math.sqrt(sum_floats(moment.diagonal())))
+        _move_mean_row(rows, ~np.isin(classes.subset.classes, retired_classes), mean_row, directions, shared)
     return equalize_row_norms(rows, shared.get_array(lambda: _find_unused_axis(moment)))
 
 
@@ -102,6 +114,23 @@ def _add_local_biases(
     biases = biases - dot_rows(rows, offsets) / 2 - multiply_vector(rows, center)
     biases -= shared.get_float(lambda: sum_floats(biases[sample]) / sample.size)
     rows += (weights * biases[:, None] / np.square(compute_row_norms(means))).astype(np.float32) * means
+
+
+def _move_mean_row(
+    rows: Array, is_active: Array, mean_row: Array, directions: Array, shared: SharedValues
+) -> None:
+    """Make ``mean_row`` (D,) the mean of the active ``rows`` in place, within the limit of their norms.
+
+    A retired row is that mean. The head normalises it, which multiplies its logit by up to 10.
+    """
+
+    def compute_active_mean() -> Array:
+        return np.asarray(sum_rows(rows[is_active]) / is_active.sum(), np.float32)
+
+    for _ in range(_CENTERING_STEP_COUNT):
+        rows -= shared.get_array(compute_active_mean)
+        rows += mean_row
+        _shorten_rows(rows, directions)
 
 
 def _shorten_rows(rows: Array, directions: Array) -> None:

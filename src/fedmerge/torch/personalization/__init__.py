@@ -83,7 +83,7 @@ def _fit_model(
         ):
             matrix = fit.constrain_matrix(scale * matrix)
         if spec.retired_rows:
-            matrix = _keep_rows_retired(matrix, list(spec.retired_rows))
+            matrix = fit.constrain_matrix(_keep_rows_retired(matrix, list(spec.retired_rows)))
         values |= fit.create_tensors(matrix)
         arrays = {name: convert_to_numpy(values[names[id(tensor)]]) for name, tensor in tensors.items()}
         return ModelArrays(arrays, *get_recorded_classes(root))
