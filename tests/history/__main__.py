@@ -23,10 +23,11 @@ from tests.history.access_trial import run_access_trial
 from tests.history.checker import check_history, list_manifests, list_receipts
 from tests.history.confirmed_changes import LARGE_CLASS_COUNT, ConfirmedChanges
 from tests.history.faults import DURATION_SECONDS, FAULTS, Injector
-from tests.history.holds import PHASES
+from tests.history.holds import PAGE_PHASES, PHASES
 from tests.history.local_cluster import InstrumentedCluster
 from tests.history.member import run_concurrently
 from tests.history.operator_actions import assign_roles, drain_node, reopen_rounds
+from tests.history.page_trial import run_page_trial
 from tests.history.record import History
 from tests.history.trials import sleep_until
 from tests.history.zone_trials import (
@@ -45,7 +46,7 @@ _RELEASE_DELAY_SECONDS = 2.5
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    modes = ("matrix", "random", "zones", "changes", "check")
+    modes = ("matrix", "random", "zones", "changes", "pages", "check")
     add("mode", choices=modes, help="check: only read the saved histories")
     add("--output-directory", type=Path, required=True, help="for the histories, and a local cluster")
     add("--seed", type=int, default=1)
@@ -60,7 +61,7 @@ def parse_arguments():
         "--faults",
         type=lambda text: text.split(","),
         default=list(FAULTS),
-        help="matrix, changes: default all",
+        help="matrix, changes, pages: default all",
     )
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
@@ -156,18 +157,24 @@ def run_on_zoned_cluster(arguments):
         return campaign.check_histories(process_count=8)  # An audit mostly waits for round trips.
 
 
-def run_change_trials(arguments):
-    """Successive faults, and seeds, take turns in the phases. Every second trial has an archive."""
+def run_change_trial(injector, directory, phase, fault, archive_url):
     from tests.history.change_trial import run_pinned_base_trial  # It imports torch.
 
+    violations = run_pinned_base_trial(injector, directory, phase, fault, archive_url)
+    run_access_trial(injector, directory, [fault])
+    return violations
+
+
+def run_on_new_clusters(arguments, run_trial, phases):
+    """Successive faults, and seeds, take turns in ``phases``. Every second trial has an archive."""
     violations, options = [], {"uses_result_files": arguments.result_files}
     for index, fault in enumerate(arguments.faults, arguments.seed):
-        directory, phase = arguments.output_directory.resolve() / fault, PHASES[1 + index % 3]
+        directory, phase = arguments.output_directory.resolve() / fault, phases[index // 2 % len(phases)]
         url = (directory / "archive").as_uri() if index % 2 else None
         with InstrumentedCluster(directory / "cluster", arguments.nodes, **options) as cluster:
-            injector = Injector(cluster, random.Random(index))
-            violations += run_pinned_base_trial(injector, directory, phase, fault, url)
-            run_access_trial(injector, directory, [fault])
+            violations += (
+                run_trial(Injector(cluster, random.Random(index)), directory, phase, fault, url) or ()
+            )
         print(f"{fault} in the phase {phase}, {'with' if url else 'without'} an archive", flush=True)
     return violations
 
@@ -209,8 +216,9 @@ def summarize_histories(histories):
 def main():
     logging.getLogger("fedmerge").setLevel(logging.ERROR)  # The SDK warns of every missed round.
     arguments = parse_arguments()
-    if arguments.mode == "changes":
-        report_violations(run_change_trials(arguments), {"federations": len(arguments.faults)})
+    aimed_trials = {"changes": (run_change_trial, PHASES[1:]), "pages": (run_page_trial, PAGE_PHASES)}
+    if trial := aimed_trials.get(arguments.mode):
+        report_violations(run_on_new_clusters(arguments, *trial), {"federations": len(arguments.faults)})
     if arguments.mode == "zones":
         run_on_zoned_cluster(arguments)
     elif arguments.mode != "check":

@@ -13,6 +13,8 @@ from pathlib import Path
 
 PHASES = ("burst", "seal", "merge", "publication")
 HOLD_ROUND = 2
+PAGE_PHASES = ("page_commit", "page_deletion")
+PAGE_HOLD_NAME = "history-pages"  # Its hold, in round 0, applies to the history pages of all federations.
 
 _NAME_PATTERN = re.compile(rf".*-({'|'.join(PHASES)})-([0-9]+)")
 # Read once, so that a later change of the wall clock does not move a release.

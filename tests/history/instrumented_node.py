@@ -23,7 +23,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tests.history.holds import Hold
+from tests.history.holds import PAGE_HOLD_NAME, Hold
 
 _HOLD_POLL_SECONDS = 0.02
 _MIN_RESULT_FILE_BYTES = 2**15
@@ -74,6 +74,7 @@ def install_holds(control_directory):
     """The seal and the publication stop between their reads and their commit; the merge after a third."""
     from fedmerge.node.coordinator import early_merge, rounds
     from fedmerge.node.executor import channel
+    from fedmerge.node.history import HistoryService
     from fedmerge.rounds import progression
     from fedmerge.rounds.repository import Repository
 
@@ -121,6 +122,18 @@ def install_holds(control_directory):
         if not find_hold(federation.name, "merge", federation.round.number):
             await update_prediction(self, federation)
 
+    def hold_page_step(name, phase):
+        function = getattr(HistoryService, name)
+
+        async def hold_and_run(*arguments):
+            if hold := find_hold(PAGE_HOLD_NAME, phase, 0):
+                await wait_for_release(hold)
+            return await function(*arguments)
+
+        setattr(HistoryService, name, lambda *arguments: asyncio.shield(hold_and_run(*arguments)))
+
+    hold_page_step("_commit_pages", "page_commit")
+    hold_page_step("_delete_entries", "page_deletion")
     update_prediction = early_merge.EarlyMerger.update_prediction
     early_merge.EarlyMerger.update_prediction, early_merge.MIN_ELEMENT_COUNT = predict_without_hold, 0
     run_transaction, Repository.run_transaction = Repository.run_transaction, run_without_cancellation
