@@ -65,6 +65,7 @@ def parse_arguments():
     )
     add("--rounds", type=int, default=200, help="random: the least number of rounds")
     add("--nodes", type=int, default=5, help="the size of a local cluster")
+    add("--zones", help="of the local nodes in turn, such as abc; not for the mode zones")
     add("--round-trip", type=float, default=30, help="zones: milliseconds between two zones")
     add("--absent-rounds", type=int, default=100, help="zones: the rounds that one zone misses")
     add("--config", type=Path, help="operator.toml of an existing cluster, into which you inject the faults")
@@ -114,9 +115,15 @@ def run_on_existing_cluster(arguments):
     return campaign.check_histories(process_count=os.cpu_count())
 
 
+def create_local_cluster(arguments, directory):
+    options = {"zones": arguments.zones} if arguments.zones else {}
+    return InstrumentedCluster(
+        directory / "cluster", arguments.nodes, uses_result_files=arguments.result_files, **options
+    )
+
+
 def run_on_local_cluster(arguments):
-    directory, options = arguments.output_directory, {"uses_result_files": arguments.result_files}
-    with InstrumentedCluster(directory / "cluster", arguments.nodes, **options) as cluster:
+    with create_local_cluster(arguments, directory := arguments.output_directory) as cluster:
         campaign = trials.Campaign(cluster.operator_config_path, directory, arguments.seed, arguments.width)
         injector = Injector(cluster, random.Random(arguments.seed))
         if arguments.mode == "random":
@@ -167,11 +174,11 @@ def run_change_trial(injector, directory, phase, fault, archive_url):
 
 def run_on_new_clusters(arguments, run_trial, phases):
     """Successive faults, and seeds, take turns in ``phases``. Every second trial has an archive."""
-    violations, options = [], {"uses_result_files": arguments.result_files}
+    violations = []
     for index, fault in enumerate(arguments.faults, arguments.seed):
         directory, phase = arguments.output_directory.resolve() / fault, phases[index // 2 % len(phases)]
         url = (directory / "archive").as_uri() if index % 2 else None
-        with InstrumentedCluster(directory / "cluster", arguments.nodes, **options) as cluster:
+        with create_local_cluster(arguments, directory) as cluster:
             violations += (
                 run_trial(Injector(cluster, random.Random(index)), directory, phase, fault, url) or ()
             )

@@ -154,6 +154,19 @@ def destroy_disk(injector):
 
 
 @contextmanager
+def destroy_zone(injector):
+    """The coordinator's zone returns with empty disks."""
+    cluster = injector.cluster
+    names = cluster.list_zone_nodes(cluster.nodes[injector.find_coordinator()].config.zone)
+    injector.destroyed_names.update(names)
+    cluster.kill(*names)
+    for name in names:
+        cluster.delete_disk(name)
+    yield
+    cluster.start(*names)
+
+
+@contextmanager
 def restore_disk(injector):
     cluster, name = injector.cluster, injector.choose_node()
     cluster.restore_disk(name, injector.old_disk_directory / name)
@@ -252,8 +265,9 @@ FAULTS = {
     "clock_skew": skew_clocks,
     "drain": lambda injector: drain_node(injector.operator, injector.choose_storage_node()),
 }
-# Only a cluster with ``uses_result_files`` notices these, so no seed draws them.
+# These need a cluster with ``zones`` or ``uses_result_files``, so no seed draws them.
 ALL_FAULTS = FAULTS | {
+    "destroyed_zone": destroy_zone,
     "flipped_coordinator_results": partial(flip_result_bits, choose_node=Injector.find_coordinator),
     "flipped_worker_results": partial(flip_result_bits, choose_node=Injector.choose_storage_node),
 }
