@@ -23,7 +23,7 @@ from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.client.tcp_state import read_tcp_state
 from fedmerge.formats.credentials import SYSTEM_CA
 from fedmerge.protocol.messages import HEARTBEATS_HEADER, NODE_FAILURE_HEADER, DeferredResponse, ErrorResponse
-from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
+from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS, limit_retransmission_interval
 
 Result = TypeVar("Result")
 Body = bytes | Iterable[bytes | memoryview] | None
@@ -84,6 +84,7 @@ class _MonitoredSocket(ssl.SSLSocket):
             _stall_check.get()(stalled_seconds)
 
     def do_handshake(self, block: bool = False) -> None:
+        limit_retransmission_interval(self)
         self._run_monitored(super().do_handshake, block, timeout_seconds=_handshake_timeout_seconds.get())
 
     def read(self, len: int = 1024, buffer: Any = None) -> bytes:

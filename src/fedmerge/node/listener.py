@@ -18,6 +18,7 @@ from aiohttp import web
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.node.client_addresses import ClientAddresses
+from fedmerge.protocol.timeouts import limit_retransmission_interval
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +90,8 @@ def _create_socket(address: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
     server_socket = socket.create_server((address, port), family=family, backlog=_LISTEN_BACKLOG)
     server_socket.setblocking(False)
-    # Accepted sockets inherit this option.
+    # Accepted sockets inherit these options.
+    limit_retransmission_interval(server_socket)
     server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SEND_TIMEOUT_MILLISECONDS)
     return server_socket
 
