@@ -12,8 +12,9 @@ loss rate. The load average was 120 to 280 on 32 cores, and the runs overlapped.
 | Whole chunks, on 8 and 4 streams | 163 | 333 |
 | The same with BBR on both ends | 37 | 23 |
 | Parts of 1 MiB, on up to 32 streams | 48, 41 | 78, 66 |
-| **The same, without stale connections** | 47 | 53 |
-| The same, down for 30 s in every 130 | 145 | 102 |
+| **The same, without stale connections** | 47, 48 | 53, 56 |
+| The same, down for 30 s in every 130 | 145, 143 | 102, 114 |
+| **The same, with retransmissions at least every 10 s** | 107, 100 | 98; 44 between two outages |
 
 - **BBR** is best, but a process without privileges can select it only where its module is loaded. The manual recommends it.
 - **Smaller chunks** would change the stored layout, and multiply the fsyncs of every upload.
@@ -35,8 +36,10 @@ Behind a public address, connections reach different nodes, so uploads keep whol
 
 The pool now drops a connection that has been idle for 25 s, or whose retransmission timeout is 5 s.
 
-## Left
+## Outages
 
-With outages, single parts still wait out TCP's backoff, up to the stall timeout of 120 s. That was most of the 145 s. Aborting them sooner would mark their node as failed,
-and send the retry to a node without the other parts. On a link that was down for 30 s in every 60, the upload took 784 s in whole chunks, and 445 s in parts before the
-last change. With 20 s between outages, an upload in parts was stopped unfinished after 4 minutes.
+Single parts waited out TCP's backoff, up to the stall timeout of 120 s. Aborting them sooner would mark their node as failed, and send the retry to a node without the
+other parts. Both ends set `TCP_RTO_MAX_MS` instead, which needs Linux 6.15.
+
+On a link that was down for 30 s in every 60, the upload took 784 s in whole chunks and 445 s with the first version of parts. With 20 s between outages, an upload without
+the option was stopped unfinished after 4 minutes, and one with it took 208 s.

@@ -42,13 +42,14 @@ With 30 members, the busiest event loops ran 85 to 93% of the time. `perf` gives
 fills of each byte, libcrypto 26% and the interpreter 19%. No single cause is large, and these options remain, in single measurements:
 
 - **aiofastnet 1.2** as the listeners' transport lowered the loops' time from 5.2 to 4.0 s/GB for uploads, and from 1.4 to 1.1 for downloads.
-  It replaces the handling of every connection's close and abort, and has not been run against the fault tests.
 - **Balanced forwarding.** The four nodes received 880 to 978 MB, but forwarded 515, 667, 1 and 687 MB. Their loops took 3.2, 3.6, 1.9 and
   3.7 s, so equal shares would save 16%. That conflicts with the order in [placement.md](placement.md), which was chosen for slow links.
 - **`readchunk` instead of `read`** would save one copy, 4 to 5% of the samples.
 
 A later test of only the loop sent and received 1.3 GB in one process, three times alternating at a load of 250. It took 2.3 to 2.6 CPU s/GB with uvloop's transport,
 1.8 to 2.5 with aiofastnet, and 2.2 to 2.6 with aiofastnet and reused buffers.
+
+**aiofastnet was rejected** (`experiments/transfer-limits/aiofastnet.patch`). In two rounds each on 16 machines, the loops took 4.7 and 4.2 ms per MB with it, and 4.8 and 4.2 without.
 
 ## Uploads: a slow first hop
 
@@ -79,5 +80,6 @@ The rounds vary too much to prove the gain in uploads. The loops remain their li
 ## Left
 
 - The classifier is 62 of the 148 MB that a member downloads. Quantising it needs a last step of the merge, before the guard.
+- The first 6 s of a burst move half as many bytes as later ones at the same loop time. Handshakes and descriptors are the likely causes.
 - After its receipt, a member spends 0.5 CPU s on the sketch of its update.
 - Sending could leave the loop, because one `SSL_write` takes a whole buffer without the GIL. Receiving cannot: Python reads one record per call.
