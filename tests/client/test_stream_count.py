@@ -64,3 +64,22 @@ def test_limit_rises_if_buffers_hide_the_goodput():
         controller.record_slice(4 * MIB, 0.0, 0.01, 2)
         controller.record_completion(0.0, 25.0)
     assert controller.limit == 8
+
+
+@pytest.mark.parametrize(("part_seconds", "expected_limit"), [(9.0, 32), (60.0, 2)])
+def test_limit_for_small_parts_rises_only_while_they_are_quick(part_seconds, expected_limit):
+    controller = StreamCountController(32, 0.0, has_small_parts=True)
+    for _ in range(4):
+        controller.record_completion(0.0, part_seconds)
+    assert controller.limit == expected_limit
+
+
+def test_small_parts_keep_eight_streams_through_outages_until_none_completes():
+    controller = StreamCountController(32, 0.0, has_small_parts=True)
+    for start_time in range(0, 600, 60):
+        for _ in range(4):
+            controller.record_completion(start_time, start_time + 9)
+        controller.record_interruption(start_time + 10, start_time + 50)
+        assert controller.limit == 8
+    controller.record_interruption(600, 650)
+    assert controller.limit == 1

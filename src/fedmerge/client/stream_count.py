@@ -77,6 +77,8 @@ class StreamCountController:
             for count, goodput in self._goodputs.items()
             if goodput >= _MIN_GAIN * self._goodputs.get(count // 2, math.inf)
         ]
+        if self._has_small_parts:
+            useful_counts.append(min(self.limit, _SAFE_SMALL_PART_COUNT))
         self._set_limit(1 if self._is_recovering else max(useful_counts, default=1), now)
         self._interruption_time, self._is_recovering = now, True
         if not self._has_small_parts or self._max_unmeasured_limit > _SAFE_SMALL_PART_COUNT:
