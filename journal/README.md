@@ -95,6 +95,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Changes in 8 bits instead of weights](design/quantized-changes.md)
 - [Where specs are stored](design/spec-storage.md)
 - [Retention, and what a restart hashes](design/retention.md)
+- [History pages, and what grows in memory](design/history-pages.md)
 - [The off-site archive](design/archive.md)
 - [Chunks of a backup](design/backup-holds.md)
 
@@ -109,6 +110,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [A voter that lost its vote](design/lost-votes.md)
 - [Comparing the voters' databases, and reading etcd's log](design/voter-consistency.md)
 - [Replacing and spreading voters](design/voter-replacement.md)
+- [One feature version, and migrations](design/feature-version.md)
 - [The commit log](design/commit-log.md)
 - [Versions after a loss of metadata](design/restored-history.md)
 - [Revocations after a loss of metadata](design/revocations.md)

@@ -34,6 +34,7 @@ The first whole run showed 88% for etcd's memory and 13% for a node's:
 
 Two ways to stop the growth of the other records were not built. Deleting the reports and audit entries of removed versions loses confirmed
 data. Packing them into objects only moves 0.7 MB to the chunks, and makes recovery, erasure and reviews depend on those.
+[History pages](history-pages.md) later did so for the records that none of the three needs.
 
 | Record | Bytes | Decision |
 | --- | --- | --- |

@@ -1,5 +1,6 @@
 """The cores, memory, mounts and file descriptors that this process may use, on Linux and macOS."""
 
+import ctypes
 import math
 import os
 import resource
@@ -11,6 +12,7 @@ MAX_CLOCK_SKEW_SECONDS = 2 * 3600.0
 _PROCESS_DIRECTORY = Path("/proc/self")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _MOUNTINFO_ESCAPES = {code: f"\\{code:03o}" for code in b" \t\n\\"}
+_M_ARENA_MAX = -8  # From glibc's malloc.h.
 
 
 def get_core_count(process_directory: Path = _PROCESS_DIRECTORY) -> int:
@@ -88,3 +90,13 @@ def _read_lines(path: Path) -> list[str]:
         return os.fsdecode(path.read_bytes()).splitlines()
     except OSError:
         return []
+
+
+def use_single_malloc_arena() -> None:
+    """Call it before the process starts threads. Without glibc it does nothing.
+
+    ``malloc_trim`` does not shrink the arenas of other threads, each of which would keep up to 64 MiB of
+    freed memory. See journal/design/history-pages.md.
+    """
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)

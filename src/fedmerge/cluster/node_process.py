@@ -30,7 +30,7 @@ from fedmerge.metadata.commit_log import delete_log
 from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.node.config import EtcdConfig, NodeConfig
 from fedmerge.storage.volumes import require_volume
-from fedmerge.system import raise_open_file_limit
+from fedmerge.system import raise_open_file_limit, use_single_malloc_arena
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +44,7 @@ def run_node_process(
     config: NodeConfig, lost_urls: Collection[str] = (), metadata_only: bool = False
 ) -> None:
     """Run until SIGINT or SIGTERM. With ``metadata_only``, run the etcd member but not the server."""
+    use_single_malloc_arena()
     configure_logging(config.name)
     raise_open_file_limit()
     require_volume(config.data_directory)
