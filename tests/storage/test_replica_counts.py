@@ -81,8 +81,8 @@ async def test_repair_onto_a_new_disk_does_not_hide_the_chunks_that_it_lacks(sta
     await wait_until_async(lambda: not cluster.nodes["node0"].membership.is_live("node2"))
     shutil.rmtree(cluster.get_directory("node1"))
     await cluster.start_node("node1")
-    await storage._mirror.refresh()
-    await storage._repairer.repair_object(storage._mirror.entries[upload.object_id], 2)
+    await storage._object_index.refresh()
+    await storage._repairer.repair_object(storage._object_index.entries[upload.object_id], 2)
     assert (await storage.get_object(upload.object_id)).disk_ids["node1"] == cluster.get_disk_id("node1")
     assert (await count_deficient_chunks(cluster))[1] == expected_count > 0
 

@@ -106,8 +106,8 @@ async def test_drain_keeps_the_last_replica_outside_a_zone_until_it_is_copied(st
     await stop_and_wait(cluster, ["node3"])
     upload, storage = await cluster.store_upload(), cluster.get_storage("node0")
     await cluster.set_state("node2", NodeState.DRAINING)
-    await storage._mirror.refresh()
-    assert not await storage._repairer.repair_object(storage._mirror.entries[upload.object_id])
+    await storage._object_index.refresh()
+    assert not await storage._repairer.repair_object(storage._object_index.entries[upload.object_id])
     assert (await storage.get_health()).replica_count_by_node["node2"] == len(upload.indices)
     await cluster.start_node("node3")
 

@@ -74,13 +74,13 @@ class StorageService:
         self._repairer = Repairer(
             metadata, membership, targets, self._replicator, writer, self.archive_source
         )
-        self._mirror = ObjectIndex(metadata)
+        self._object_index = ObjectIndex(metadata)
         self._scrubber = Scrubber(directory, self._chunk_store, self._access, settings)
         self._disk_checker = DiskChecker(
             self._chunk_store,
             self._access,
             self._scrubber,
-            self._mirror,
+            self._object_index,
             membership,
             peers,
             settings.disk_check_timeout_seconds,
@@ -90,7 +90,7 @@ class StorageService:
         self._collector = GarbageCollector(
             metadata,
             membership,
-            self._mirror,
+            self._object_index,
             self._chunk_store,
             list_upload_ids,
             settings.uncommitted_lifetime_seconds,
@@ -98,7 +98,7 @@ class StorageService:
         self._maintenance = Maintenance(
             self._collector,
             membership,
-            self._mirror,
+            self._object_index,
             self._chunk_store,
             self._access,
             self._reader,
@@ -109,7 +109,7 @@ class StorageService:
             SurplusReleaser(
                 metadata,
                 membership,
-                self._mirror,
+                self._object_index,
                 self._chunk_store,
                 self._access,
                 targets,
@@ -204,8 +204,8 @@ class StorageService:
         return (await read_entry(self._metadata, object_id)).stored_object
 
     async def refresh_object_index(self) -> ObjectIndex:
-        await self._mirror.refresh()
-        return self._mirror
+        await self._object_index.refresh()
+        return self._object_index
 
     async def list_unrecorded_ids(self) -> set[str]:
         """Return the objects on this node's disk that have neither a record nor a tombstone."""
@@ -265,8 +265,10 @@ class StorageService:
         return await self._compute_health(DiskChecks({}, other_names))
 
     async def _compute_health(self, checks: DiskChecks) -> StorageHealth:
-        await self._mirror.refresh()  # Later, because no node reports a replica that a repair has unrecorded.
-        stored_objects = [entry.stored_object for entry in self._mirror.entries.values()]
+        await (
+            self._object_index.refresh()
+        )  # Later, because no node reports a replica that a repair has unrecorded.
+        stored_objects = [entry.stored_object for entry in self._object_index.entries.values()]
         live_names = {node.name for node in self._membership.list_live_nodes()}
         # Monitoring polls this. Unchanged records are the same objects, so the comparison is cheap.
         inputs = (stored_objects, self._membership.get_nodes_by_name(), live_names, *checks)
