@@ -68,3 +68,8 @@ def test_members_that_hardly_moved_do_not_decide_against_the_reference_inputs():
 
 def test_features_with_two_dominant_directions_match_the_plain_mean():
     assert run_rounds(94242, 2)[1] <= MAX_ACCURACY_DEFICIT / 2
+
+
+@pytest.mark.parametrize(("seed", "round_count"), [(135231, 3), (135254, 4)])
+def test_a_member_that_learns_most_by_its_rate_or_its_steps_is_not_suppressed(seed, round_count):
+    assert run_rounds(seed, round_count)[1] <= MAX_ACCURACY_DEFICIT

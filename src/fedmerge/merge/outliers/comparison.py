@@ -111,13 +111,17 @@ def compare_inputs(is_valid: Array, measured: Measurements, parameters: OutlierP
     )
     length_factors = compute_length_factors(is_reference, measured)
     gain_factors = 1 + np.square(np.fmax((gains - median_gain) / significant, 0))
-    has_high_rate = (rates > ratio * median_rate) & (rates < parameters.max_high_rate_ratio * median_rate)
+    # A far higher rate is that of another optimizer. Less evidence is needed if only that rate learns.
+    learns_alone = (median_gain < significant) & (gains > median_gain + significant)
+    max_rate_ratios = np.where(learns_alone, ratio * ratio, parameters.max_high_rate_ratio)
+    has_high_rate = (rates > ratio * median_rate) & (rates < max_rate_ratios * median_rate)
     # If most inputs hardly learn, those that do show how far training has to move.
     weights = np.where(has_high_rate, 1, gain_factors)
     typical_changes = _compute_typical_changes(is_reference, weights, measured, parameters)
     limits = parameters.max_change_ratio * length_factors * typical_changes
-    # Another start removes a part of the base and adds other weights. Weight decay does only the former.
-    has_other_start = lacks_base | ((median_scale - scales) * relation.base_norms > limits)
+    # Another start removes a part of the base and adds other weights. Weight decay does only the former,
+    # in proportion to the steps, whereas the limit grows with their square root.
+    has_other_start = lacks_base | ((median_scale - scales) * relation.base_norms > length_factors * limits)
     has_other_start &= ratio * relation.orthogonal_norms > np.minimum(limits, relation.base_norms)
     return Comparison(
         limits=limits,
