@@ -95,11 +95,53 @@ A later attempt on the same task, seeds 0 to 5. Accuracy of the absent / the oth
 
 An absent mean lengthens in every round: with 15 samples its squared norm reaches 44, against a true 21, because the regression follows the measured classes' growth.
 The sixth option is `experiments/absent_classes/longer_protection.patch`. On seeds 10 to 21 it gained only 5 and 1 points in the first two columns. It cost
-new products 3 points on `benchmarks.heads`, and failed two tests with rotating features, which need the low ridge. A ridge chosen by its leave-one-out error is untried.
+new products 3 points on `benchmarks.heads`, and failed two tests with rotating features, which need the low ridge.
+
+## Where the loss arises
+
+I stored four versions of that task and carried the absent means from version 1 to version 4 in a prototype, with exact means for the other classes.
+Accuracy of the absent classes without any bias, seeds 0 to 7:
+
+| The absent means | 15 samples | 150 samples |
+| --- | --- | --- |
+| Measured in version 4 | 59 | 68 |
+| Measured in version 1, and carried by three regressions on Gaussian inputs | 58 | 63 |
+| The same, weighting those inputs by the class's probability | 58 | 64 |
+| Decoded from version 1's rows, and carried so | 49 | 53 |
+| Decoded from version 4's rows | 22 | 33 |
+
+So, against the previous section's guess, carrying a mean loses little. Version 1's prediction loses 10 points, and decoding and encoding the rows in each round over 20, which the bias partly hides.
+In the product, on seeds 0 to 5, absent / other classes after three absences:
+
+| Option | 15 samples | 150 samples |
+| --- | --- | --- |
+| Before the absence | 56 / 56 | 66 / 65 |
+| Unchanged | 42 / 65 | 54 / 78 |
+| A ridge chosen by its leave-one-out error | 46 / 65 | 54 / 79 |
+| A measured class moves halfway to its holders' own regressions, which gives the next decoding better targets | 49 / 64 | 56 / 78 |
+| All the way | 49 / 64 | 55 / 78 |
+| The ridge, all the way, and no norm above the measured classes' | 52 / 63 | 54 / 79 |
+| **That with halfway, and [the single bound](plain-mean-bound.md#a-second-pass)** | 53 / 63 | 59 / 78 |
+
+The holders' regressions cost `catalog-small` 4.3 points in round 1, and 0.7 at half the weight, because they carry each member's cameras. So they apply only up to 128 classes. There, half the weight
+changed round 1 by -0.5 and +0.1 on `shelf-resnet`, -0.6 and 0.0 on `shelf-vit`, and +0.8 on `synthetic-mlp`.
+
+The tuning seeds were too favourable: on seeds 100 to 111, the losses fell from 17.7 to 9.4 and from 10.3 to 6.2. What remains is a trade, on seeds 20 to 31:
+
+| Option | 15 samples | 150 samples |
+| --- | --- | --- |
+| Before the absence | 53.2 / 53.1 | 65.4 / 65.1 |
+| **As above** | 44.4 / 62.1 | 56.7 / 77.8 |
+| Six rounds of errors, and twice the limit of the bias | 46.4 / 61.1 | 56.8 / 77.6 |
+| That without the bound | 51.0 / 58.2 | 65.0 / 71.8 |
+| The step ¼ instead of ½ | 46.6 / 61.9 | 62.1 / 76.1 |
+
+The third option meets the target of 5 points, but costs the balanced accuracy 1.3 and 2.4, and the bound against the plain mean. The fourth is free here. It would slow every federation
+with seasonal classes, which I did not measure.
 
 ## Open
 
-- A member with 15 samples per class that is absent from round 2 on still loses many points in three rounds. Version 1 has
-  a squared error of 5 in each mean, and expects 0.8.
+- A member that is absent from round 2 on still loses 6 to 9 points in three rounds. Retaining its class statistics of round 1, and
+  regressing from that round's features, is untried in the product.
 - With fewer classes than features, a class still decays over tens of rounds.
 - The smaller step's cost over many rounds, as with a long off-season, has not been measured.

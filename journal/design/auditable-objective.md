@@ -32,3 +32,17 @@ On J₀ alone, the published hidden layers of a small MLP score 1.8 times the mi
 - **The plain mean competes per layer.** A sum is additive, so that is at least as good, and publishing need not wait for all layers.
 - **The classifier's distance is not squared.** The discriminant does not minimise the predicted error exactly, so beside a squared
   distance a small perturbation could score better.
+
+## J preferred the unaligned order for wrong reasons
+
+In 48 of 2,340 random rounds, reordering one input changed over 5% of the predictions. The accuracy was the same on average, in these rounds and wherever the two candidates differ.
+
+| Cause | Change | Rounds that it repaired |
+| --- | --- | --- |
+| A reordered frozen layer was withheld as a rare change, so it cost the unaligned order nothing | That order counts the withheld rows' distance from the aligned ones | 10 of the 48 |
+| A layer without a bias cannot match the outputs' mean, and 100 times that error outweighed all other terms | The penalty has only what the solution removes | 5 of 9, among 64 independent starts |
+| One matrix fits unrelated factors more easily than related ones | D applies without a base too | 2 of those 9 |
+| The member drew its residuals' noise in its own unit order | It uses the base's | Not measured by itself |
+
+Adding the inputs' whole spread to each order's sum repaired 13 of the 48. Even a weight of 1,000, which always chooses the aligned order, left 28. Most of those start from tiny weights and move by
+several times their norm. The stored order then holds information that no matching recovers from the weights, so no objective makes them invariant.

@@ -103,6 +103,12 @@ the tasks with 450 images per member, where the base scores 74 on the training s
 exceed 0.05, by up to 0.04. Five log-linear models of d, φ and both separations lowered that count to between 3 and 8. On a task that was left out of
 the fit they had 10 to 27, so none was adopted. The signs differ by task and round, so the merge lacks a measurement rather than a constant.
 
+**A third look** found no rule either. On `shelf-resnet`, the calibrated deviation stays at 1.4 to 1.6 while the Gaussian separation triples, so version 2 is 0.09 overconfident. On `shelf-vit`,
+with the same φ and a similar ρ, it grows by up to 38%. The members' measurement of the base was within 7% of the truth in `shelf-resnet`'s round 2, so held-out samples would not help there.
+
+**`fine-grained-resnet` does not separate algorithms 3 and 4.** Whole runs had differed by 1.4 and 1.8 points. On the same inputs of seed 100, both give 23.0 in round 1 and 59.1 in round 2, and
+backbones within 0.1 with an exact classifier. Neither do 8 or 200 solver steps change round 1. The difference lies in the members' training or in the runs' noise.
+
 ## Next
 
 - **A regression that I found after the bits were fixed.** The scatter's weight also multiplies the noise of means with few samples,

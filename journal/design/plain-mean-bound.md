@@ -84,8 +84,58 @@ At that rate, about two of three ranges of 200 seeds have no violation. Seed 122
 On seed 122510, two of four members hardly moved, so their scores were -183 and -1,980 and vetoed the reference: 42 instead of 94. Such inputs are now left out of the
 median, which changed one other seed from 122000 to 122599, by up to 1 point for the better.
 
-| Open: seed, round | Version, plain mean | Cause |
+| Then open: seed, round | Version, plain mean | Cause |
 | --- | --- | --- |
 | 94726, 1; 122171, 2 | 49, 59; 55, 68 | Unstocked classes still take samples; without them the versions have 74 and 72. |
 | 94001, 4 | 11, 22 | Every unit of the first layer is saturated. |
 | 91283, 2 and 3 | A rejection | Unclipped SGD diverges against rows of 16 times the limit. |
+
+## A second pass
+
+I stored the inputs of 585 federations (seeds 130000 on, and the open ones), and replayed single merges with each option.
+
+### The simulation overstated the plain mean's errors
+
+The bound above allowed classes without samples all of the discriminant's simulated lead over the plain mean. The samples come from the Gaussians to which
+the discriminant was fitted, with an inflated covariance, so most of that lead was not real. The plain mean's simulated and true errors were 49 and 41 on seed 94726,
+47 and 32 on 122171, and 55 and 46 on 130444. The bound was thus inactive where it was needed. Where it was active, its 2 points took protection from an absent member.
+
+| Allowed cost, on 142 first and second rounds from a pretrained base | Stocked classes | All learned classes | Over 5, over 10 points below the plain mean |
+| --- | --- | --- | --- |
+| The three rules above | 79.1 | 78.2 | 5, 3 |
+| The same, with [the better means](absent-classes.md#where-the-loss-arises); so are all later rows | 79.2 | 78.8 | 6, 4 |
+| No bound | 78.9 | 78.7 | 7, 5 |
+| 5 points, plus what those classes take from the plain mean | 79.9 | 78.9 | 2, 0 |
+| 5 points, plus a third of the lead | 79.7 | 78.8 | 1, 0 |
+| **5 points, plus a quarter of the lead** | 79.9 | 78.9 | 0, 0 |
+
+That one rule replaces the limit by balanced accuracy and the rule for fewer than 8 classes. On 174 new federations of this kind, one round was 10.6 points behind, with four
+measured classes. The 5 points therefore shrink below 16 measured classes, which gave it 7.5, and the stocked classes 0.5 more on average at no cost to all learned ones.
+
+### Two directions held nearly all of the variance
+
+On seed 94242, the features' covariance had the eigenvalues 1.7 and 0.8, and then 0.02 and less. A damping of 0.03 times the mean erased the directions that separate the classes.
+
+| Damping | 94242, round 2 | 41 poor rounds | 260 others | `catalog-hard-absent` 2 | `catalog-small` 2 | `synthetic-mlp` 2 | `shelf-resnet` 1 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.03 of the mean variance | 45 | 61.6 | 79.6 | 69.6 | 90.2 | 81.3 | 53.6 |
+| 0.005 | 57 | 62.6 | 79.7 | 68.5 | 90.5 | 82.7 | 52.5 |
+| 0.06 of the median Cholesky pivot | 59 | 63.1 | 79.7 | 69.5 | 90.5 | 82.8 | 53.1 |
+| **0.1 of it** | 59 | 63.0 | 79.7 | 69.6 | 90.3 | 82.6 | 53.3 |
+
+Version 2 of that seed is now above the plain mean, but still 18 points below version 1. It costs one more factorisation per covariance.
+
+### Discounts
+
+Of about 10,000 honest updates, 343 had a factor of at most ¼. Only 5 came from the 2,623 updates of `Member` with the peers' optimizer, a usual length and no single-class peer.
+Without the discount by distance, 146 remained, and those 286 rounds gained 0.2 points: 11 gained over 3 and 8 lost as much. That does not pay for the accidents that it bounds, so it stays.
+
+Two suspicions did suppress the only member that learned, in every round. On seed 135254, SGD at 0.01 was a *high rate* beside Adam at 0.001 with 5 to 8 steps: round 4 has 78 without that
+suspicion, instead of 53. On 135231, the weight decay of ten times the steps was *another start*: 50 instead of 44. Among about 290 stored rounds with a discount, including these, the two exceptions raised eight by 1 to 25 points and lowered one by 2.
+I then limited the first to over 6.25 times the median rate, because no gain should excuse a tripled one.
+
+### Rejected: a small step if most members' own models collapse
+
+With nearly constant features, training can destroy the members' accuracy without moving far, and the predicted means then miss by many deviations. Seed 130315 falls from 87 to 16, like its plain mean.
+The step 2⁻¹⁰ gave it 67 and 29 such rounds 2.4 points, two of them over 3 less. But lagging running statistics look the same, and the step would then stop an honest federation for good.
+Rows of 4 or 2 times the limit, instead of 16, did not help seed 91283 in round 2 (47 and 54 against 54), and cost seed 94242 9 points in round 4.
